@@ -1,20 +1,15 @@
-# O8: S3 objects are not pinned by version if the first has none
+# O8: S3 objects were not pinned by version if the first had none
 
-**State:** open. **Against:** P58.
+**State:** fixed. **Against:** P58.
 
-**How it showed.** In a bucket that keeps versions, no object of a large folder is pinned by its version if the first
-has none. The first object of a folder of 140 was written before versioning was switched on, and the others after. While
-the run waits for a batch, one of the later objects is overwritten, and the workers are restarted. The run fails for
-good with "it has been written again", although the bucket still has the version that it was submitted with. With 100
-objects the same run finishes.
+**How it showed.** The first of 140 objects was older than its bucket's versioning. Another was overwritten, and the run
+failed although the bucket had kept it.
 
-**Cause.** crates/connectors/src/store/s3/mod.rs, `stats_from_listing`: for more than 128 objects it asks only for the
-first, and if that has no version it takes the whole bucket for one that keeps none. This was seen with moto, which
-gives no version for such an object. A store that answers with the version `null` is not affected. The cause comes from
-reading the code, and may be incomplete.
+**Cause.** For over 128 objects only the first was asked for its version, and stood for the whole bucket.
 
-**Fix.** None yet.
+**Fix.** That shortcut is gone. An object that has named no version, and has changed, is also asked for as the version
+`null`, under which S3 keeps it. Its ETag must still match.
 
-**Test.** `tests/known_bugs/caches/s3-versions-not-pinned-if-first-object-has-none.py`, which is expected to fail:
-`scripts/known-bugs O8`. BATON_CACHE_DISK=0 only makes sure that the restarted workers read the input again, as they do
-by default after the loss of a machine.
+**Test.** `tests/test_s3.py::test_every_object_is_pinned_though_the_first_is_older_than_the_versioning`.
+
+**Cost.** One more request for each object of a large folder in a bucket without versions.

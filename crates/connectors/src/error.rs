@@ -96,6 +96,11 @@ impl InputError {
         matches!(self, Self::Missing { .. } | Self::Io { .. } | Self::Denied { .. })
     }
 
+    /// Whether this machine has looked, and the data is not there or not open to it. Trying again will not change that.
+    pub fn is_out_of_sight(&self) -> bool {
+        self.is_local() && !self.is_transient()
+    }
+
     /// The error without anything that was read from the file. A decoder may quote any value, and a CSV file without a
     /// header has a row of data for its columns' names.
     pub fn summary(&self) -> String {

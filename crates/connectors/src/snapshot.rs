@@ -1,8 +1,9 @@
 //! Pinning: fixing which files an input has, and what is in them.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use baton_types::map_leaves;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -129,10 +130,11 @@ pub fn digest_again(
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
     let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints } =
         source::open(root)?.survey(path, &mut files)?;
-    // A column that no file gives a type is text, which any later value of a CSV stream fits.
-    let typed = |field: &Arc<Field>| match field.data_type() {
-        DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
-        _ => field.clone(),
+    // What no file gives a type is text, which any later value of a CSV stream fits.
+    let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
+    let typed = |field: &Arc<Field>| {
+        let Ok(data_type) = map_leaves(field.data_type(), &mut or_text);
+        field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
     let whole = || Fingerprints { rows: fingerprint(&files), columns: Vec::new() };

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions},
-    datatypes::{DataType, Field, Schema},
+    datatypes::{DataType, Field, FieldRef, Schema},
 };
 use baton_types::map_leaves;
 
@@ -44,11 +44,29 @@ pub(super) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, r
         .expect("a decoder gives columns of one length")
 }
 
-/// Some writers give no type to a column that is NULL throughout a file, and such a column fits any input.
+/// Some writers give no type to a column that is NULL throughout a file, and such a column fits any input. The same goes
+/// for the items of a list or a map, and for the field of a struct.
 pub(super) fn check_type(path: &str, wanted: &Field, stored: &DataType) -> Result<()> {
-    match stored {
-        found if found.is_null() || is_same(found, wanted.data_type()) => Ok(()),
-        found => Err(InputError::columns(path, format!("`{}` is {found}, not {}", wanted.name(), wanted.data_type()))),
+    if stored == wanted.data_type() || is_same(&completed(stored, wanted.data_type()), wanted.data_type()) {
+        return Ok(());
+    }
+    Err(InputError::columns(path, format!("`{}` is {stored}, not {}", wanted.name(), wanted.data_type())))
+}
+
+/// `own`, where each part that has no type has the one that is in its place in `other`.
+pub(super) fn completed(own: &DataType, other: &DataType) -> DataType {
+    use DataType::*;
+    let child = |own: &FieldRef, other: &FieldRef| {
+        Arc::new(own.as_ref().clone().with_data_type(completed(own.data_type(), other.data_type())))
+    };
+    match (own, other) {
+        (Null, _) => other.clone(),
+        (List(own), List(other)) => List(child(own, other)),
+        (Map(own, is_sorted), Map(other, _)) => Map(child(own, other), *is_sorted),
+        (Struct(own), Struct(other)) if own.len() == other.len() => {
+            Struct(own.iter().zip(other).map(|(own, other)| child(own, other)).collect())
+        }
+        _ => own.clone(),
     }
 }
 

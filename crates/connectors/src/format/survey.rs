@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use super::columns::{check_type, names, positions};
+use super::columns::{check_type, completed, names, positions};
 use crate::{
     File,
     error::Result,
@@ -108,8 +108,7 @@ fn chained(earlier: &Fingerprints, file: &Fingerprints, order: &[usize]) -> Fing
 fn merge(path: &str, known: &Schema, found: &Schema, order: &[usize]) -> Result<Schema> {
     let merged = known.fields().iter().zip(order).map(|(field, &position)| {
         let stored = found.field(position).data_type();
-        let data_type = if field.data_type().is_null() { stored } else { field.data_type() };
-        let field = Field::new(field.name(), data_type.clone(), true);
+        let field = Field::new(field.name(), completed(field.data_type(), stored), true);
         check_type(path, &field, stored).map(|()| field)
     });
     Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))

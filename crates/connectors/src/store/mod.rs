@@ -40,8 +40,13 @@ pub(crate) trait Store: Send + Sync {
     /// Whether there is a file at `path`.
     fn exists(&self, path: &str) -> Result<bool>;
 
-    /// At least the first few names in a folder, which need not exist.
-    fn some_names_in(&self, path: &str) -> Result<Vec<String>>;
+    /// Where the folder `path` is in the whole file system or bucket, without a slash at either end: as it is named, and
+    /// as it really is if that differs.
+    fn locations(&self, path: &str) -> Result<Vec<String>>;
+
+    /// At least the first few names in the folder at such a `location`. There are none if it does not exist, or if this
+    /// worker may not look at it. An error names `path`, for whose sake it is looked at.
+    fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>>;
 
     /// Pins listed files to their contents. A store whose [`Stat`] does that already gives them as they are.
     fn digest(&self, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>>;
@@ -87,6 +92,8 @@ pub(crate) enum Found {
 pub(crate) struct Entry {
     pub name: String,
     pub is_folder: bool,
+    /// Why it could never be read as a data file, as the rest of a sentence.
+    pub flaw: Option<&'static str>,
 }
 
 /// What a listing says about a file.

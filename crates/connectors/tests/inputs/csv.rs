@@ -1,3 +1,4 @@
+use arrow::array::{Decimal128Array, TimestampMillisecondArray};
 use baton_connectors::split;
 
 use crate::*;
@@ -62,6 +63,7 @@ fn a_malformed_file_is_refused() {
     for (contents, cause) in [
         (&b"a,b\n1\n"[..], "byte 4 has 1 fields"),
         (b"a,b\n1,\"open\n2,3\n", "never closed"),
+        (b"a,b\n1,\"open\n2,3\n4,\"again\n5,6\n", "byte 4 has text after its closing quote at byte 18"),
         (b"a,b\n\xC3,\xA9\n", "UTF-8"),
         (b"a,a\n1,2\n", "two columns"),
         (b"", "no header"),
@@ -71,14 +73,47 @@ fn a_malformed_file_is_refused() {
     }
 }
 
-#[test]
-fn a_later_batch_must_fit_the_first_ones_types() {
+/// The rows of a stream's second batch, which has this one value.
+fn second_batch(first_name: &str, first: impl AsRef<[u8]>, value: &str) -> Result<Vec<String>, InputError> {
     let data = Data::new();
-    for (batch, contents) in [(1, "a\n1\n"), (2, "a\nx\n")] {
-        data.write(&format!("s/{batch}/p.csv"), contents);
+    data.write(&format!("s/1/{first_name}"), first);
+    data.write("s/2/p.csv", format!("a\n{value}\n"));
+    for batch in [1, 2] {
         data.write(&format!("s/{batch}/_SUCCESS"), "");
     }
     let schema = data.pin("s/{iteration}/").unwrap().schema();
-    let files = pin_batch(data.root(), "s/{iteration}/", 2).unwrap().unwrap();
-    assert_fails(rows(data.root(), &files, &schema, 100), &["s/2/p.csv", "`a` is Int64", "`x`"]);
+    rows(data.root(), &pin_batch(data.root(), "s/{iteration}/", 2).unwrap().unwrap(), &schema, 100)
+}
+
+#[test]
+fn a_later_batch_must_fit_the_first_ones_types() {
+    assert_fails(second_batch("p.csv", "a\n1\n", "x"), &["s/2/p.csv", "`a` is Int64", "`x`"]);
+    for first in ["a\n1\n", "a\n1.5\n", "a\n99999999999999999999\n"] {
+        for value in ["01234", "+4420", "-007"] {
+            assert_fails(second_batch("p.csv", first, value), &["s/2/p.csv", "byte 2", value]);
+        }
+        assert!(second_batch("p.csv", first, "-1234").unwrap()[0].starts_with("-1234"));
+    }
+}
+
+#[test]
+fn a_csv_batch_is_not_cast_to_the_types_of_a_parquet_one() {
+    let amount: ArrayRef = Arc::new(Decimal128Array::from(vec![125]).with_precision_and_scale(10, 2).unwrap());
+    let filed: ArrayRef = Arc::new(TimestampMillisecondArray::from(vec![0]));
+    for (first, value) in
+        [(amount, "1.239"), (filed.clone(), "2024-01-01T00:00:00.123456"), (filed, "2024-01-01T00:00:00+02:00")]
+    {
+        let first = encode(&[("a", first)], None);
+        assert_fails(second_batch("p.parquet", &first, value), &["s/2/p.csv", "byte 2", value]);
+        assert_eq!(second_batch("p.parquet", &first, "").unwrap(), ["NULL"]);
+    }
+}
+
+#[test]
+fn a_value_that_its_type_would_cut_is_text() {
+    let data = Data::new();
+    for value in ["12E-345", "12E345", "2024-01-01T00:00:00.1234567891", "2016-12-31T23:59:60"] {
+        data.write("t.csv", format!("a\n{value}\n"));
+        assert_eq!(data.rows("t.csv", 100).unwrap(), [value]);
+    }
 }

@@ -94,6 +94,33 @@ fn a_folder_inside_a_table_is_refused_but_a_named_file_is_not() {
 }
 
 #[test]
+fn a_folder_inside_a_table_is_refused_by_whatever_way_it_is_reached() {
+    let data = Data::new();
+    data.write("days/2/_delta_log/0.json", "");
+    data.write("days/2/y=1/_SUCCESS", "");
+    let partition = data.write("days/2/y=1/a.csv", "a\n1\n").with_file_name("");
+    std::os::unix::fs::symlink(&partition, data.0.path().join("current")).unwrap();
+    assert_fails(data.pin("current/"), &["inside `2/`", "Delta"]);
+    assert_fails(pin(partition.to_str().unwrap(), "./"), &["inside `2/`", "Delta"]);
+    assert_fails(pin_batch(data.root(), "days/{iteration}/y=1/", 2), &["inside `2/`", "Delta"]);
+}
+
+#[test]
+fn a_name_that_can_never_be_read_is_the_inputs_fault() {
+    use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+    let data = Data::new();
+    let folder = data.write("s/1/_SUCCESS", "").with_file_name("");
+    let error = || pin_batch(data.root(), "s/{iteration}", 1).unwrap_err();
+    for (target, is_certain) in [("gone.csv", true), ("../not-mounted/a.csv", false)] {
+        std::os::unix::fs::symlink(target, folder.join("link.csv")).unwrap();
+        assert_eq!(error().is_local(), !is_certain, "{}", error());
+        fs::remove_file(folder.join("link.csv")).unwrap();
+    }
+    fs::write(folder.join(OsStr::from_bytes(b"sch\xE4den.csv")), "a\n1\n").unwrap();
+    assert!(!error().is_local() && error().to_string().contains("not UTF-8"), "{}", error());
+}
+
+#[test]
 fn a_symbolic_link_counts_as_what_it_leads_to() {
     let data = Data::new();
     data.write("elsewhere/b.csv", "a\n2\n");

@@ -1,13 +1,14 @@
 use ::parquet::{
     basic::{Compression, Encoding},
-    file::properties::WriterVersion,
+    file::{metadata::ParquetMetaDataReader, properties::WriterVersion},
 };
 use arrow::{
     array::{
-        Decimal128Array, DictionaryArray, Int32Array, LargeListArray, LargeStringArray, NullArray, StringArray,
-        TimestampMillisecondArray,
+        Decimal128Array, DictionaryArray, Int32Array, LargeListArray, LargeStringArray, ListArray, NullArray,
+        StringArray, StructArray, TimestampMillisecondArray,
     },
-    datatypes::{DataType, Int8Type, Int32Type},
+    buffer::OffsetBuffer,
+    datatypes::{DataType, Field, Int8Type, Int32Type},
 };
 
 use crate::*;
@@ -201,4 +202,60 @@ fn damage_anywhere_gives_rows_or_an_error_that_names_the_file() {
         data.write("t.parquet", &whole[..position]);
         assert_fails(data.pin("t.parquet"), &["t.parquet", "damaged"]);
     }
+}
+
+#[test]
+fn a_wrong_count_in_a_pages_header_is_found_however_the_file_is_cut() {
+    // The count 101 as a field of a header: Thrift's compact type, and the zigzag varint.
+    const COUNT: [u8; 3] = [0x15, 0xCA, 0x01];
+    let data = Data::new();
+    data.write("s/1/_SUCCESS", "");
+    let lists = LargeListArray::from_iter_primitive::<Int32Type, _, _>((0..1000).map(|id| Some([Some(id % 7)])));
+    for column in [longs((0..1000).map(|id| id * id % 13)), Arc::new(lists)] {
+        let field = Field::new("a", column.data_type().clone(), false);
+        let batch =
+            RecordBatch::try_new(Arc::new(arrow::datatypes::Schema::new([Arc::new(field)])), vec![column]).unwrap();
+        for (version, counts) in [(WriterVersion::PARQUET_1_0, 1), (WriterVersion::PARQUET_2_0, 2)] {
+            let properties = WriterProperties::builder().set_writer_version(version);
+            let properties = properties.set_write_batch_size(101).set_data_page_row_count_limit(101).build();
+            let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+            writer.write(&batch).unwrap();
+            let whole = bytes::Bytes::from(writer.into_inner().unwrap());
+            let footer = ParquetMetaDataReader::new().parse_and_finish(&whole).unwrap();
+            let first_page = footer.row_group(0).column(0).data_page_offset() as usize;
+            let places = (first_page..first_page + 40).filter(|&at| whole[at..].starts_with(&COUNT));
+            let places = Vec::from_iter(places.map(|at| at + 1));
+            assert_eq!(places.len(), counts);
+            for (place, flip) in places.into_iter().flat_map(|place| [0, 0x02, 0x04, 0x08].map(|flip| (place, flip))) {
+                data.write("s/1/t.parquet", [&whole[..place], &[whole[place] ^ flip], &whole[place + 1..]].concat());
+                let files = pin_batch(data.root(), "s/{iteration}", 1).unwrap().unwrap();
+                let schema = data.pin("s/1").unwrap().schema();
+                for pieces in [1, 2, 5] {
+                    match rows(data.root(), &files, &schema, files[0].bytes / pieces) {
+                        rows if flip == 0 => assert!(rows.unwrap() == render(&batch)),
+                        rows => assert_fails(rows, &["s/1/t.parquet", "damaged"]),
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn nested_parts_without_a_type_take_that_of_other_files() {
+    let nested = |items: ArrayRef, notes: ArrayRef| {
+        let field = |name, array: &ArrayRef| Arc::new(Field::new(name, array.data_type().clone(), true));
+        let list = ListArray::new(field("item", &items), OffsetBuffer::from_lengths([items.len()]), items, None);
+        let record = StructArray::from(vec![(field("id", &longs([])), longs([1])), (field("note", &notes), notes)]);
+        encode(&[("codes", Arc::new(list)), ("record", Arc::new(record))], None)
+    };
+    let (data, nulls) = (Data::new(), |rows| Arc::new(NullArray::new(rows)));
+    data.write("t/0.parquet", nested(nulls(0), longs([5])));
+    assert_eq!(types(&data.pin("t").unwrap())[0], "List(Utf8)");
+    data.write("t/1.parquet", nested(longs([7]), nulls(1)));
+    data.write("t/2.parquet", nested(nulls(1), nulls(1)));
+    let wanted = ["[]|{id: 1, note: 5}", "[7]|{id: 1, note: NULL}", "[NULL]|{id: 1, note: NULL}"];
+    assert_eq!(data.rows("t", 1 << 20).unwrap(), wanted);
+    data.write("t/3.parquet", nested(Arc::new(Int32Array::from(vec![7])), nulls(1)));
+    assert_fails(data.pin("t"), &["t/3.parquet", "`codes` is List(Int32), not List(Int64)"]);
 }

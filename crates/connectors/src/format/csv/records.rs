@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use csv_core::ReadRecordResult;
 
+use super::quoting::Quoting;
 use crate::{InputError, error::Result, format::columns::MAX_COLUMNS, store::OpenFile};
 
 const BLOCK_BYTES: u64 = 128 << 10;
@@ -115,13 +116,17 @@ impl Records {
     /// Reads one record and its line break, and counts its fields.
     fn parse(&mut self) -> Result<usize> {
         self.start = self.offset;
-        let (mut written, mut fields) = (0, 0);
+        let (mut written, mut fields, mut quoting) = (0, 0, Quoting::FieldStart);
         loop {
             // The last line may lack its line break. If one does not end the record, a quote is still open.
             let is_at_end = self.peek()?.is_none();
             let input = if is_at_end { b"\n" } else { &self.ahead[..] };
             let (result, read, wrote, ended) =
                 self.parser.read_record(input, &mut self.text[written..], &mut self.ends[fields..]);
+            quoting = quoting.after(&input[..read]).map_err(|at| {
+                let quote = self.offset + at as u64 - 1;
+                self.damaged(format!("has text after its closing quote at byte {quote}; was a quote left open?"))
+            })?;
             let ends_with_return = input[..read].last() == Some(&b'\r');
             self.consume(if is_at_end { 0 } else { read });
             (written, fields) = (written + wrote, fields + ended);

@@ -2,11 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{ArrayRef, RecordBatch},
-    compute::{CastOptions, cast_with_options},
-    datatypes::{DataType, Field},
-};
+use arrow::array::RecordBatch;
 
 use super::{
     records::{MAX_RECORD_BYTES, Records},
@@ -54,15 +50,6 @@ impl Rows {
             format!("`{name}` is {data_type}, but the row at byte {start} has `{text:.60}`"),
         )
     }
-
-    fn finish(&self, builder: Builder, field: &Field) -> Result<ArrayRef> {
-        let array = builder.finish();
-        if [array.data_type(), &DataType::Utf8].contains(&field.data_type()) {
-            return Ok(array);
-        }
-        cast_with_options(&array, field.data_type(), &CastOptions { safe: false, ..Default::default() })
-            .map_err(|error| InputError::columns(&self.path, format!("in `{}`: {error}", field.name())))
-    }
 }
 
 impl Decoder for Rows {
@@ -84,7 +71,7 @@ impl Decoder for Rows {
         }
         let mut arrays = vec![None; schema.fields().len()];
         for (column, builder) in builders.into_iter().flatten() {
-            arrays[column] = Some(self.finish(builder, schema.field(column))?);
+            arrays[column] = Some(builder.finish());
         }
         let arrays = self.wanted.columns.iter().filter_map(|&column| arrays[column].clone()).collect();
         Ok((rows > 0).then(|| columns::batch(schema, &self.wanted.columns, arrays, rows)))

@@ -1,11 +1,14 @@
 //! The types of CSV columns, and how text becomes a value of each.
+//!
+//! Each type has one function that reads a text exactly, or not at all. The survey and the decoder both go by it, so a
+//! stream's later batch, which has no survey, is held to the same standard as the first.
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{
         ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder, Int64Builder, StringViewBuilder,
-        TimestampMicrosecondBuilder, TimestampNanosecondBuilder, timezone::Tz,
+        TimestampMicrosecondBuilder, TimestampNanosecondBuilder, new_null_array, timezone::Tz,
     },
     compute::kernels::cast_utils::{Parser, string_to_datetime},
     datatypes::{DataType, Date32Type, TimeUnit},
@@ -65,14 +68,11 @@ impl Candidates {
 }
 
 fn fitting(text: &str) -> u16 {
-    let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
-    // A postcode such as 01234 would lose its zero as a number.
-    let is_number = !matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..] | []);
-    if is_number && text.parse::<i64>().is_ok() {
+    if integer(text).is_some() {
         INTEGER | DECIMAL | DIGITS | FLOAT
-    } else if is_number && unsigned.iter().all(u8::is_ascii_digit) {
+    } else if magnitude(text).is_some_and(|digits| digits.iter().all(u8::is_ascii_digit)) {
         DIGITS | decimal(text).map_or(0, |_| DECIMAL) | float(text).map_or(0, |_| FLOAT)
-    } else if is_number && float(text).is_some() {
+    } else if float(text).is_some() {
         FLOAT
     } else if boolean(text).is_some() {
         BOOLEAN
@@ -85,13 +85,27 @@ fn fitting(text: &str) -> u16 {
     }
 }
 
+/// The text without its minus sign, if it begins as a number may. A postcode such as 01234 would lose its zero.
+fn magnitude(text: &str) -> Option<&[u8]> {
+    let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    (!matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..] | [])).then_some(unsigned)
+}
+
+fn integer(text: &str) -> Option<i64> {
+    magnitude(text).and(text.parse().ok())
+}
+
 fn decimal(text: &str) -> Option<i128> {
+    magnitude(text)?;
     text.parse().ok().filter(|number: &i128| number.unsigned_abs() < 10_u128.pow(DECIMAL_DIGITS.into()))
 }
 
-/// A code such as 12E345 is not a way to write infinity.
+/// A code such as 12E345 is not a way to write infinity, nor is 12E-345 a way to write zero.
 fn float(text: &str) -> Option<f64> {
-    text.parse().ok().filter(|number: &f64| number.is_finite() || !text.ends_with(|last: char| last.is_ascii_digit()))
+    let mut mantissa = magnitude(text)?.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+    let number: f64 = text.parse().ok()?;
+    let is_lost = (number == 0.0 || number.is_infinite()) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
+    (!is_lost).then_some(number)
 }
 
 fn boolean(text: &str) -> Option<bool> {
@@ -114,6 +128,12 @@ impl Timestamp {
         static UTC: LazyLock<Tz> = LazyLock::new(|| "+00:00".parse().expect("it is an offset"));
         let instant = string_to_datetime(&*UTC, text).ok()?;
         let time = text.get("2024-01-01T".len()..).unwrap_or_default();
+        // Arrow drops what is finer than a nanosecond, and takes a leap second for the second after it.
+        let fraction = time.split_once('.').map_or("", |(_, fraction)| fraction);
+        let is_too_fine = fraction.bytes().take_while(u8::is_ascii_digit).skip(9).any(|digit| digit != b'0');
+        if is_too_fine || instant.timestamp_subsec_nanos() >= 1_000_000_000 {
+            return None;
+        }
         Some(Self {
             microseconds: (instant.timestamp_subsec_nanos() % 1000 == 0).then(|| instant.timestamp_micros()),
             nanoseconds: instant.timestamp_nanos_opt(),
@@ -142,8 +162,12 @@ pub(super) enum Builder {
         builder: TimestampNanosecondBuilder,
         is_zoned: bool,
     },
-    /// Also for the types that only a stream which began with Parquet files has. They are cast afterwards.
     Text(StringViewBuilder),
+    /// A type that no CSV column has, in a stream that began with Parquet files. Only an empty field fits it.
+    Other {
+        data_type: DataType,
+        rows: usize,
+    },
 }
 
 impl Builder {
@@ -164,7 +188,8 @@ impl Builder {
                 builder: TimestampNanosecondBuilder::new().with_timezone_opt(zone.clone()),
                 is_zoned: zone.is_some(),
             },
-            _ => Self::Text(Default::default()),
+            DataType::Utf8 => Self::Text(Default::default()),
+            _ => Self::Other { data_type: data_type.clone(), rows: 0 },
         }
     }
 
@@ -175,7 +200,7 @@ impl Builder {
         }
         match self {
             Self::Boolean(builder) => builder.append_option(value(field, boolean)?),
-            Self::Integer(builder) => builder.append_option(value(field, |text| text.parse().ok())?),
+            Self::Integer(builder) => builder.append_option(value(field, integer)?),
             Self::Decimal(builder) => builder.append_option(value(field, decimal)?),
             Self::Float(builder) => builder.append_option(value(field, float)?),
             Self::Date(builder) => builder.append_option(value(field, date)?),
@@ -186,6 +211,7 @@ impl Builder {
                 builder.append_option(value(field, |text| Timestamp::parse_for(text, *is_zoned)?.nanoseconds)?);
             }
             Self::Text(builder) => builder.append_option(Some(field).filter(|text| !text.is_empty())),
+            Self::Other { rows, .. } => *rows += field.is_empty().then_some(1)?,
         }
         Some(())
     }
@@ -200,6 +226,7 @@ impl Builder {
             Self::Microseconds { mut builder, .. } => Arc::new(builder.finish()),
             Self::Nanoseconds { mut builder, .. } => Arc::new(builder.finish()),
             Self::Text(mut builder) => Arc::new(builder.finish()),
+            Self::Other { data_type, rows } => new_null_array(&data_type, rows),
         }
     }
 }

@@ -13,6 +13,7 @@ use parquet::{
 
 use super::{
     fetch::{Fetch, Fetched, Stream},
+    page_counts::PageCounts,
     screen::{Header, Screen},
 };
 use crate::{InputError, error::Result, store::OpenFile};
@@ -34,15 +35,25 @@ struct Shared {
     /// `None` where any page may be decoded.
     screen: Option<Mutex<Screen>>,
     latest_page_bytes: Mutex<Option<u64>>,
+    /// For each chunk that is decoded.
+    page_counts: Mutex<Vec<PageCounts>>,
 }
 
 impl Chunks {
     /// Waits for the chunks that are read whole.
-    pub fn new(file: Arc<OpenFile>, fetch: Fetch, screen: Option<Screen>) -> Result<Self> {
+    pub fn new(file: Arc<OpenFile>, fetch: Fetch, screen: Option<Screen>, counts: Vec<PageCounts>) -> Result<Self> {
         let (fetched, streams) = fetch.finish(&file)?;
         let (streams, screen) = (Mutex::new(streams), screen.map(Mutex::new));
         let (failure, latest_page_bytes) = Default::default();
-        Ok(Self(Arc::new(Shared { file, fetched, streams, failure, screen, latest_page_bytes })))
+        Ok(Self(Arc::new(Shared {
+            file,
+            fetched,
+            streams,
+            failure,
+            screen,
+            latest_page_bytes,
+            page_counts: counts.into(),
+        })))
     }
 
     /// Runs the library for one batch. Gives `None` if it came to a page that must be decoded in a sandbox.
@@ -55,6 +66,11 @@ impl Chunks {
     /// What the latest page takes uncompressed by its header, if that was understood.
     pub fn latest_page_bytes(&self) -> Option<u64> {
         *self.0.latest_page_bytes.lock()
+    }
+
+    /// What the pages' headers have said so far.
+    pub fn page_counts(&self) -> Vec<PageCounts> {
+        self.0.page_counts.lock().clone()
     }
 
     /// Whether a read has failed.
@@ -132,7 +148,13 @@ impl Read for Cursor {
             self.next += self.ahead.len() as u64;
         }
         if let Some(offset) = self.unscreened.take() {
-            let header = Header::read(&mut self.clone());
+            let mut after = self.clone();
+            let header = Header::read(&mut after);
+            if let Some(header) = &header
+                && let Some(counts) = self.chunks.0.page_counts.lock().iter_mut().find(|it| it.is_next(offset))
+            {
+                counts.add_page(header, after.next - after.ahead.len() as u64);
+            }
             *self.chunks.0.latest_page_bytes.lock() = header.as_ref().map(|header| header.uncompressed_bytes);
             if self.chunks.0.screen.as_ref().is_some_and(|screen| !screen.lock().admits(offset, header)) {
                 return Err(io::Error::other("this page is for a sandbox"));

@@ -11,6 +11,7 @@ use parquet::{
         ProjectionMask,
         arrow_reader::{
             ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+            RowSelectionPolicy, RowSelector,
         },
     },
     basic::Encoding,
@@ -23,6 +24,7 @@ use super::{
     fetch::Fetch,
     flat::{self, FlatColumn},
     footer::Footer,
+    page_counts::PageCounts,
     screen::{self, Screen},
 };
 use crate::{InputError, error::Result, store::OpenFile};
@@ -39,6 +41,8 @@ pub(super) struct Reading {
     fields: Vec<FieldRef>,
     /// For each decoded column, its position in the file, and its leaf if it is for a [`FlatColumn`].
     columns: Vec<(usize, Option<usize>)>,
+    /// All the leaves of those columns.
+    leaves: Vec<usize>,
     screen: Option<Screen>,
     pub fetch: Fetch,
 }
@@ -47,7 +51,8 @@ pub(super) struct Reading {
 pub(super) struct Group {
     /// What is left of it.
     pub span: Span,
-    ends_group: bool,
+    /// If the span ends with its row group, the chunks that are decoded.
+    ending_chunks: Option<Vec<ColumnChunkMetaData>>,
     chunks: Chunks,
     library: ParquetRecordBatchReader,
     /// For each decoded column. The library has those that are `None`.
@@ -72,15 +77,16 @@ impl Reading {
         positions: &[usize],
         may_be_flat: bool,
     ) -> Result<Option<Self>> {
-        let leaves = footer.metadata.file_metadata().schema_descr();
+        let schema = footer.metadata.file_metadata().schema_descr();
         let mut fields: Vec<FieldRef> = footer.decoded.fields().to_vec();
         let mut columns = Vec::from_iter(positions.iter().map(|&position| (position, None)));
-        let (mut ranges, mut dictionaries) = (Vec::new(), Vec::new());
+        let (mut leaves, mut ranges, mut dictionaries) = (Vec::new(), Vec::new(), Vec::new());
         let mut is_plain = positions.len() <= screen::MOST_COLUMNS;
         for (leaf, chunk) in footer.metadata.row_group(group).columns().iter().enumerate() {
-            let position = leaves.get_column_root_idx(leaf);
+            let position = schema.get_column_root_idx(leaf);
             let Ok(place) = positions.binary_search(&position) else { continue };
             let ((start, length), decoded) = (chunk.byte_range(), footer.decoded.field(position).data_type());
+            leaves.push(leaf);
             ranges.push(start..start.saturating_add(length));
             is_plain &= screen::is_plain(chunk, decoded);
             if decoded == &DataType::Utf8 {
@@ -96,13 +102,15 @@ impl Reading {
         if screen.is_some() && !is_plain {
             return Ok(None);
         }
-        Ok(Some(Self { fields, columns, screen, fetch: Fetch::start(file, ranges)? }))
+        Ok(Some(Self { fields, columns, leaves, screen, fetch: Fetch::start(file, ranges)? }))
     }
 
     /// Waits for the first bytes.
     pub fn open(self, file: &Arc<OpenFile>, footer: &Footer, span: Span, batch_rows: usize) -> Result<Group> {
-        let (metadata, chunks) = (&footer.metadata, Chunks::new(file.clone(), self.fetch, self.screen)?);
-        let group = metadata.row_group(span.group);
+        let (metadata, group) = (&footer.metadata, footer.metadata.row_group(span.group));
+        let decoded = self.leaves.iter().map(|&leaf| group.column(leaf));
+        let chunks =
+            Chunks::new(file.clone(), self.fetch, self.screen, decoded.clone().map(PageCounts::new).collect())?;
         let open = |leaf| flat::open(&chunks, group.column(leaf), span.rows.start as usize);
         let flat = Vec::from_iter(self.columns.iter().map(|(_, leaf)| leaf.and_then(open)));
         let others = self.columns.iter().zip(&flat).filter(|(_, own)| own.is_none()).map(|(column, _)| column.0);
@@ -115,10 +123,15 @@ impl Reading {
             .with_batch_size(batch_rows);
         let (rows, ends_group) = (span.rows.end - span.rows.start, span.rows.end == group.num_rows() as u64);
         if rows < group.num_rows() as u64 {
-            builder = builder.with_offset(span.rows.start as usize).with_limit(rows as usize);
+            // At the group's end one more row is asked for, so that a column which has too many shows it.
+            let selected = RowSelector::select(rows as usize + usize::from(ends_group));
+            let selection = vec![RowSelector::skip(span.rows.start as usize), selected];
+            builder =
+                builder.with_row_selection(selection.into()).with_row_selection_policy(RowSelectionPolicy::Selectors);
         }
         let library = builder.build().map_err(|error| chunks.explain(error))?;
-        Ok(Group { span, ends_group, chunks, library, flat })
+        let ending_chunks = ends_group.then(|| decoded.cloned().collect());
+        Ok(Group { span, ending_chunks, chunks, library, flat })
     }
 }
 
@@ -139,15 +152,39 @@ impl Group {
         let batch = self.library.next().transpose().map_err(|error| self.explain(error))?;
         let rows_left = self.span.rows.end - self.span.rows.start;
         let batch = batch.filter(|batch| (1..=rows_left).contains(&(batch.num_rows() as u64)));
-        let batch = batch.ok_or_else(|| self.explain("a row group has other rows than the footer says"))?;
+        let batch = batch.ok_or_else(|| self.other_rows())?;
         let (rows, mut others) = (batch.num_rows(), batch.columns().iter());
-        let is_last = self.ends_group && rows as u64 == rows_left;
+        let is_last = self.ending_chunks.is_some() && rows as u64 == rows_left;
         let column = |own: &mut Option<Box<dyn FlatColumn>>| match own {
             Some(own) => own.read(rows).filter(|_| !is_last || own.is_between_pages()).map(|array| (array, true)),
             None => Some((others.next().expect("the library has the other columns").clone(), false)),
         };
         let columns: Option<_> = self.flat.iter_mut().map(column).collect();
-        Ok(columns.map_or(Decoded::Unusual, |columns| Decoded::Rows(rows, columns)))
+        let Some(columns) = columns else { return Ok(Decoded::Unusual) };
+        if is_last {
+            self.check_end()?;
+        }
+        Ok(Decoded::Rows(rows, columns))
+    }
+
+    /// The row group's last row has been decoded, so every column must end here.
+    fn check_end(&mut self) -> Result<()> {
+        if self.library.next().transpose().map_err(|error| self.explain(error))?.is_some() {
+            return Err(self.other_rows());
+        }
+        for (chunk, counts) in self.ending_chunks.iter().flatten().zip(self.chunks.page_counts()) {
+            if !counts.agree_with(&self.chunks, chunk, self.span.rows.end).map_err(|error| self.explain(error))? {
+                let (column, group) = (chunk.column_path().string(), self.span.group);
+                return Err(self.explain(format!(
+                    "in row group {group}, the pages of `{column}` have other counts than the footer"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn other_rows(&self) -> InputError {
+        self.explain(format!("row group {} has other rows than the footer says", self.span.group))
     }
 
     /// See [`Chunks::explain`].

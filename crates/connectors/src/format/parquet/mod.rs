@@ -7,6 +7,7 @@ mod fetch;
 mod flat;
 mod footer;
 mod group;
+mod page_counts;
 mod rows;
 mod screen;
 mod types;

@@ -28,6 +28,7 @@ const ENTRY_BYTES: u64 = 32;
 const LEAST_PAGE_BYTES: u64 = 1 << 10;
 
 const DICTIONARY_PAGE: u64 = 2;
+const DATA_PAGE_V2: u64 = 3;
 /// PLAIN_DICTIONARY and RLE_DICTIONARY.
 const DICTIONARY_ENCODINGS: [u64; 2] = [2, 8];
 /// PLAIN, RLE, DELTA_BINARY_PACKED and BYTE_STREAM_SPLIT, which are decoded a value at a time.
@@ -77,7 +78,8 @@ impl Screen {
             _ if DICTIONARY_ENCODINGS.contains(&header.encoding) => (true, 0),
             _ => (STREAMING_ENCODINGS.contains(&header.encoding) && dictionaries.next().is_none(), 0),
         };
-        let bytes = LEAST_PAGE_BYTES.max(header.bytes + entries * ENTRY_BYTES);
+        let bytes =
+            LEAST_PAGE_BYTES.max(header.uncompressed_bytes.max(header.compressed_bytes) + entries * ENTRY_BYTES);
         self.batch_bytes += bytes;
         is_expected && self.batch_bytes <= MOST_BATCH_BYTES && bytes * self.columns <= MOST_OPEN_BYTES
     }
@@ -86,10 +88,11 @@ impl Screen {
 /// What matters of a page's header. The library does not give its own reading of it until the page is in memory.
 pub(super) struct Header {
     kind: u64,
-    /// Compressed or not, whichever is more.
-    bytes: u64,
     pub uncompressed_bytes: u64,
-    values: u64,
+    pub compressed_bytes: u64,
+    pub values: u64,
+    /// Only a data page of version 2 says.
+    pub rows: Option<u64>,
     encoding: u64,
 }
 
@@ -128,11 +131,24 @@ impl Header {
         let (values, encoding) = match kind {
             0 => (51, 52),
             DICTIONARY_PAGE => (71, 72),
-            3 => (81, 84),
+            DATA_PAGE_V2 => (81, 84),
             _ => return None,
         };
-        let (uncompressed_bytes, bytes) = (number(2)?, number(2)?.max(number(3)?));
-        Some(Self { kind, bytes, uncompressed_bytes, values: number(values)?, encoding: number(encoding)? })
+        let (uncompressed_bytes, compressed_bytes) = (number(2)?, number(3)?);
+        let rows = if kind == DATA_PAGE_V2 { Some(number(83)?) } else { None };
+        Some(Self {
+            kind,
+            uncompressed_bytes,
+            compressed_bytes,
+            values: number(values)?,
+            rows,
+            encoding: number(encoding)?,
+        })
+    }
+
+    /// Whether its values are those of rows, and not the entries of a dictionary.
+    pub fn is_data(&self) -> bool {
+        self.kind != DICTIONARY_PAGE
     }
 }
 
@@ -179,7 +195,8 @@ fn byte(input: &mut impl Read) -> Option<u8> {
 #[test]
 fn a_batch_of_endless_empty_pages_goes_to_a_sandbox() {
     let mut screen = Screen::new(1, Vec::new());
-    let empty = || Some(Header { kind: 0, bytes: 0, uncompressed_bytes: 0, values: 0, encoding: 0 });
+    let empty =
+        || Some(Header { kind: 0, uncompressed_bytes: 0, compressed_bytes: 0, values: 0, rows: None, encoding: 0 });
     assert!(screen.admits(0, empty()));
     assert!(!(1..1_000_000).all(|offset| screen.admits(offset, empty())));
 }

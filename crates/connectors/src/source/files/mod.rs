@@ -26,7 +26,7 @@ impl<S: Store> Source for Files<S> {
         let first = path.replace(ITERATION, "1");
         let files = if path.contains(ITERATION) {
             let missing = "has no _SUCCESS file; a stream's first batch must be there at submission";
-            self.list_batch(path, 1)?.ok_or_else(|| InputError::missing(&first, missing))?
+            self.batch_at(&inside(&first)?)?.ok_or_else(|| InputError::missing(&first, missing))?
         } else {
             self.files_at(&inside(path)?)?
         };
@@ -38,14 +38,21 @@ impl<S: Store> Source for Files<S> {
             }
             // Whoever names one file means that file, wherever it is.
             Some(file) if file.path == place => {}
-            Some(_) => self.check_outside_tables(&place)?,
+            Some(_) => self.check_outside_tables(&place, "")?,
         }
         Ok(files)
     }
 
     fn list_batch(&self, path: &str, iteration: u64) -> Result<Option<Vec<File>>> {
         let batch = inside(&path.replace(ITERATION, &iteration.to_string()))?;
-        self.0.exists(&join(&batch, "_SUCCESS"))?.then(|| self.files_at(&batch)).transpose()
+        let Some(files) = self.batch_at(&batch)? else { return Ok(None) };
+        // Each look at a bucket is a request. It has no links, and the submission has looked at all that the batches share.
+        let shared = match path.split_once(ITERATION).filter(|_| self.0.is_remote()) {
+            Some((shared, _)) => self.0.locations(&inside(shared)?)?.concat(),
+            None => String::new(),
+        };
+        self.check_outside_tables(&batch, &shared)?;
+        Ok(Some(files))
     }
 
     fn survey(&self, path: &str, files: &mut [File]) -> Result<Survey> {
@@ -81,22 +88,39 @@ impl<S: Store> Files<S> {
     }
 
     /// Refuses a folder that lies inside a table with a log, such as one of its partitions. It may hold dead files too.
-    fn check_outside_tables(&self, path: &str) -> Result<()> {
-        let mut inner = path;
-        while !inner.is_empty() {
-            let (outer, name) = inner.rsplit_once('/').unwrap_or(("", inner));
-            let refusal = |table| names::table_refusal(path, &format!("is inside `{outer}/`, which is {table}"));
-            for (log, table) in names::LOGS {
-                if !self.0.some_names_in(&join(outer, log))?.is_empty() {
-                    return Err(refusal(table));
+    /// The table may be above the data root, or at the other end of a link. The folders that `checked` is in are passed over.
+    fn check_outside_tables(&self, path: &str, checked: &str) -> Result<()> {
+        for location in self.0.locations(path)? {
+            let mut inner = location.as_str();
+            while !inner.is_empty() {
+                let (outer, name) = inner.rsplit_once('/').unwrap_or(("", inner));
+                if !checked.is_empty() && checked.starts_with(outer) {
+                    break;
+                } else if let Some(table) = self.table_at(path, outer, name)? {
+                    // What is above the data root is not for everyone to know, and may differ between machines.
+                    let folder = outer.rsplit_once('/').map_or(outer, |(_, folder)| folder);
+                    return Err(names::table_refusal(path, &format!("is inside `{folder}/`, which is {table}")));
                 }
+                inner = outer;
             }
-            let is_icebergs = |name: &String| name.ends_with(".metadata.json") || name.ends_with(".avro");
-            if name == "data" && self.0.some_names_in(&join(outer, "metadata"))?.iter().any(is_icebergs) {
-                return Err(refusal(names::ICEBERG));
-            }
-            inner = outer;
         }
         Ok(())
+    }
+
+    /// The kind of table that is at `location`, if its folder `child` holds data of that table.
+    fn table_at(&self, path: &str, location: &str, child: &str) -> Result<Option<&'static str>> {
+        let names_in = |folder| self.0.some_names_at(path, &join(location, folder));
+        for (log, table) in names::LOGS {
+            if !names_in(log)?.is_empty() {
+                return Ok(Some(table));
+            }
+        }
+        let is_icebergs = |name: &String| name.ends_with(".metadata.json") || name.ends_with(".avro");
+        Ok((child == "data" && names_in("metadata")?.iter().any(is_icebergs)).then_some(names::ICEBERG))
+    }
+
+    /// The files of a batch, if it is complete.
+    fn batch_at(&self, batch: &str) -> Result<Option<Vec<File>>> {
+        self.0.exists(&join(batch, "_SUCCESS"))?.then(|| self.files_at(batch)).transpose()
     }
 }

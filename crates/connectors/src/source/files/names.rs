@@ -27,7 +27,11 @@ pub(super) fn data_files(path: &str, mut entries: Vec<Entry>) -> Result<Vec<Stri
     let (mut files, mut formats) = (Vec::new(), BTreeSet::new());
     for entry in &entries {
         if let Some(format) = format_of_entry(entry).map_err(|why| InputError::path(path, format!("holds {why}")))? {
-            files.push(join(path, &entry.name));
+            let file = join(path, &entry.name);
+            if let Some(flaw) = entry.flaw {
+                return Err(InputError::path(&file, flaw));
+            }
+            files.push(file);
             formats.insert(format.name());
         }
     }
@@ -57,7 +61,7 @@ pub(crate) fn join(folder: &str, name: &str) -> String {
     if folder.is_empty() || name.is_empty() { format!("{folder}{name}") } else { format!("{folder}/{name}") }
 }
 
-fn table_format(Entry { name, is_folder }: &Entry) -> Option<&'static str> {
+fn table_format(Entry { name, is_folder, .. }: &Entry) -> Option<&'static str> {
     match name.as_str() {
         "metadata" if *is_folder => Some(ICEBERG),
         name if name.starts_with("_committed_") => Some("a table under Databricks' commit protocol"),
@@ -66,7 +70,7 @@ fn table_format(Entry { name, is_folder }: &Entry) -> Option<&'static str> {
 }
 
 /// `None` for what holds no rows. An error completes the sentence "the folder holds ...".
-fn format_of_entry(Entry { name, is_folder }: &Entry) -> Result<Option<&'static dyn Format>, String> {
+fn format_of_entry(Entry { name, is_folder, .. }: &Entry) -> Result<Option<&'static dyn Format>, String> {
     // macOS keeps a file's attributes in `._NAME`.
     let (format, is_hidden) = (format::of(name).filter(|_| !name.starts_with("._")), name.starts_with(['_', '.']));
     let refusal = match name {

@@ -1,7 +1,8 @@
 //! Spares a warm run from reading a large input only to learn that it has not changed.
 //!
 //! This is the one place that trusts a file system: a file whose stamp is the same is taken to have the same contents.
-//! If that is ever wrong, a new run is pinned to the old contents. Readers still accept no other bytes.
+//! After a write through a memory mapping that can be wrong, and a new run is then pinned to the old contents. So it is
+//! used only if the operator asks for it.
 
 use std::{
     collections::BTreeMap,

@@ -73,12 +73,32 @@ impl Store for Folder {
         })
     }
 
-    fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
-        match entries(&self.0, path)? {
-            Ok(entries) => Ok(entries.into_iter().map(|entry| entry.name).collect()),
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(Vec::new()),
-            Err(error) => Err(InputError::io(path, error)),
-        }
+    fn locations(&self, path: &str) -> Result<Vec<String>> {
+        mount::call(&self.0, path, 0, |root, path| {
+            let both = [std::path::absolute(root.join(path)), fs::canonicalize(root.join(path))];
+            let text = |location: PathBuf| location.to_string_lossy().trim_matches('/').to_owned();
+            let locations = both.into_iter().map(|location| location.map(text)).collect::<io::Result<Vec<_>>>();
+            let mut locations = locations.map_err(|error| InputError::io(path, error))?;
+            locations.dedup();
+            Ok(locations)
+        })
+    }
+
+    fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>> {
+        use ErrorKind::*;
+        let folder = Path::new("/").join(location);
+        mount::call(&self.0, path, 0, move |_, path| {
+            // A table may begin above the allowed roots. But a link must not tell of what else is outside them.
+            let entries = fs::symlink_metadata(&folder).and_then(|found| match found.is_symlink() {
+                true => confine::with(folder, entries_in),
+                false => entries_in(folder),
+            });
+            match entries {
+                Ok(entries) => Ok(entries.into_iter().map(|entry| entry.name).collect()),
+                Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(Vec::new()),
+                Err(error) => Err(InputError::io(path, error)),
+            }
+        })
     }
 
     fn digest(&self, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>> {
@@ -113,7 +133,6 @@ pub(crate) fn on_one_helper<T: Send + 'static>(
 /// The error for a pinned file that is not there. A mount point with nothing mounted on it is empty or absent, so the
 /// file counts as removed only if the nearest folder above it has other things in it.
 fn absence(root: &Path, path: &str) -> InputError {
-    let has_entries = |folder: PathBuf| Ok(fs::read_dir(folder)?.next().is_some());
     let nearest = Path::new(path).ancestors().skip(1).find_map(|it| confine::with(root.join(it), has_entries).ok());
     match nearest {
         Some(true) => InputError::changed(path, 0, format!("it is no longer in {}", root.display())),
@@ -131,9 +150,28 @@ fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
         let entry = entry?;
         let kind = entry.file_type()?;
         let is_folder = kind.is_dir() || (kind.is_symlink() && entry.path().is_dir());
-        Ok(Entry { name: entry.file_name().to_string_lossy().into_owned(), is_folder })
+        let flaw = match entry.file_name().to_str() {
+            None => Some("has a name that is not UTF-8; rename it"),
+            Some(_) if kind.is_symlink() && is_dangling(&entry.path()) => {
+                Some("is a link to a file that does not exist")
+            }
+            Some(_) => None,
+        };
+        Ok(Entry { name: entry.file_name().to_string_lossy().into_owned(), is_folder, flaw })
     };
     fs::read_dir(folder)?.map(entry).collect()
+}
+
+/// Whether a link certainly leads to nothing. If the folder that it leads into is empty or absent, that may be a mount
+/// which only this machine lacks.
+fn is_dangling(link: &Path) -> bool {
+    let is_absent = fs::metadata(link).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+    let folder = || Some(link.parent()?.join(fs::read_link(link).ok()?.parent()?));
+    is_absent && folder().is_some_and(|folder| confine::with(folder, has_entries).unwrap_or(false))
+}
+
+fn has_entries(folder: PathBuf) -> io::Result<bool> {
+    Ok(fs::read_dir(folder)?.next().is_some())
 }
 
 fn stat(root: &Path, path: &str) -> Result<Stat> {

@@ -21,7 +21,7 @@ pub use self::http::{S3Traffic, s3_traffic};
 pub(crate) use self::pending::Pending;
 use self::{object::Object, pending::wait};
 use super::{Coverage, Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
-use crate::{File, InputError, error::Result, file::Revision, source::join};
+use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
 /// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
 const RETRY: RetryConfig = RetryConfig {
@@ -37,8 +37,6 @@ const MAX_BUCKETS: usize = 64;
 pub(crate) struct Prefix {
     bucket: String,
     prefix: String,
-    /// What the latest listing said of its objects.
-    listed: Mutex<BTreeMap<Path, ObjectMeta>>,
 }
 
 impl Prefix {
@@ -49,7 +47,7 @@ impl Prefix {
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
         let is_bucket = bucket.starts_with(char::is_alphanumeric) && bucket.bytes().all(is_plain);
         let prefix = Path::parse(prefix).ok().filter(|_| is_bucket)?;
-        Some(Self { bucket: bucket.into(), prefix: prefix.into(), listed: Mutex::default() })
+        Some(Self { bucket: bucket.into(), prefix: prefix.into() })
     }
 }
 
@@ -72,7 +70,6 @@ impl Store for Prefix {
         })?;
         let files = listing.objects.iter().map(|object| (object.location.clone(), false));
         let keys = Vec::from_iter(files.chain(listing.common_prefixes.into_iter().map(|prefix| (prefix, true))));
-        *self.listed.lock() = listing.objects.into_iter().map(|object| (object.location.clone(), object)).collect();
         if keys.is_empty() {
             let missing =
                 || InputError::missing(path, format!("does not exist in s3://{}/{}", self.bucket, self.prefix));
@@ -80,14 +77,23 @@ impl Store for Prefix {
             return stat(path, object).map(Found::File);
         }
         // Some tools mark a folder with an empty object of the folder's own name.
-        let entry =
-            |(key, is_folder): &(Path, bool)| Some(Entry { name: key.filename()?.into(), is_folder: *is_folder });
+        let entry = |(key, is_folder): &(Path, bool)| {
+            Some(Entry { name: key.filename()?.into(), is_folder: *is_folder, flaw: None })
+        };
         Ok(Found::Folder(keys.iter().filter(|(key, _)| *key != folder).filter_map(entry).collect()))
     }
 
-    /// The first few names below a prefix. Credentials may be good for an input alone, and then there are none.
-    fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
-        let (store, folder) = (self.store()?, self.key(path)?);
+    fn locations(&self, path: &str) -> Result<Vec<String>> {
+        Ok(vec![self.key(path)?.into()])
+    }
+
+    /// The first few names below a prefix. Credentials may be good for an input alone, and then there are none. No
+    /// request leaves the roots that the operator allows.
+    fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>> {
+        if !confine::is_allowed(&format!("s3://{}/{location}", self.bucket)) {
+            return Ok(Vec::new());
+        }
+        let (store, folder) = (self.store()?, parse_key(path, location)?);
         match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>())
             .map_err(|error| request_error(path, &error))
         {
@@ -103,11 +109,8 @@ impl Store for Prefix {
         Ok(self.head(path)?.is_some())
     }
 
-    /// A listing has no versions, so in a bucket that keeps them each object is asked for its own.
+    /// A listing has no versions, and one object that has none says nothing of the others. So each is asked for its own.
     fn stat(&self, _: &str, files: &[String]) -> Result<Vec<Stat>> {
-        if let Some(stats) = self.stats_from_listing(files)? {
-            return Ok(stats);
-        }
         let mut requests = Vec::new();
         for path in files {
             let (store, key, path) = (self.store()?, self.key(path)?, path.clone());
@@ -134,17 +137,6 @@ impl Store for Prefix {
 }
 
 impl Prefix {
-    /// What the listing says, if there are many files and the first shows that asking for each would add nothing.
-    fn stats_from_listing(&self, files: &[String]) -> Result<Option<Vec<Stat>>> {
-        let mut listed = std::mem::take(&mut *self.listed.lock());
-        let objects = files.iter().map(|path| listed.remove(&self.key(path).ok()?)).collect::<Option<Vec<_>>>();
-        let Some(objects) = objects.filter(|objects| objects.len() > REQUESTS_AT_ONCE) else { return Ok(None) };
-        if !self.head(&files[0])?.is_some_and(|first| first.version.is_none() && first.e_tag == objects[0].e_tag) {
-            return Ok(None);
-        }
-        Ok(files.iter().zip(objects).map(|(path, object)| stat(path, object).ok()).collect())
-    }
-
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
         let (store, key) = (self.store()?, self.key(path)?);
         match wait(async move { store.head(&key).await }) {
@@ -154,7 +146,7 @@ impl Prefix {
     }
 
     fn key(&self, path: &str) -> Result<Path> {
-        Path::parse(join(&self.prefix, path)).map_err(|_| InputError::path(path, "cannot be an object's name"))
+        parse_key(path, &join(&self.prefix, path))
     }
 
     /// The bucket's client, which keeps its connections and its credentials from one run to the next.
@@ -176,14 +168,21 @@ impl Prefix {
     }
 }
 
+fn parse_key(path: &str, key: &str) -> Result<Path> {
+    Path::parse(key).map_err(|_| InputError::path(path, "cannot be an object's name"))
+}
+
 fn stat(path: &str, object: ObjectMeta) -> Result<Stat> {
     let tag = object.e_tag.ok_or_else(|| InputError::path(path, "has no ETag, so a change to it would not show"))?;
     let revision = Revision::Object { tag, version: object.version };
     Ok(Stat { bytes: object.size, revision })
 }
 
-/// A failure that says nothing about the data.
+/// A failure that says nothing about the data, unless the store has answered with a key that cannot be read.
 fn request_error(path: &str, error: &Error) -> InputError {
+    if let Error::InvalidPath { source } = error {
+        return InputError::path(path, format!("holds an object whose name cannot be read; rename it: {source}"));
+    }
     let causes = || std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     let status = causes().find_map(|error| error.downcast_ref::<object_store::RetryError>()?.status());
     // The outer errors repeat the inner ones, with a count of milliseconds that would make each status differ.

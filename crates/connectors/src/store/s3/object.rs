@@ -17,6 +17,7 @@ const GROWTH: u64 = 8;
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
 /// A sandbox reads a large row group a page at a time, at one place for each column.
 const MAX_WINDOWS: usize = 16;
+const NULL_VERSION: &str = "null";
 
 pub(crate) struct Object {
     pin: Arc<Pin>,
@@ -87,13 +88,21 @@ impl Pin {
             Error::Precondition { .. } => overwritten(),
             error => request_error(&self.path, &error),
         };
-        let options = GetOptions {
-            if_match: Some(self.tag.clone()),
-            version: self.version.clone(),
-            range: Some(range.clone().into()),
-            ..GetOptions::default()
+        let get = async |version| {
+            let (if_match, range) = (Some(self.tag.clone()), Some(range.clone().into()));
+            let options = GetOptions { if_match, version, range, ..GetOptions::default() };
+            self.store.get_opts(&self.key, options).await.map_err(explain)
         };
-        let answer = self.store.get_opts(&self.key, options).await.map_err(explain)?;
+        let answer = match get(self.version.clone()).await {
+            // An object that is older than its bucket's versioning is kept too, though it has named no version.
+            Err(changed @ InputError::Changed { .. }) if self.version.is_none() => {
+                get(Some(NULL_VERSION.into())).await.map_err(|error| match error {
+                    InputError::Io { .. } => error,
+                    _ => changed,
+                })?
+            }
+            answer => answer?,
+        };
         // Not every store heeds `If-Match`.
         if answer.meta.e_tag.as_ref() != Some(&self.tag) || answer.meta.size != self.bytes {
             return Err(overwritten());
