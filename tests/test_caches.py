@@ -6,6 +6,7 @@ import yaml
 
 import oracle
 from harness import Cluster, write_data
+from harness.data import damage
 
 NUMBERS = {"t/": "SELECT i AS id, i % 3 AS d, [i * 10 + 1, i * 10 + 2, i * 10 + 3] AS items FROM range(6) AS t(i)"}
 # As a constant of a plan, it had the same XXH3 digest as 'phone'.
@@ -114,3 +115,17 @@ def test_a_file_that_two_inputs_read_differently_is_prepared_for_each(answer, tm
     sql = f"SELECT first, count(*) AS n FROM ({union}) u WHERE first < 9 + $iteration GROUP BY first"
     for _ in range(2):
         assert answer(sql, {"folder": "wide/", "file": "wide/2.parquet"}) == [(n, 600000) for n in (1, 3, 4, 5)]
+
+
+def test_a_prepared_table_does_not_hide_damage_in_a_column_that_only_breaks_ties(cluster, tmp_path):
+    claims = "SELECT i AS id, i % 7 AS shop, i % 5 AS day, 'seen ' || i AS notes FROM range(300) t(i)"
+    write_data(tmp_path / "data", {"claims/": claims})
+    for file in (tmp_path / "data/claims").glob("*.parquet"):
+        damage(file, "notes")
+    for name, columns in {"without": "id, shop, day", "with": "id, shop, day, notes"}.items():
+        place = "row_number() OVER (PARTITION BY shop ORDER BY (day + $iteration) % 5)"
+        steps = {"described": f"SELECT {columns} FROM claims", "placed": f"SELECT id, {place} AS place FROM described"}
+        file = {"inputs": {"claims": "claims/"}, "loop": {"iterations": 2}, "steps": steps}
+        (tmp_path / "workflow.yaml").write_text(yaml.safe_dump(file | {"sinks": {"placed": {"from": "placed"}}}))
+        done = cluster.run(tmp_path / "workflow.yaml", tmp_path / "data", tmp_path / name, check=False)
+        assert ("is damaged" in done.output, bool(done.returncode)) == (name == "with",) * 2, done.output

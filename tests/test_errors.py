@@ -5,12 +5,12 @@ To replay a random workflow: `pytest tests/test_errors.py --seeds SEED`.
 
 import re
 
-import pyarrow.parquet as pq
 import pytest
 
 import oracle
 from generator import Hazardous, Pipelines, Queries, Queues, Skips, random_case, random_corners, random_joins
 from harness import Case, Cluster, load_case, load_cases
+from harness.data import damage
 
 SHAPES = [Queries, Skips, Pipelines, Queues, Skips]
 
@@ -104,15 +104,6 @@ def assert_saved_every_way(saved, iterations, workflow, data, clusters):
     for way, run in [(way, way.submit(workflow, data)) for way in clusters]:
         status = way.wait_for_phase(run, "finished" if saved == iterations else "failed")
         assert (status["saved_version"] or 0) == saved, status
-
-
-def damage(file, column):
-    """Overwrites the start of a column's data, and leaves the footer as it is."""
-    metadata = pq.read_metadata(file)
-    chunk = metadata.row_group(0).column(metadata.schema.names.index(column))
-    with file.open("r+b") as opened:
-        opened.seek(chunk.dictionary_page_offset or chunk.data_page_offset)
-        opened.write(b"\xff" * 24)
 
 
 @pytest.mark.parametrize(("column", "saved"), [("shop", 20), ("items", 12)])

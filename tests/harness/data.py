@@ -63,3 +63,12 @@ def claims_data(cache, claims, seed=1, streams=True, binary=BATON):
     options = ["--claims", claims, "--seed", seed, *(["--streams"] if streams else [])]
     name = f"claims-{claims}-seed-{seed}{'-streams' if streams else ''}"
     return made_once(Path(cache, name), lambda folder: baton("gen", folder, *options, timeout=None, binary=binary))
+
+
+def damage(file, column):
+    """Overwrites the start of a column's data, and leaves the footer as it is."""
+    metadata = pq.read_metadata(file)
+    chunk = metadata.row_group(0).column(metadata.schema.names.index(column))
+    with file.open("r+b") as opened:
+        opened.seek(chunk.dictionary_page_offset or chunk.data_page_offset)
+        opened.write(b"\xff" * 24)

@@ -91,7 +91,7 @@ impl<'a> Printer<'a> {
     fn source(&self, stage: StageId, source: &Source) -> Print {
         let graph = &self.plan.graph;
         match source {
-            Source::Inputs { inputs, columns } => {
+            Source::Inputs { inputs, columns, checked } => {
                 let files = each(inputs, |input| {
                     // The columns that are read are hashed below. The estimates only choose among plans.
                     let Input {
@@ -108,8 +108,11 @@ impl<'a> Printer<'a> {
                     } = &graph.inputs[*input];
                     hash((fingerprint, is_stream))
                 });
-                let fields = |column: usize| each(inputs, |input| fingerprint_column(&graph.inputs[*input], column));
-                Print::new(("inputs", files), columns.iter().map(|column| fields(*column)))
+                let fields = |column: &usize| each(inputs, |input| fingerprint_column(&graph.inputs[*input], *column));
+                // No row depends on the checked columns. But a run that finds the table does not decode them, so the
+                // table must also stand for their being sound.
+                let checked = Vec::from_iter(checked.iter().map(fields));
+                Print::new(("inputs", files, checked), columns.iter().map(fields))
             }
             Source::Table(table) => self.arrived(Target::Table(*table)),
             Source::Edges => self.arrived(Target::Stage(stage)),

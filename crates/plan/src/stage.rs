@@ -160,6 +160,8 @@ pub enum Source {
         inputs: Vec<usize>,
         /// Positions in their schema, ascending.
         columns: Vec<usize>,
+        /// Those of them that must be decoded even if no operator reads them. See [`crate::Input::checked_columns`].
+        checked: Vec<usize>,
     },
     /// A complete table. It is placed as the stage is; but a scattered stage may also read a sharded table, and a
     /// stage at the coordinator a replicated one.

@@ -30,7 +30,7 @@ impl Plan {
         let is_streamed = self.edges.iter().any(|edge| edge.to == Target::Stage(id));
         assert_eq!(is_streamed, matches!(stage.source, Source::Edges), "the edges into stage {id}");
         match &stage.source {
-            Source::Inputs { inputs, columns } => {
+            Source::Inputs { inputs, columns, .. } => {
                 assert!(stage.placement == Scattered && columns.is_sorted(), "the scan of stage {id}");
                 let of_input = |input: &usize| {
                     let input = &self.graph.inputs[*input];

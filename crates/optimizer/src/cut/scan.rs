@@ -16,11 +16,12 @@ impl Cutter<'_> {
     }
 
     fn scan_columns(&mut self, node: NodeId, inputs: Vec<usize>, mut columns: Columns) -> Flow {
-        columns.extend(&self.graph.inputs[inputs[0]].checked_columns);
+        let checked = self.graph.inputs[inputs[0]].checked_columns.clone();
+        columns.extend(&checked);
         let columns = Vec::from_iter(columns);
         let fields = fields_of(&self.graph.inputs[inputs[0]].schema);
         let schema = schema_of(columns.iter().map(|column| fields[*column].clone()));
-        let source = Source::Inputs { inputs, columns: columns.clone() };
+        let source = Source::Inputs { inputs, columns: columns.clone(), checked };
         Flow::having(
             self.draft.add_stage(self.scope(node), Placement::Scattered, source, schema),
             fields.len(),

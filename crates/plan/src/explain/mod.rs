@@ -90,7 +90,7 @@ impl Plan {
             schema_of(fields_of(&sender.schema).into_iter().chain(asker))
         };
         match &self.stages[id].source {
-            Source::Inputs { inputs, columns } => {
+            Source::Inputs { inputs, columns, .. } => {
                 self.graph.inputs[inputs[0]].schema.project(columns).expect("the input has them").into()
             }
             Source::Table(table) => self.tables[*table].schema.clone(),

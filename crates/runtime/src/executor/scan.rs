@@ -58,7 +58,8 @@ enum Origin {
 /// The rows of a split, for a lane that has left out the operators which lead only to `unwanted` edges.
 pub(super) async fn open(executor: &Arc<Executor>, stage: StageId, piece: Piece, unwanted: &[EdgeId]) -> Feed {
     let (plan, cache) = (&executor.plan, &executor.memory.cache);
-    let (Source::Inputs { columns: positions, .. }, Piece::Split(input, split)) = (&plan.stages[stage].source, piece)
+    let (Source::Inputs { columns: positions, checked, .. }, Piece::Split(input, split)) =
+        (&plan.stages[stage].source, piece)
     else {
         return Box::new(std::iter::empty());
     };
@@ -67,8 +68,7 @@ pub(super) async fn open(executor: &Arc<Executor>, stage: StageId, piece: Piece,
     let mut columns = Vec::new();
     for (at, &position) in positions.iter().enumerate() {
         let (key, mut rest) = (Key::column(plan, input, split_key, position), VecDeque::new());
-        let is_checked = plan.graph.inputs[input].checked_columns.contains(&position);
-        let origin = if !is_checked && read.as_ref().is_some_and(|read| !read.contains(&at)) {
+        let origin = if !checked.contains(&position) && read.as_ref().is_some_and(|read| !read.contains(&at)) {
             Origin::Unread
         } else if !is_on {
             Origin::Source

@@ -82,7 +82,7 @@ impl Pinning<'_> {
     fn columns(&mut self) {
         let mut wanted = BTreeMap::<usize, BTreeSet<_>>::new();
         for stage in self.plan.stages.iter().filter(|stage| stage.scope == Scope::Once) {
-            let Source::Inputs { inputs, columns } = &stage.source else { continue };
+            let Source::Inputs { inputs, columns, .. } = &stage.source else { continue };
             for &input in inputs {
                 wanted.entry(input).or_default().extend(columns.iter().map(|&it| column_digest(self.plan, input, it)));
             }
