@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from faults.fleet import Fleet
+from faults.fleet import Fleet, kill, start
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.postgres import make_certificate
 from harness.s3 import KEY, S3, SECRET, TOKEN, Proxy
@@ -201,6 +201,30 @@ def test_without_versions_a_change_is_an_error(change, s3, proxy, cluster, tmp_p
     assert cluster.status(run.id)["phase"] == "failed"
 
 
+def test_every_object_is_pinned_though_the_first_is_older_than_the_versioning(s3, proxy, tmp_path):
+    bucket, workflow = s3.new_bucket(), tmp_path / "workflow.yaml"
+    workflow.write_text(
+        'inputs: {claims: claims/, today: "days/{iteration}/"}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        "steps: {total: 'SELECT sum(c.amount) AS total FROM claims c, today'}\n"
+    )
+
+    def put(*keys, amount=1):
+        for key in keys:
+            s3.client.put_object(Bucket=bucket, Key=f"data/{key}", Body=f"amount\n{amount}\n".encode())
+
+    put("claims/000.csv")
+    s3.client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    put(*(f"claims/{number:03}.csv" for number in range(1, 130)), "days/1/a.csv", "days/1/_SUCCESS")
+    with Fleet(tmp_path, 2, members=1, BATON_CACHE_DISK="0", **proxy.environment) as fleet:
+        run = fleet.submit(workflow, f"s3://{bucket}/data")
+        fleet.wait_for_version(run, 1)
+        kill(fleet.workers)
+        put("claims/000.csv", "claims/050.csv", "days/2/a.csv", "days/2/_SUCCESS", amount=7)
+        start(fleet.workers)
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [130, 130]
+
+
 def test_a_submission_outlasts_an_outage_and_says_what_else_is_wrong(s3, proxy, cluster, tmp_path):
     bucket, (workflow, data) = s3.new_bucket(), load_case("loop/carry_in_flight").write(tmp_path)
     s3.upload(data, bucket, "data")
@@ -230,6 +254,7 @@ def test_a_folder_is_never_read_in_part(s3, proxy, tmp_path):
         ".hoodie/hoodie.properties": "which is a Hudi table",
         "sales/year=2025/a.parquet": "the partition folder `year=2025`",
         "days/1/more/a.parquet": "the folder `more`",
+        "days/1//a.parquet": "holds an object whose name cannot be read",
         "days/1/a.json": "`a.json`, which is neither",
     }.items():
         s3.client.put_object(Bucket=bucket, Key=f"data/{key}", Body=b"x")

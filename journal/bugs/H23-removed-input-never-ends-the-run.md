@@ -1,18 +1,18 @@
-# H23: A run whose only input is deleted never ends
+# H23: A run whose only input was deleted said `running` for ever
 
-**State:** open. **Against:** P44, P58.
+**State:** fixed. **Against:** P44, P58.
 
-**How it showed.** A run whose only input file has been deleted says `running` for ever. The input is the one file
-`claims.parquet` in the data root. The run is paused, the file is deleted, the workers restart, and the run is resumed.
-Every machine sees that the file is gone. If the data root has any other entry, as in the control, the run fails at
-once. If it has none, the run stays `running` with "is it mounted?", and begins one epoch after another. The folder is
-the very one that was listed at submission, with the same device and inode, so it is no missing mount.
+**How it showed.** The one file in the data root was deleted. The run stayed `running`, and began one epoch after
+another.
 
-**Cause.** crates/connectors/src/store/folder/ calls a missing file a removal only if its folder has something else in
-it. Otherwise the error `is_local`, and `certain_error` in crates/inputs/src/inquiry.rs counts no witness. The cause
-comes from reading the code, and may be incomplete.
+**Cause.** An empty folder looks like a missing mount, which must not fail a run. Nothing told the case in which no
+machine at all sees the file from one machine's trouble.
 
-**Fix.** None yet.
+**Fix.** The inquiry now says so, and the record notes it. The run is then `paused`, with `no worker sees an input`,
+until a version is saved or an epoch has lasted 15 s. It still tries about once a second, and so goes on by itself. A
+device and an inode could show that the folder is the same, but they do not last across machines or mounts, and a wrong
+guess would fail a sound run.
 
-**Test.** `tests/known_bugs/known/removed-input-never-ends-the-run.py`, which is expected to fail: `scripts/known-bugs
-H23`. `BATON_CACHE_DISK=0` only makes sure that the restarted workers read the file again.
+**Test.** `tests/faults/test_inputs.py::test_a_run_waits_and_says_why_while_no_machine_has_its_mount`.
+
+**Cost.** The record has a new field.

@@ -1,18 +1,14 @@
-# H24: A changed input never fails a run once most machines are drained
+# H24: A changed input never failed a run once most machines were drained
 
-**State:** open. **Against:** P58.
+**State:** fixed. **Against:** P58.
 
-**How it showed.** Once over half of a fleet's machines have been drained, a changed input never fails a run. A fleet
-had five machines. Three were taken away as docs/operations.md says, with `baton drain`. A run's file is then rewritten.
-Both machines of the fleet find it changed, but the run stays `running`, and begins one epoch after another. In the
-control, which has never had other machines, it fails at once. A fleet whose machines have been replaced under new names
-comes to the same.
+**How it showed.** Three of five machines had been drained. Both others found a file changed, and the run was retried
+for ever.
 
-**Cause.** `certain_error` in crates/inputs/src/inquiry.rs needs `machines(&members).div_ceil(2)` witnesses, and
-`members` includes the workers that were drained, which stay listed for good. The cause comes from reading the code, and
-may be incomplete.
+**Cause.** Half of all machines had to find it so, and those that were gone still counted.
 
-**Fix.** None yet.
+**Fix.** They are neither asked nor counted.
 
-**Test.** `tests/known_bugs/known/changed-input-never-fails-a-shrunken-fleet.py`, which is expected to fail:
-`scripts/known-bugs H24`. `BATON_CACHE_DISK=0` only makes sure that the restarted workers read the file again.
+**Test.** `tests/faults/test_inputs.py::test_a_changed_input_is_an_error_after_most_machines_have_been_drained`.
+
+**Cost.** None known.

@@ -4,6 +4,7 @@ To give each worker a view of its own without privileges, the data root is `/pro
 folder of its own, where `mount` is a symbolic link that the test can point elsewhere.
 """
 
+import mmap
 import os
 import shutil
 import subprocess
@@ -14,11 +15,12 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from harness import Case
+from harness import Case, wait_for
 from harness.client import Client
 from harness.data import made_once
 from harness.feed import FedRun
 
+from . import trace
 from .fleet import Fleet, kill, start
 
 ROOT = "/proc/self/cwd/mount"
@@ -118,6 +120,9 @@ def test_a_run_waits_and_says_why_while_no_machine_has_its_mount(tmp_path):
         start(fleet.workers)
         epoch = fleet.wait_for_status(run.id, "a reason", lambda it: "is it mounted?" in (it["reason"] or ""))["epoch"]
         fleet.wait_for_status(run.id, "more attempts", lambda it: it["epoch"] > epoch + 2)
+        fleet.wait_for_status(
+            run.id, "a pause", lambda it: it["phase"] == "paused" and "no worker sees" in it["reason"]
+        )
         for worker in fleet.workers:
             mount(worker, run.data)
         run.finish()
@@ -176,6 +181,47 @@ def test_an_input_that_changes_before_the_recovery_is_an_error(how, cache, tmp_p
         assert "`amounts/1.csv` has changed" in status["reason"] and status["saved_version"] == 3
 
 
+def test_a_changed_input_is_an_error_after_most_machines_have_been_drained(tmp_path):
+    with Fleet(tmp_path, 5, members=1, BATON_CACHE_DISK="0") as fleet:
+        staying = fleet.workers[:2]
+        for worker in fleet.workers[2:]:
+            fleet.command("drain", worker.name)
+            worker.stop()
+        run = FedRun(fleet, tmp_path / "run", case=CASE)
+        run.advance(3)
+        kill(staying)
+        rewrite(run.data / "amounts/1.csv")
+        start(staying)
+        run.feed(run.last)
+        assert "`amounts/1.csv` has changed" in fleet.wait_for_phase(run.id, "failed")["reason"]
+
+
+def test_a_failure_does_not_decide_which_contents_of_a_replaced_batch_are_read(tmp_path):
+    """With the batch that it first finds, iteration 2 is too long ever to be saved."""
+    workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
+    workflow.write_text(
+        'inputs: {today: "days/{iteration}/", ids: ids.parquet}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        "steps:\n  few: SELECT id FROM ids, today WHERE id < width\n"
+        "  total: SELECT sum(sin(a.id * b.id)) AS total FROM few a, few b\n"
+    )
+    for day, width in [(1, 1), (2, 200_000)]:
+        (data / f"days/{day}").mkdir(parents=True)
+        (data / f"days/{day}/0.csv").write_text(f"width\n{width}\n")
+    pq.write_table(pa.table({"id": range(200_000)}), data / "ids.parquet")
+    (data / "days/1/_SUCCESS").touch()
+    with Fleet(tmp_path, 2, members=1, threads=1, BATON_TRACE="1") as fleet:
+        run = fleet.submit(workflow, data)
+        fleet.wait_for_version(run, 1)
+        (data / "days/2/_SUCCESS").touch()
+        wait_for("version 2", lambda: any(it["version"] == 2 for it in trace.events(fleet.workers, run, "opened")))
+        kill(fleet.workers)
+        (data / "days/2/0.csv").write_text("width\n2\n")
+        start(fleet.workers)
+        status = fleet.wait_for_status(run, "its end", lambda it: it["phase"] in ("finished", "failed"))
+        assert (status["phase"], status["saved_version"]) == ("failed", 1)
+        assert "`days/2/` has changed" in status["reason"]
+
+
 def test_a_changed_batch_is_found_out_though_it_has_only_reached_a_carried_table(tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE)
@@ -207,12 +253,31 @@ def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answ
         fleet.run(workflow, data, tmp_path / name)
         return oracle.read_output(tmp_path / name)["sinks/total"]["total"][0].as_py()
 
-    with Fleet(tmp_path, 3, members=1) as fleet:
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DIGESTS="true") as fleet:
         before = total("cold")
         assert total("warm") == before
         rewrite(data / "amounts/4.parquet", *(value.to_bytes(8, "little") for value in (777, 778)))
         assert total("after") == before + 1
     shutil.rmtree(data)
+
+
+def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(tmp_path):
+    """Only the first write to a mapped page moves the file's times."""
+    workflow, file, rows = tmp_path / "workflow.yaml", tmp_path / "data/amounts.parquet", 9_000_000
+    workflow.write_text(
+        "inputs: {amounts: amounts.parquet}\nloop: {iterations: 1}\nsinks: {total: {from: total}}\n"
+        "steps: {total: SELECT sum(amount) AS total FROM amounts}\n"
+    )
+    file.parent.mkdir()
+    pq.write_table(pa.table({"amount": pa.arange(0, rows)}), file, compression="none", use_dictionary=False)
+    with Fleet(tmp_path, 2, members=1) as fleet, file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapped:
+        at = mapped.find((777).to_bytes(8, "little"))
+        for more in (0, 1):
+            mapped[at : at + 8] = (777 + more).to_bytes(8, "little")
+            fleet.run(workflow, file.parent, tmp_path / f"out-{more}")
+            total = oracle.read_output(tmp_path / f"out-{more}")["sinks/total"]["total"][0].as_py()
+            assert total == rows * (rows - 1) // 2 + more
+    file.unlink()
 
 
 def test_each_of_several_streams_is_read_as_most_machines_see_it(tmp_path):

@@ -76,12 +76,14 @@ def test_a_run_waits_and_says_why_while_no_worker_can_read(error, cache, tmp_pat
         run.finish()
 
 
-def test_a_partial_copy_is_not_believed_because_the_other_machines_are_slow(cache, tmp_path):
-    with spoilable_fleet(tmp_path, cache, 3) as fleet:
+@pytest.mark.parametrize("partial", [1, 2])
+def test_a_partial_copy_is_not_believed_because_the_other_machines_are_slow(partial, cache, tmp_path):
+    with spoilable_fleet(tmp_path, cache, 2 * partial + 1) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
         run.finish()
-        taker, *others = fleet.workers
-        mount(taker, bad_copy("partial", tmp_path))
+        taker, others = fleet.workers[0], fleet.workers[partial:]
+        for worker in fleet.workers[:partial]:
+            mount(worker, bad_copy("partial", tmp_path / worker.name))
         for worker in others:
             spoil(worker, HANGS)
         with ThreadPoolExecutor() as pool:

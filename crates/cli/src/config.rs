@@ -51,8 +51,8 @@ pub struct Config {
     #[arg(long, env = "BATON_LARGE_RUNS", value_name = "N", help_heading = NODES)]
     #[arg(default_value_t = Policy::default().large_slots, value_parser = parse_count)]
     large_runs: usize,
-    /// Whether a large input file is taken to be unchanged if its inode, size and times are. If not, every submission
-    /// reads all of its inputs
+    /// Whether a large input file is taken to be unchanged if its inode, size and times are. That spares a warm run
+    /// from reading it, but misses a write through a memory mapping
     #[arg(long, env = "BATON_CACHE_DIGESTS", help_heading = NODES, default_value_t = Tuning::default().caches_digests)]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
     cache_digests: bool,

@@ -22,7 +22,7 @@ use crate::{
     replay::{Replay, checkpoint_of},
     saver::Saver,
     scale_out::{self, PreparationTime},
-    sharding, stragglers,
+    sharding, stragglers, unreadable,
     worker_group::{Blocklist, Gathered, Shortage},
 };
 
@@ -155,7 +155,7 @@ impl Coordinating<'_> {
         tokio::select! {
             biased;
             ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref()).run() => ended?,
-            never = self.loop_end.run(&executor, self.submission, stop_after) => match never {},
+            never = self.loop_end.run(&executor, self.lease, self.submission, stop_after) => match never {},
             reviewed = self.review(lost) => reviewed?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
@@ -215,6 +215,9 @@ impl Coordinating<'_> {
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
             if has_left || service.fleet.is_draining() {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
+            }
+            if began.elapsed() > unreadable::INPUT_FOUND_AFTER {
+                unreadable::note_lack(self.lease, false).await;
             }
             if self.lease.record().sequence == sequence {
                 self.lease.write(|record| self.loop_end.report(record)).await?;

@@ -9,12 +9,13 @@
 //! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
 //! | `preparation`, `work_stealing`, `streams` | who reads which split, before the loop and in it |
-//! | `loop_end`, `saver`, `replay` | opening versions, saving them, and computing lost ones again |
+//! | `loop_end`, `batch_log`, `saver`, `replay` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable`, `full_disks` | machines that keep failing, cannot read, or cannot spill |
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
+mod batch_log;
 mod coordinate;
 mod durability;
 mod epoch;

@@ -1,7 +1,7 @@
 //! Loop End, and the back edge: as soon as a version of the state is made, it goes to every worker in an `Open`.
 //!
-//! This is all the control that an iteration needs. It never waits for the catalog, and waits for saving only at the
-//! ledger's bound on unsaved versions.
+//! This is all the control that an iteration needs. It waits for the catalog only briefly, to record a stream's batch,
+//! and for saving only at the ledger's bound on unsaved versions.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
@@ -15,13 +15,14 @@ use baton_protocol::{
 use baton_runtime::{Executor, Fault, Feedback, LoopLedger, Open, Piece, RetryableFailure, Work, evaluate_until};
 use baton_submission::Submission;
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::join3;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
     lease::Lease,
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
+    unreadable,
     work_stealing::SplitPool,
     worker_group::Shortage,
 };
@@ -92,24 +93,39 @@ impl LoopEnd {
     pub(crate) async fn run(
         &self,
         executor: &Arc<Executor>,
+        lease: &Lease,
         submission: &Submission,
         stop_after: Option<Version>,
     ) -> Infallible {
         *self.is_replaying.lock() = stop_after.is_some();
-        join(self.open_versions(executor, submission, stop_after), self.settle_doubts(executor)).await.0
+        let log_batches = async {
+            // A replay opens only saved versions. If the lease is lost, its renewal ends the epoch.
+            if stop_after.is_none() {
+                self.batches.log.write(lease, |record| self.report(record)).await;
+            }
+        };
+        join3(
+            self.open_versions(executor, lease, submission, stop_after),
+            self.settle_doubts(executor, lease),
+            log_batches,
+        )
+        .await
+        .0
     }
 
     /// Turns each failed read into the run's error or a retryable failure, as the other workers' tries at it show.
-    async fn settle_doubts(&self, executor: &Executor) -> Infallible {
+    async fn settle_doubts(&self, executor: &Executor, lease: &Lease) -> Infallible {
         loop {
             let first = |doubts: &mut BTreeMap<Version, (Rank, Doubt)>| {
                 doubts.first_key_value().map(|(v, it)| (*v, it.clone()))
             };
             let (version, (reporter, Doubt { input, error, probe })) = self.doubts.wait(first).await;
             let scope = executor.start.definition.outage_scope();
-            let fault = match inquire(executor.data_root(), &executor.start.worker_group, &probe, scope).await {
+            let verdict = inquire(executor.data_root(), &executor.start.worker_group, &probe, scope).await;
+            unreadable::note_lack(lease, matches!(verdict, Verdict::OutOfSight)).await;
+            let fault = match verdict {
                 Verdict::Certain(error) => Fault::of_input(&input, &error),
-                Verdict::Local => Fault::unreadable(&input, &error),
+                Verdict::Local | Verdict::OutOfSight => Fault::unreadable(&input, &error),
             };
             self.fault(reporter, version, fault);
             self.doubts.update(|doubts| doubts.remove(&version));
@@ -119,6 +135,7 @@ impl LoopEnd {
     async fn open_versions(
         &self,
         executor: &Arc<Executor>,
+        lease: &Lease,
         submission: &Submission,
         stop_after: Option<Version>,
     ) -> Infallible {
@@ -127,7 +144,7 @@ impl LoopEnd {
                 ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
             };
             let (version, state) = self.ledger.wait(openable).await;
-            if let Err(fault) = self.open(executor, submission, version, &state).await {
+            if let Err(fault) = self.open(executor, lease, submission, version, &state).await {
                 if let Fault::RetryableFailure(RetryableFailure::Unreadable(_)) = fault {
                     executor.data_root().inputs.note_outage(&executor.start.definition.data);
                 }
@@ -177,7 +194,9 @@ impl LoopEnd {
         match self.obstacles.lock().values().next().cloned().or(one_machine) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
-                let mut reason = self.awaited.lock().clone().or(record.retry_status.reason());
+                let awaited = self.awaited.lock().clone();
+                let phase = if awaited.is_some() { Phase::Running } else { record.retry_status.phase() };
+                let mut reason = awaited.or(record.retry_status.reason());
                 if *self.is_replaying.lock() {
                     let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
                     reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
@@ -188,7 +207,7 @@ impl LoopEnd {
                     (Some(reason), Some(left_out)) => Some(format!("{reason}; {left_out}")),
                     (reason, left_out) => reason.or(left_out),
                 };
-                record.report(Phase::Running, reason);
+                record.report(phase, reason);
             }
         }
     }
@@ -196,6 +215,7 @@ impl LoopEnd {
     async fn open(
         &self,
         executor: &Arc<Executor>,
+        lease: &Lease,
         submission: &Submission,
         version: Version,
         state: &[Bytes],
@@ -203,7 +223,7 @@ impl LoopEnd {
         let graph = &executor.plan.graph;
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
-        let batches = await_batches(executor, submission, &self.batches, version, &self.awaited).await?;
+        let batches = await_batches(executor, lease, submission, &self.batches, version, &self.awaited).await?;
         self.ledger.update(|ledger| ledger.open(version, last));
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         executor.open_everywhere(&open, share_out_batches(executor, version, &batches));

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use baton_connectors::File;
+use baton_connectors::{File, InputError};
 use baton_inputs::{Asking, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::splits::MAX_SPLIT_BYTES;
+use crate::{batch_log::BatchLog, lease::Lease, splits::MAX_SPLIT_BYTES, unreadable};
 
 /// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
 const SLOW_LISTING: Duration = Duration::from_secs(3);
@@ -38,6 +38,7 @@ pub(crate) struct Batches {
     /// Those that are being pinned before their version can open. The sender is dropped if they have not arrived.
     early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
+    pub log: Arc<BatchLog>,
 }
 
 impl Batches {
@@ -52,6 +53,7 @@ impl Batches {
 /// Meanwhile `reason` says which batch is awaited.
 pub(crate) async fn await_batches(
     executor: &Executor,
+    lease: &Lease,
     submission: &Submission,
     known: &Batches,
     version: Version,
@@ -59,15 +61,17 @@ pub(crate) async fn await_batches(
 ) -> Result<Vec<Vec<File>>, Fault> {
     let inputs = &executor.plan.graph.inputs;
     let mut batches = vec![Vec::new(); inputs.len()];
-    let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
+    let streams = Vec::from_iter((0..inputs.len()).filter(|&input| inputs[input].is_stream));
+    let mut awaited = streams.clone();
     let folder = |&input: &usize| submission.inputs[input].scope.path.replace("{iteration}", &version.to_string());
     let early = known.early.lock().remove(&version);
+    let mut is_proposed = false;
     if version == 1 {
         awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
     } else if let Some(early) = early
         && let Ok(early) = explain_if_slow(early, folder(&awaited[0]), reason).await
     {
-        (batches, awaited, *reason.lock()) = (early, Vec::new(), None);
+        (batches, awaited, is_proposed, *reason.lock()) = (early, Vec::new(), true, None);
     }
     let mut ask_at = Instant::now();
     while !awaited.is_empty() {
@@ -80,6 +84,9 @@ pub(crate) async fn await_batches(
             ask_at = Instant::now() + ASKING_GAP;
         }
         for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
+            if let Err(error) = &files {
+                unreadable::note_lack(lease, error.is_out_of_sight()).await;
+            }
             match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
                 Some(files) => batches[input] = files,
                 None => awaited.push(input),
@@ -90,9 +97,28 @@ pub(crate) async fn await_batches(
             sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
         }
     }
-    let digest = Digest::of_parts(batches.iter().map(|files| baton_connectors::identity(files).to_le_bytes()));
+    let digest = digest_of(&batches);
+    // The first batches are part of the submission, and those of a saved version are part of its history.
+    if !streams.is_empty() && version > lease.record().saved_version().max(1) {
+        if !is_proposed {
+            known.log.propose(version, digest);
+        }
+        if lease.record().batches.get(&version).is_some_and(|earlier| *earlier != digest) {
+            let how = match streams.len() {
+                1 => "an earlier attempt at this iteration had other files there",
+                _ => "an earlier attempt at this iteration had other files there, or in the batch of another stream",
+            };
+            let changed = InputError::Changed { path: folder(&streams[0]), offset: 0, how: how.into() };
+            return Err(Fault::of_input(&inputs[streams[0]].name, &changed));
+        }
+        known.log.await_durable(version).await;
+    }
     known.digests.lock().insert(version, digest);
     Ok(batches)
+}
+
+fn digest_of(batches: &[Vec<File>]) -> Digest {
+    Digest::of_parts(batches.iter().map(|files| baton_connectors::identity(files).to_le_bytes()))
 }
 
 async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, reason: &Mutex<Option<String>>) -> T {
@@ -122,7 +148,7 @@ pub(crate) fn pin_ahead(executor: &Arc<Executor>, submission: &Submission, known
         // Only a version that waits for `opened` gains by reading ahead. In a grid the coordinator has few links.
         let reads_ahead = version == opened + graph.in_flight && !executor.has_grid();
         let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
-        let (coordinator, streams) = (executor.clone(), streams.clone());
+        let (coordinator, streams, log) = (executor.clone(), streams.clone(), known.log.clone());
         executor.spawn(async move {
             let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
             let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
@@ -131,6 +157,7 @@ pub(crate) fn pin_ahead(executor: &Arc<Executor>, submission: &Submission, known
                 let Ok(Some(files)) = batch else { return };
                 batches[input] = files;
             }
+            log.propose(version, digest_of(&batches));
             if reads_ahead {
                 announce(&coordinator, version, &batches);
             }

@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, time::Duration};
 
 use baton_cluster::Fleet;
-use baton_protocol::{copies::Member, record::RunRecord, view::Phase};
+use baton_protocol::{copies::Member, record::RunRecord};
 use tokio::time::sleep;
 
 use crate::{Request, lease::Lease};
@@ -16,6 +16,17 @@ use crate::{Request, lease::Lease};
 const RESIGNING_GAP: Duration = Duration::from_millis(500);
 /// A worker that has failed to read coordinates anyway, if no other has begun to in this time.
 const OTHERS_HEAD_START: Duration = Duration::from_secs(2);
+
+/// An epoch that has lasted this long has found the input that no worker saw before. It would have ended otherwise.
+pub(crate) const INPUT_FOUND_AFTER: Duration = Duration::from_secs(15);
+
+/// Notes whether the read that is about to end the epoch was of something that no worker can see. While that is so, the
+/// run is paused. It is still tried again and again, as that is how it learns that a mount is back.
+pub(crate) async fn note_lack(lease: &Lease, lacks_input: bool) {
+    if lease.record().retry_status.lacks_input != lacks_input {
+        let _ = lease.write(|record| record.retry_status.lacks_input = lacks_input).await;
+    }
+}
 
 /// Breaks if this worker coordinates no longer.
 pub(crate) async fn note(lease: &Lease, worker_group: &[Member], unable: &Member, cause: &str) -> ControlFlow<()> {
@@ -26,7 +37,7 @@ pub(crate) async fn note(lease: &Lease, worker_group: &[Member], unable: &Member
     }
     let change = |record: &mut RunRecord| {
         record.retry_status.note_unable(&unable.name, cause);
-        record.report(Phase::Running, record.retry_status.reason());
+        record.report(record.retry_status.phase(), record.retry_status.reason());
         record.coordinator.take_if(|_| resigns);
     };
     if lease.write(change).await.is_err() {

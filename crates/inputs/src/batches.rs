@@ -1,22 +1,24 @@
 //! Pins the batches that all of a run's streams have for one version.
 //!
-//! The vote in `pin` ends as soon as the first machine that answers sees the very same files, as it nearly always does on
-//! shared storage. That first step is taken here for all streams in one call, so a workflow with many streams pays for one
+//! The vote in `pin` ends as soon as enough machines see the very same files, as they nearly always do on shared
+//! storage. That first step is taken here for all streams in one call to each, so a workflow with many streams pays for one
 //! round trip. Every batch that this does not settle gets a vote of its own.
 
 use std::time::Duration;
 
 use baton_connectors::{File, InputError};
-use baton_protocol::{Digest, Version, codec, copies::Member};
+use baton_protocol::{Digest, Version, copies::Member};
+use baton_store::LocalStores;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Answer, Asking, DataRoot, InputScope, Question, digests,
-    pin::{FIRST_VOTERS, Listing, VOTE_TIMEOUT, pin_batch, voters},
+    pin::{FIRST_VOTERS, Listing, VOTE_TIMEOUT, digest_of, pin_batch, voters},
+    tally::shared_quorum,
 };
 
-/// A second machine is asked if the first has not answered in this time.
+/// Further machines are asked if the first have not answered in this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 
 /// For each of the `streams`, its pinned batch, or `None` if that is not complete yet. The `worker_group` are
@@ -61,9 +63,13 @@ async fn pin_undisputed(
     let voters = voters(root, &[worker_group, &fleet]);
     if !seen.is_empty() && !voters.is_empty() {
         let paths = Vec::from_iter(seen.iter().map(|(stream, _)| paths[*stream].clone()));
-        let answer = timeout(VOTE_TIMEOUT, first_answer(root, &voters, Question::List { paths, version })).await;
-        let mut theirs = answer.unwrap_or_default().into_iter();
-        seen.retain(|(_, files)| theirs.next() == Some(digest_of(&Ok(Some(files.clone())))));
+        let asking = quorum_of_answers(root, &voters, Question::List { paths, version });
+        let Ok(Some(answers)) = timeout(VOTE_TIMEOUT, asking).await else { return settled };
+        let mut places = 0..;
+        seen.retain(|(_, files)| {
+            let (place, own) = (places.next().expect("it has no end"), digest_of(&Ok(Some(files.clone()))));
+            answers.iter().all(|theirs| theirs.get(place) == Some(&own))
+        });
     }
     let (seen, listed): (Vec<_>, Vec<_>) =
         seen.into_iter().map(|(stream, files)| (stream, (files, &streams[stream].omitted[..]))).unzip();
@@ -73,34 +79,34 @@ async fn pin_undisputed(
     settled
 }
 
-/// It is empty if no one answers.
-async fn first_answer(root: DataRoot<'_>, voters: &[&Member], question: Question) -> Vec<Digest> {
-    let mut answers = FuturesUnordered::new();
-    for (place, &voter) in voters.iter().take(FIRST_VOTERS).enumerate() {
-        let question = question.clone();
-        answers.push(async move {
-            if place > 0 {
+/// The first answers, of as many `voters` as make a quorum with this worker. Those that seem to be down are left to the
+/// full vote.
+async fn quorum_of_answers(root: DataRoot<'_>, voters: &[&Member], question: Question) -> Option<Vec<Vec<Digest>>> {
+    let needed = shared_quorum(voters.len() + 1) - 1;
+    let alive = voters.iter().filter(|voter| !root.inputs.fleet.is_suspect(voter));
+    let ask = |(place, &voter): (usize, &&Member)| {
+        let (question, voter) = (question.clone(), voter.clone());
+        async move {
+            if place >= needed {
                 sleep(HEDGE_DELAY).await;
             }
-            root.ask(voter, question).await
-        });
-    }
-    while let Some(answer) = answers.next().await {
-        if let Some(Answer::Listed(digests)) = answer {
-            return digests;
+            root.ask(&voter, question).await
+        }
+    };
+    let mut calls = FuturesUnordered::from_iter(Vec::from_iter(alive.take(FIRST_VOTERS).enumerate().map(ask)));
+    let mut answers = Vec::new();
+    while answers.len() < needed {
+        (answers.len() + calls.len() >= needed).then_some(())?;
+        if let Some(Answer::Listed(digests)) = calls.next().await? {
+            answers.push(digests);
         }
     }
-    Vec::new()
+    Some(answers)
 }
 
-/// This worker's answer to [`Question::List`]. A listing has each file's inode and times, so only a machine that sees the
-/// very same files gives the same digest.
+/// This worker's answer to [`Question::List`].
 pub(crate) async fn listing_digests(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Digest> {
     list(root, paths, version).await.iter().map(digest_of).collect()
-}
-
-fn digest_of(listing: &Listing) -> Digest {
-    Digest::of(&codec::encode(listing))
 }
 
 async fn list(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Listing> {

@@ -38,39 +38,48 @@ pub enum Verdict {
     /// Those of the worker group that cannot do the read now have an outage, so the next worker group does without
     /// them.
     Local,
+    /// The same, and none of the workers that have answered can see the file at all.
+    OutOfSight,
 }
 
 /// `scope` names the outage of a worker whose copy differs. Runs that were pinned to that copy can still use it.
 pub async fn inquire(root: DataRoot<'_>, worker_group: &[Member], probe: &Probe, scope: String) -> Verdict {
-    if let Some(error) = certain_error(root, probe).await {
-        return Verdict::Certain(error);
+    let verdict = try_everywhere(root, probe).await;
+    if let Verdict::Certain(_) = verdict {
+        return verdict;
     }
     let question = Question::Check { probe: probe.clone(), scope: Some(scope) };
     let asked = Vec::from_iter(worker_group.iter().map(|member| root.ask(member, question.clone())));
     let _ = timeout(NOTING_TIMEOUT, join_all(asked)).await;
-    Verdict::Local
+    verdict
 }
 
-async fn certain_error(root: DataRoot<'_>, probe: &Probe) -> Option<InputError> {
-    let members = root.inputs.fleet.known();
+async fn try_everywhere(root: DataRoot<'_>, probe: &Probe) -> Verdict {
+    let mut members = root.inputs.fleet.known().to_vec();
+    members.retain(|member| !member.gone);
     let mut asked = Vec::new();
-    for member in members.iter() {
+    for member in &members {
         let question = Question::Check { probe: probe.clone(), scope: None };
         asked.push(async move { (member, timeout(TIMEOUT, root.ask(member, question)).await) });
     }
     let mut answers = stream::iter(asked).buffer_unordered(ASKED_AT_ONCE);
-    let (mut witnesses, mut found) = (BTreeSet::new(), None);
+    let (mut witnesses, mut found, mut is_out_of_sight) = (BTreeSet::new(), None, false);
     while let Some((member, answer)) = answers.next().await {
         match answer {
-            Ok(Some(Answer::Checked(Ok(())))) => return None,
+            Ok(Some(Answer::Checked(Ok(())))) => return Verdict::Local,
             Ok(Some(Answer::Checked(Err(error)))) if !error.is_local() => {
                 witnesses.insert(&member.machine);
                 found = found.or(Some(error));
             }
+            Ok(Some(Answer::Checked(Err(error)))) => is_out_of_sight |= error.is_out_of_sight(),
             _ => {}
         }
     }
-    found.filter(|_| witnesses.len() >= machines(&*members).div_ceil(2).max(DURABLE_COPIES))
+    match found {
+        Some(error) if witnesses.len() >= machines(&members).div_ceil(2).max(DURABLE_COPIES) => Verdict::Certain(error),
+        None if is_out_of_sight => Verdict::OutOfSight,
+        _ => Verdict::Local,
+    }
 }
 
 /// Tries the read on this worker.

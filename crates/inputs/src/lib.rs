@@ -5,9 +5,10 @@
 //!
 //! | file | what it holds |
 //! | --- | --- |
-//! | `pin` | pinning an input, or a stream's batch, as most of the machines that are asked see it |
+//! | `pin` | pinning an input, or a stream's batch, as most machines see it |
+//! | `tally` | how many machines that takes |
 //! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
-//! | `digests` | the reading that this takes, which is spread over the fleet and not repeated for unchanged files |
+//! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
 //! | `outages` | the data that this worker cannot read just now |
 
@@ -16,6 +17,7 @@ mod digests;
 mod inquiry;
 mod outages;
 mod pin;
+mod tally;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -88,8 +90,8 @@ impl Rpc for Request {
 pub(crate) enum Question {
     /// What do you see there? The asker's own listing has this digest. Gets [`Answer::View`].
     View(Source, Digest),
-    /// Pin it as you see it. Gets [`Answer::Pinned`].
-    Pin(Source),
+    /// Pin it, if your listing still has this digest. Gets [`Answer::Pinned`] or [`Answer::Changed`].
+    Pin(Source, Digest),
     /// Read these files, or recall their digests. Gets [`Answer::Digested`].
     Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String>, may_cache: bool },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
@@ -100,8 +102,11 @@ pub(crate) enum Question {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    View(View),
+    /// With the digest of the voter's own listing.
+    View(View, Digest),
     Pinned(Result<Pinned, InputError>),
+    /// The listing is no longer the one with which this worker has voted.
+    Changed,
     Digested(Result<Vec<File>, InputError>),
     Checked(Result<(), InputError>),
     Listed(Vec<Digest>),
@@ -132,9 +137,9 @@ impl DataRoot<'_> {
 
     async fn answer(self, question: Question) -> Answer {
         match question {
-            Question::View(source, listing) => Answer::View(pin::view(self, &source, listing).await),
+            Question::View(source, listing) => pin::view(self, &source, listing).await,
             Question::List { paths, version } => Answer::Listed(batches::listing_digests(self, paths, version).await),
-            Question::Pin(source) => Answer::Pinned(pin::pin_alone(self, &source).await),
+            Question::Pin(source, voted) => pin::pin_as_voted(self, &source, voted).await,
             Question::Digest { listed, block_bytes, omitted, may_cache } => {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted, may_cache).await)
             }

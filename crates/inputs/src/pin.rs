@@ -1,13 +1,11 @@
 //! Pins an input, or a stream's batch, as most machines see it.
 //!
-//! This worker's mount may be missing, or its copy partial or stale. So it compares its listing with two other
-//! machines', and goes on as soon as one agrees. If none does, it asks more, and a worker of the largest group that
-//! agrees does the pinning. A machine that sees nothing has no vote, and one vote is never enough unless the fleet has
-//! only one machine. A slow machine is waited for, so no timer decides what the input is.
+//! This worker's mount may be missing, or its copy partial or stale. So it asks other machines what they see, until
+//! the [`Tally`] is decided, and a worker of the winning group does the pinning. A slow machine is waited for, so no
+//! timer decides what the input is.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use baton_cluster::machines;
 use baton_connectors::{File, InputError, Snapshot};
 use baton_protocol::{Digest, Version, codec, copies::Member};
 use baton_store::LocalStores;
@@ -15,14 +13,20 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{Answer, DataRoot, Question, digests};
+use crate::{Answer, DataRoot, Question, digests, tally::Tally};
 
-pub(crate) const FIRST_VOTERS: usize = 2;
-const MOST_VOTERS: usize = 8;
-/// If no vote comes for so long, more machines are asked.
+/// So many machines are asked at once. On shared storage they settle it.
+pub(crate) const FIRST_VOTERS: usize = 8;
+/// So many are asked about a batch that this worker does not see yet.
+const FIRST_LOOKS: usize = 2;
+/// A machine whose last call has failed is taken to be down if it does not answer in this time.
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(100);
+/// If no vote comes for so long, all machines are asked.
 pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a batch that only one machine sees is looked for again.
 const RETRY_GAP: Duration = Duration::from_millis(100);
+
+const CHANGED: &str = "it changed while it was being pinned";
 
 /// An input as the workflow names it, and which batch of it unless it is being submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,11 +95,10 @@ pub async fn pin_input(
         source.omitted = root.with(move |root| baton_connectors::omissible_columns(root, &files)).await;
         source.omitted.retain(|column| !may_be_read(column));
     }
-    let members = match root.inputs.fleet.known() {
-        _ if !is_folder && has_vote(root, &own) => Default::default(),
-        known if has_vote(root, &own) && machines(&*known) > FIRST_VOTERS => known,
-        // A worker that has just started, as one without its mount often has, may know of no others yet.
-        _ => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
+    let members = match !is_folder && has_vote(root, &own) {
+        true => Default::default(),
+        // A worker that has just started may know of only some of the others.
+        false => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
     match pin(root, &source, own, &voters(root, &[&members])).await? {
         Some(Pinned::Input(snapshot)) => Ok((snapshot, source.omitted)),
@@ -139,13 +142,20 @@ async fn pin(
     voters: &[&Member],
 ) -> Result<Option<Pinned>, InputError> {
     let mut failure = None;
-    for member in majority(root, source, &own, voters).await? {
-        let pinned = match member.name == root.inputs.fleet.me.name {
-            true => complete(root, source, own.clone()).await,
-            false => match root.ask(member, Question::Pin(source.clone())).await {
-                Some(Answer::Pinned(pinned)) => pinned,
-                _ => Err(InputError::unsettled(&source.path, format!("{} did not answer", member.name))),
-            },
+    for (member, listing) in majority(root, source, &own, voters).await? {
+        let answer = match member.name == root.inputs.fleet.me.name {
+            // No vote was needed, or no one sees anything.
+            true if voters.is_empty() || !has_vote(root, &own) => {
+                Some(Answer::Pinned(complete(root, source, own.clone()).await))
+            }
+            true => Some(pin_as_voted(root, source, listing).await),
+            false => root.ask(member, Question::Pin(source.clone(), listing)).await,
+        };
+        let pinned = match answer {
+            Some(Answer::Pinned(pinned)) => pinned,
+            // The earliest voter is asked first. If it has changed its view, the winners may never have agreed at one time.
+            Some(Answer::Changed) => return Err(InputError::unsettled(&source.path, CHANGED)),
+            _ => Err(InputError::unsettled(&source.path, format!("{} did not answer", member.name))),
         };
         match pinned {
             Err(error) if error.is_local() => failure = failure.or(Some(error)),
@@ -155,79 +165,74 @@ async fn pin(
     failure.map_or(Ok(None), Err)
 }
 
-/// The largest group of workers that see the same; this worker, if no one sees anything; or none, if only one does.
+/// The workers whose view has won, each with the digest of its listing; this worker, if no one sees anything; or none, if
+/// only one does.
 async fn majority<'a>(
     root: DataRoot<'a>,
     source: &Source,
     own: &Listing,
     voters: &[&'a Member],
-) -> Result<Vec<&'a Member>, InputError> {
-    let me = &root.inputs.fleet.me;
-    let question = Question::View(source.clone(), Digest::of(&codec::encode(own)));
-    let ask = |&voter: &&'a Member| {
-        let question = question.clone();
-        async move { (voter, root.ask(voter, question).await) }
+) -> Result<Vec<(&'a Member, Digest)>, InputError> {
+    let (fleet, own_listing) = (&root.inputs.fleet, digest_of(own));
+    let ask = |&voter: &&'a Member| async move {
+        (voter, root.ask(voter, Question::View(source.clone(), own_listing)).await)
     };
-    let mut groups = Vec::from_iter(has_vote(root, own).then(|| (View::Same, vec![me])));
+    let mut tally = Tally::new(voters.len() + 1);
+    if has_vote(root, own) {
+        tally.add(View::Same, &fleet.me, own_listing)
+    } else {
+        tally.abstain()
+    }
     let (mut own_view, mut silent) = (None, 0);
-    let (first, mut more) = voters.split_at(voters.len().min(FIRST_VOTERS));
+    let is_early = |tally: &Tally<_, _>| tally.groups.is_empty() && *own == Ok(None);
+    let first = if is_early(&tally) { FIRST_LOOKS } else { FIRST_VOTERS };
+    let (first, mut more) = voters.split_at(voters.len().min(first));
     let mut votes = FuturesUnordered::from_iter(first.iter().map(ask));
-    loop {
-        let Ok(Some((voter, answer))) = timeout(VOTE_TIMEOUT, votes.next()).await else {
-            // The batch is simply not there yet, and the next look asks other machines.
-            let is_early = groups.is_empty() && *own == Ok(None);
-            let size = |place: usize| groups.get(place).map_or(0, |(_, group)| group.len());
-            if is_early || (more.is_empty() && (votes.is_empty() || size(0) > size(1).max(1))) {
+    let mut awaited = voters.to_vec();
+    while !tally.is_decided(awaited.is_empty()) {
+        let are_down = |awaited: &[&Member]| awaited.iter().all(|voter| fleet.is_suspect(voter));
+        let patience = if are_down(&awaited) { SUSPECT_TIMEOUT } else { VOTE_TIMEOUT };
+        let Ok(Some((voter, answer))) = timeout(patience, votes.next()).await else {
+            if more.is_empty() && are_down(&awaited) && tally.is_decided(true) {
+                awaited.clear();
+            } else if is_early(&tally) || awaited.is_empty() {
+                // A batch that no one sees is simply not there yet, and the next look asks other machines.
                 break;
             }
             votes.extend(std::mem::take(&mut more).iter().map(ask));
             continue;
         };
-        let mut view = match answer {
-            Some(Answer::View(view)) if view != View::Unknown => view,
-            _ => {
-                silent += 1;
-                continue;
+        awaited.retain(|other| other.name != voter.name);
+        match answer {
+            Some(Answer::View(View::Nothing, _)) => tally.abstain(),
+            Some(Answer::View(view, listing)) if view != View::Unknown => {
+                if matches!(view, View::Files(_)) && own_view.is_none() {
+                    own_view = Some(view_of(root, source, own.clone()).await);
+                }
+                tally.add(if own_view.as_ref() == Some(&view) { View::Same } else { view }, voter, listing);
             }
-        };
-        if matches!(view, View::Files(_)) && own_view.is_none() {
-            own_view = Some(view_of(root, source, own.clone()).await);
-        }
-        if own_view.as_ref() == Some(&view) && view != View::Nothing {
-            view = View::Same;
-        }
-        match groups.iter_mut().find(|(seen, _)| *seen == view) {
-            Some((_, group)) => group.push(voter),
-            None if view == View::Nothing => {}
-            None => groups.push((view, vec![voter])),
-        }
-        groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
-        if matches!(&groups[..], [(_, group)] if group.len() > 1) {
-            break;
+            _ => silent += 1,
         }
     }
-    match &groups[..] {
+    let path = source.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
+    let cause = match &tally.groups[..] {
+        [(_, largest), ..] if tally.is_decided(awaited.is_empty()) => return Ok(largest.clone()),
         [] if source.batch.is_none() && silent > voters.len() / 2 => {
             let cause = own.as_ref().err().map_or(String::new(), ToString::to_string);
-            Err(InputError::unsettled(
-                &source.path,
-                format!("most machines do not answer, and on {}, {cause}", me.name),
-            ))
+            format!("most machines do not answer, and on {}, {cause}", fleet.me.name)
         }
-        [] => Ok(vec![me]),
-        [(_, lone)] if lone.len() == 1 && !voters.is_empty() => Ok(Vec::new()),
-        [(_, one), (_, other), ..] if one.len() == other.len() => {
-            let path = source.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
-            Err(InputError::unsettled(
-                &path,
-                format!("{} and {} see different files there", one[0].name, other[0].name),
-            ))
-        }
-        [(_, largest), ..] => Ok(largest.clone()),
-    }
+        [] => return Ok(vec![(&fleet.me, own_listing)]),
+        [(_, lone)] if lone.len() == 1 => return Ok(Vec::new()),
+        [_] => format!(
+            "too few workers: machines have copies of their own there, so most must compare them, and {silent} of {} do not answer",
+            voters.len() + 1
+        ),
+        [(_, one), (_, other), ..] => format!("{} and {} see different files there", one[0].0.name, other[0].0.name),
+    };
+    Err(InputError::unsettled(&path, cause))
 }
 
-/// One worker of each of several other machines, chosen at random, from the earlier lists first. Those that have lately
+/// One worker of each of the other machines, in a random order, from the earlier lists first. Those that have lately
 /// been silent come later, and last those that drain, as many may have been switched off.
 pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a Member> {
     let (fleet, turn) = (&root.inputs.fleet, root.inputs.host.runtime.random() as usize);
@@ -235,15 +240,20 @@ pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a 
     let mut voters = Vec::from_iter(lists.iter().flat_map(rotated).filter(|member| !member.gone));
     voters.sort_by_cached_key(|member| (member.draining, fleet.is_suspect(member)));
     let mut machines = BTreeSet::from([&fleet.me.machine]);
-    voters.into_iter().filter(|member| machines.insert(&member.machine)).take(MOST_VOTERS).collect()
+    voters.into_iter().filter(|member| machines.insert(&member.machine)).collect()
 }
 
-/// This worker's vote, for an asker whose listing has that digest.
-pub(crate) async fn view(root: DataRoot<'_>, source: &Source, listing: Digest) -> View {
-    match list(root, source).await {
-        own if has_vote(root, &own) && Digest::of(&codec::encode(&own)) == listing => View::Same,
-        own => view_of(root, source, own).await,
-    }
+/// This worker's vote and the digest of its listing, for an asker whose listing has the digest `theirs`.
+pub(crate) async fn view(root: DataRoot<'_>, source: &Source, theirs: Digest) -> Answer {
+    let own = list(root, source).await;
+    let listing = digest_of(&own);
+    let is_same = has_vote(root, &own) && listing == theirs;
+    Answer::View(if is_same { View::Same } else { view_of(root, source, own).await }, listing)
+}
+
+/// A listing has each file's inode and times, so only a machine that sees the very same files gives the same digest.
+pub(crate) fn digest_of(listing: &Listing) -> Digest {
+    Digest::of(&codec::encode(listing))
 }
 
 fn has_vote(root: DataRoot<'_>, listing: &Listing) -> bool {
@@ -263,9 +273,12 @@ async fn view_of(root: DataRoot<'_>, source: &Source, listing: Listing) -> View 
     }
 }
 
-/// Pins the source as this worker sees it.
-pub(crate) async fn pin_alone(root: DataRoot<'_>, source: &Source) -> Result<Pinned, InputError> {
-    complete(root, source, list(root, source).await).await
+/// Pins the source as this worker sees it, if that is still the listing with which it has voted.
+pub(crate) async fn pin_as_voted(root: DataRoot<'_>, source: &Source, voted: Digest) -> Answer {
+    match list(root, source).await {
+        listing if digest_of(&listing) == voted => Answer::Pinned(complete(root, source, listing).await),
+        _ => Answer::Changed,
+    }
 }
 
 async fn list(root: DataRoot<'_>, source: &Source) -> Listing {
@@ -287,7 +300,7 @@ async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Resu
     match root.with(move |root| baton_connectors::survey(root, &path, files)).await {
         Err(InputError::Changed { path, .. }) => {
             root.inputs.digests.forget(root.name, &path);
-            Err(InputError::unsettled(&path, "it changed while it was being pinned"))
+            Err(InputError::unsettled(&path, CHANGED))
         }
         surveyed => surveyed.map(Pinned::Input),
     }

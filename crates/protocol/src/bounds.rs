@@ -113,6 +113,8 @@ mod tests {
                 moved: (0..MAX_MOVED_SHARDS).map(|shard| (usize::MAX - shard, MAX_RUN_WORKERS)).collect(),
             },
             saved: Some(Saved { head: file, history: DIGEST }),
+            // The most versions in flight, and those that are pinned ahead of them.
+            batches: (0..1024 + 3).map(|version| (MOST - version, DIGEST)).collect(),
             held: false,
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {

@@ -3,6 +3,8 @@
 //! Each change is one compare-and-swap of the whole record, so the record alone says what is saved and who may save
 //! more. Every field has a [bound](crate::bounds).
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -66,6 +68,9 @@ pub struct RunRecord {
     pub layout: Layout,
     /// What is saved.
     pub saved: Option<Saved>,
+    /// For the versions after that, the digest of the streams' batches. Every epoch must read the same.
+    #[serde(default)]
+    pub batches: BTreeMap<Version, Digest>,
     /// A user or a [`Halt`] has paused it, so it does not resume by itself.
     pub held: bool,
     /// Why the cluster has stopped it, if it has.
@@ -164,6 +169,7 @@ impl RunRecord {
             lean_width: None,
             layout: Layout::default(),
             saved: None,
+            batches: BTreeMap::new(),
             held: false,
             halt: None,
             usage: Usage::default(),
@@ -274,7 +280,7 @@ impl RunRecord {
         self.replay_error = None;
         self.coordinator = Some(coordinator);
         self.workers = workers;
-        self.report(Phase::Running, self.retry_status.reason());
+        self.report(self.retry_status.phase(), self.retry_status.reason());
     }
 
     /// Says how an unfinished run is doing.
@@ -289,6 +295,7 @@ impl RunRecord {
         assert!(saved.head.version >= self.saved_version(), "a saved version stays saved");
         assert!(saved.head.version == self.saved_version() || !self.is_stopped(), "a stopped run saves nothing new");
         (self.saved, self.retry_status) = (Some(saved), RetryStatus::default());
+        self.batches.retain(|version, _| *version > saved.head.version);
         self.report(Phase::Running, None);
     }
 
@@ -296,6 +303,7 @@ impl RunRecord {
     pub fn end(&mut self, ending: Ending) {
         self.coordinator = None;
         self.missing = None;
+        self.batches.clear();
         match ending {
             Ending::Finished => self.report(Phase::Finished, None),
             Ending::Failed(failure) => self.report(Phase::Failed, Some(failure.summary().into())),
@@ -331,6 +339,7 @@ impl RunRecord {
         self.deleted_at_ms = Some(now_ms);
         self.coordinator = None;
         self.saved = None;
+        self.batches.clear();
         self.workers.clear();
         self.layout = Layout::default();
         self.replans = Replans::default();
@@ -341,13 +350,13 @@ impl RunRecord {
         (self.term, self.sequence)
     }
 
-    /// Whether the two agree in all that a client must never see taken back. A new epoch or reason is not among that.
+    /// Whether the two agree in all that must never be taken back. A new epoch or reason is not among that.
     pub fn has_gist_of(&self, other: &Self) -> bool {
         let gist = |it: &Self| {
             let ending = it.phase.has_ended().then_some(it.phase);
             (it.term, it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, ending)
         };
-        gist(self) == gist(other)
+        gist(self) == gist(other) && self.batches == other.batches
     }
 
     /// Whether a witness that has this record must write it to a catalog that has `found`.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::text::Reason;
+use crate::{text::Reason, view::Phase};
 
 /// If more than these cannot read an input, it is hardly their fault.
 const MAX_UNABLE: usize = 4;
@@ -14,6 +14,9 @@ pub struct RetryStatus {
     pub cause: Option<Reason>,
     /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,
+    /// Whether no worker at all could see that input. It may be gone, or only not mounted.
+    #[serde(default)]
+    pub lacks_input: bool,
     /// The workers for whose full disks the run has paused.
     pub full_disks: Vec<String>,
     /// How often it has been tried again after such a pause.
@@ -42,8 +45,15 @@ impl RetryStatus {
         }
     }
 
+    /// The phase of a run that is being tried again. One that can only wait for its input is not running.
+    pub fn phase(&self) -> Phase {
+        if self.lacks_input && self.cause.is_some() { Phase::Paused } else { Phase::Running }
+    }
+
     /// What a run's status says of it.
     pub fn reason(&self) -> Option<String> {
-        self.cause.as_ref().map(|cause| format!("retrying: {cause}"))
+        let state =
+            if self.lacks_input { "no worker sees an input, and the run goes on when it is back" } else { "retrying" };
+        self.cause.as_ref().map(|cause| format!("{state}: {cause}"))
     }
 }

@@ -25,6 +25,11 @@ fn one_machines_bad_mount_costs_only_time() {
 }
 
 #[test]
+fn copies_that_lag_alike_are_outvoted() {
+    check("lagging_copies", 20, ("runs beside lagging copies", 60));
+}
+
+#[test]
 fn an_order_outlives_a_restored_backup() {
     check("restored_backup", 20, ("orders that outlived a restored backup", 20));
 }

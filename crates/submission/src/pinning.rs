@@ -4,6 +4,8 @@
 //! columns that the workflow's text does not mention. If one may be read all the same, by way of a `*`, that input
 //! is pinned again. Both happen before the submission is accepted.
 
+use std::collections::BTreeMap;
+
 use baton_connectors::{InputError, Snapshot};
 use baton_inputs::{DataRoot, pin_input};
 use baton_protocol::view::Refusal;
@@ -53,8 +55,39 @@ pub(crate) async fn pin_the_rest(
         checked.column_fingerprints = whole.column_fingerprints.clone();
         // The dry run vouches only for plans that are made from the same facts.
         if whole != *checked {
-            return Err(Refusal::Unavailable(format!("{} changed while it was being pinned", input.scope.path)));
+            return Err(changed(input));
         }
     }
-    Ok(())
+    match changed_twin(&definition.inputs, &summary.unread_columns) {
+        Some(twin) => Err(changed(&inputs[twin])),
+        None => Ok(()),
+    }
+}
+
+fn changed(input: &PinnedInput) -> Refusal {
+    Refusal::Unavailable(format!("{} changed while it was being pinned", input.scope.path))
+}
+
+/// An input that has the files and the footers of an earlier one, but other values in a column that both read. The cache
+/// takes the splits of such inputs to be interchangeable.
+fn changed_twin(inputs: &[Snapshot], unread_columns: &[Vec<String>]) -> Option<usize> {
+    let mut seen = BTreeMap::new();
+    inputs.iter().zip(unread_columns).position(|(input, unread)| {
+        let schema = input.schema();
+        let columns = schema.fields().iter().zip(&input.column_fingerprints).enumerate();
+        let mut read = columns.filter(|(_, (field, _))| !unread.contains(field.name()));
+        read.any(|(column, (_, contents))| *seen.entry((input.fingerprint, column)).or_insert(contents) != contents)
+    })
+}
+
+#[test]
+fn two_inputs_over_one_file_must_have_been_pinned_to_the_same_values() {
+    let mut old = baton_connectors::pin("synthetic:claims=10", "claims/").unwrap();
+    old.column_fingerprints = vec![1, 2];
+    let mut new = old.clone();
+    new.column_fingerprints[1] = 3;
+    let (all_read, second) = ([vec![], vec![]], old.schema().field(1).name().clone());
+    assert_eq!(changed_twin(&[old.clone(), old.clone()], &all_read), None);
+    assert_eq!(changed_twin(&[old.clone(), new.clone()], &all_read), Some(1));
+    assert_eq!(changed_twin(&[old, new], &[vec![second], vec![]]), None);
 }

@@ -87,7 +87,7 @@ impl Default for Tuning {
             sink_bytes_per_worker: 4 << 20,
             file_bytes: 8 << 20,
             least_operator_bytes: 512 << 20,
-            caches_digests: true,
+            caches_digests: false,
             admission: Policy::default(),
         }
     }

@@ -15,6 +15,7 @@ mod half_cut_off;
 mod hasty_takeover;
 mod inherited_files;
 mod kept_work;
+mod lagging_copies;
 mod last_witness;
 mod late_witnesses;
 mod lone_reader;
@@ -80,6 +81,7 @@ const STORIES: &[(&str, Story)] = &[
     ("reused_addresses", |cluster, seed| reused_addresses::story(cluster, seed).boxed()),
     ("bad_disk", |cluster, seed| bad_disk::story(cluster, seed).boxed()),
     ("twin_drains", |cluster, seed| twin_drains::story(cluster, seed).boxed()),
+    ("lagging_copies", |cluster, seed| lagging_copies::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

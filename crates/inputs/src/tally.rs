@@ -1,0 +1,87 @@
+//! Counts what the machines see of an input, and says when that is enough. It calls no one and reads no clock.
+//!
+//! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines, but
+//! for those that have said that they see nothing. One that is slow or down counts against it. On shared storage there
+//! is only one view to be had. So as long as all who answer see the very same files, fewer will do.
+
+use baton_protocol::{Digest, copies::DURABLE_COPIES};
+
+/// So many machines that see the very same files are enough in a fleet of any size, if none that has answered differs.
+const SHARED_VOTES: usize = 5;
+
+/// How many of so many machines must see the very same files, for the others not to be waited for.
+pub(crate) fn shared_quorum(machines: usize) -> usize {
+    (machines / 2 + 1).min(SHARED_VOTES)
+}
+
+/// The votes so far, of voters of the type `T`.
+pub(crate) struct Tally<View, T> {
+    /// Those that have a vote, or may have one.
+    machines: usize,
+    is_alone: bool,
+    /// Those that agree, each with the digest of its own listing. The largest group is first.
+    pub groups: Vec<(View, Vec<(T, Digest)>)>,
+}
+
+impl<View: PartialEq, T> Tally<View, T> {
+    pub fn new(machines: usize) -> Self {
+        Self { machines, is_alone: machines == 1, groups: Vec::new() }
+    }
+
+    pub fn add(&mut self, view: View, voter: T, listing: Digest) {
+        match self.groups.iter_mut().find(|(seen, _)| *seen == view) {
+            Some((_, group)) => group.push((voter, listing)),
+            None => self.groups.push((view, vec![(voter, listing)])),
+        }
+        self.groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
+    }
+
+    /// A machine sees nothing, as if its mount were missing.
+    pub fn abstain(&mut self) {
+        self.machines -= 1;
+    }
+
+    /// Whether the largest group has won. `others_are_down` says that no further vote will come.
+    pub fn is_decided(&self, others_are_down: bool) -> bool {
+        let Some(((_, largest), others)) = self.groups.split_first() else { return false };
+        let is_shared = others.is_empty() && largest.iter().all(|(_, listing)| *listing == largest[0].1);
+        let needed = match is_shared {
+            true if others_are_down => DURABLE_COPIES,
+            true => shared_quorum(self.machines),
+            false => self.machines / 2 + 1,
+        };
+        self.is_alone || largest.len() >= needed.max(DURABLE_COPIES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A letter is a view. All who give it in lower case see the very same files, and `-` sees nothing.
+    fn is_decided(machines: usize, votes: &str, others_are_down: bool) -> bool {
+        let mut tally = Tally::new(machines);
+        for (voter, vote) in votes.bytes().enumerate() {
+            let listing = Digest(if vote.is_ascii_lowercase() { vote.into() } else { 1000 + voter as u128 });
+            if vote == b'-' { tally.abstain() } else { tally.add(vote.to_ascii_lowercase(), voter, listing) }
+        }
+        tally.is_decided(others_are_down)
+    }
+
+    #[test]
+    fn copies_need_most_of_all_machines_whoever_is_down() {
+        for others_are_down in [false, true] {
+            for (machines, votes) in [(5, "AA"), (5, "aab"), (4, "AABC"), (4, "AA-"), (20, "AAAAAAAAAA"), (3, "A--")] {
+                let has_majority = votes == "AA-";
+                assert_eq!(is_decided(machines, votes, others_are_down), has_majority, "{votes} of {machines}");
+            }
+            assert!(is_decided(5, "AABBB", others_are_down) && is_decided(1, "A", others_are_down));
+        }
+    }
+
+    #[test]
+    fn shared_storage_does_without_machines_that_are_down_but_not_without_slow_ones() {
+        assert!(is_decided(5, "aa", true) && !is_decided(5, "aa", false) && !is_decided(5, "a", true));
+        assert!(is_decided(300, "aaaaa", false) && !is_decided(300, "aaaaab", false));
+    }
+}
