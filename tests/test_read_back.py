@@ -1,5 +1,7 @@
 """Whatever was saved can be read and restored, within the memory in which it was made."""
 
+import shutil
+
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -31,9 +33,16 @@ def write_reports(folder, kind, first, second, order_by, **sink):
     )
 
 
+def add_batches(data, *days):
+    for day in days:
+        (batch := data / f"days/{day}").mkdir(parents=True)
+        (batch / "rows.csv").write_text(f"quarter\n{day % 4}\n")
+        (batch / "_SUCCESS").touch()
+
+
 def assert_finishes(cluster, run):
     def has_stopped(status):
-        return status["phase"] == "finished" or "too little room" in (status["reason"] or "")
+        return status["phase"] == "finished" or (status["reason"] or "").startswith(("too little room", "halted"))
 
     status = cluster.wait_for_status(run, "its end", has_stopped)
     assert status["phase"] == "finished", status["reason"]
@@ -105,20 +114,82 @@ def test_a_carried_table_with_many_changes_is_restored_in_the_memory_that_made_i
         sinks={"out": {"from": "total"}},
     )
 
-    def add_batches(*days):
-        for day in days:
-            (batch := data / f"days/{day}").mkdir(parents=True)
-            (batch / "rows.csv").write_text(f"quarter\n{day % 4}\n")
-            (batch / "_SUCCESS").touch()
-
-    add_batches(*range(1, 17))
+    add_batches(data, *range(1, 17))
     with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB") as cluster:
         run = cluster.submit(workflow, data)
         cluster.wait_for_version(run, 16)
         cluster.command("pause", run)
         cluster.command("resume", run)
-        add_batches(17)
+        add_batches(data, 17)
         assert_finishes(cluster, run)
         cluster.command("results", run, "--out", tmp_path / "got")
     last = pq.read_table(tmp_path / "got/sinks/out").sort_by("_version").to_pylist()[-1]
     assert last == {"_version": 17, "claims": 1_000_000, "least": 4, "most": 4}
+
+
+def test_states_in_flight_are_saved_in_files_of_bounded_size(claims, tmp_path):
+    """No message can hold a file of any size. These states take 64 MB, which is enough to show the cut."""
+    weights = {
+        "start": "SELECT claim_id, CAST(0 AS BIGINT) AS n, repeat('x', 60) AS note FROM claims",
+        "next": "SELECT claim_id, n + 1, note FROM weights",
+    }
+    workflow = write(
+        tmp_path,
+        inputs={"claims": "claims/", "today": "days/{iteration}/"},
+        loop={"iterations": 9, "in_flight": 8},
+        state={"weights": weights},
+        steps={"total": "SELECT sum(n) AS n FROM weights WHERE EXISTS (SELECT 1 FROM today)"},
+        sinks={"out": {"from": "total"}},
+    )
+    shutil.copytree(claims / "claims", tmp_path / "data/claims")
+    add_batches(tmp_path / "data", 1)
+    with Cluster(tmp_path / "cluster", 2, "--memory", "2GiB") as cluster:
+        run = cluster.submit(workflow, tmp_path / "data")
+        cluster.wait_for_version(run, 1)
+        cluster.command("pause", run)
+        sizes = [file.stat().st_size for file in cluster.folder.glob(f"*/checkpoints-*/{run}@*/0-*[0-9a-f]")]
+        assert max(sizes) <= 17 << 20 < sum(sizes)
+        cluster.command("resume", run)
+        add_batches(tmp_path / "data", *range(2, 10))
+        cluster.command("results", run, "--follow", "--out", tmp_path / "got")
+    totals = pq.read_table(tmp_path / "got/sinks/out").sort_by("_version")["n"].to_pylist()
+    assert totals == [0] * 8 + [100_000]
+
+
+def test_a_state_of_over_512_mib_is_sent_and_saved(claims, tmp_path):
+    workflow = write(
+        tmp_path,
+        loop={"iterations": 1, "max_state_bytes": 1 << 30},
+        state={"notes": {"start": "SELECT claim_id, repeat('x', 5400) AS note FROM claims"}},
+        sinks={"out": {"from": "total"}},
+        steps={"total": "SELECT count(*) AS n FROM notes"},
+    )
+    with Cluster(tmp_path / "cluster", 2, "--memory", "12GiB") as cluster:
+        run = cluster.submit(workflow, claims)
+        status = cluster.wait_for_status(run, "its end", lambda it: it["phase"] == "finished" or it["epoch"] > 10)
+        assert status["phase"] == "finished", status["reason"]
+
+
+def test_a_rule_set_that_has_grown_goes_on_after_a_restart(tmp_path):
+    """Each iteration adds rules that take about a twentieth of the time that one version's may take to compile."""
+    more = """
+        SELECT * FROM rules UNION ALL
+        SELECT $iteration * 100 + value, 'abs(day' || repeat('+day', 120) || ') > ' || ($iteration * 100 + value), 1
+        FROM range(8)
+    """
+    workflow = write(
+        tmp_path,
+        inputs={"today": "days/{iteration}/"},
+        loop={"iterations": 41},
+        state={"rules": {"start": "SELECT 0 AS rule_id, 'day > 1' AS predicate, 1 AS weight", "next": more}},
+        steps={"days": "SELECT quarter AS day FROM today", "total": "SELECT sum(rule_score(rules)) AS n FROM days"},
+        sinks={"out": {"from": "total"}},
+    )
+    add_batches(tmp_path / "data", *range(1, 41))
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        run = cluster.submit(workflow, tmp_path / "data")
+        cluster.wait_for_version(run, 40)
+        baton("down", "--dir", cluster.folder)
+        add_batches(tmp_path / "data", 41)
+        cluster.up()
+        assert_finishes(cluster, run)

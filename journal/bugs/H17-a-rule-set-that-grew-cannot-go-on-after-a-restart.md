@@ -1,6 +1,6 @@
 # H17: A rule set that has grown cannot go on after a restart
 
-**State:** open. **Against:** P2, P48.
+**State:** fixed. **Against:** P2, P48.
 
 **How it showed.** A run whose rule set has grown a little in each iteration can never go on after its workers have
 restarted. `next` adds 8 rules in each of 60 iterations, which takes a twentieth of the limit each time. Without a fault
@@ -8,13 +8,14 @@ the run goes on. Then it is paused, the cluster is restarted, and it is resumed.
 its predicate takes too much processor time". Every `baton resume` ends in the same way, so the run is stuck for good at
 its saved version.
 
-**Cause.** crates/columns/src/rules/cache.rs, `RuleCache::read`, takes "new" to mean "not in this worker's memory", so
-on a worker that has restarted, or is new to the run, all rules are new at once.
-crates/submission/src/dry_run/predicates.rs, `vet`, gives them 3 s together, and `resume` does not lift that. The cause
-comes from reading the code, and may be incomplete.
+**Cause.** The predicates that are new in one version get 3 s to compile. "New" meant "not in this worker's memory", so on a
+worker that had restarted, or was new to the run, all rules were new at once.
 
-**Fix.** None yet.
+**Fix.** A worker gets that allowance once for each version since the last whose rules it has read. Each dry run goes on from the
+predicate at which the one before met its limits. So a worker may take in what the run could have gained meanwhile, and no more.
+A predicate that passes the limits by itself still halts the run.
 
-**Test.** `tests/known_bugs/hostile/a-rule-set-that-grew-cannot-go-on-after-a-restart.py`, which is expected to fail:
-`scripts/known-bugs H17`. No setting is needed. The predicates here are long only to keep the check short: what counts
-is the sum over those that call a function.
+**Test.** `tests/test_read_back.py::test_a_rule_set_that_has_grown_goes_on_after_a_restart`
+
+**Cost.** After a restart, the first version waits until the whole set is compiled. A run that was halted for adding too many rules
+in one late version may now go on after `baton resume`, as the allowances of the earlier versions count for it.

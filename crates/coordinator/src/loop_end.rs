@@ -224,7 +224,10 @@ impl LoopEnd {
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
         let batches = await_batches(executor, lease, submission, &self.batches, version, &self.awaited).await?;
-        self.ledger.update(|ledger| ledger.open(version, last));
+        self.ledger.update(|ledger| {
+            ledger.open(version, last);
+            ledger.count_state(version, state.iter().map(Bytes::len).sum());
+        });
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         executor.open_everywhere(&open, share_out_batches(executor, version, &batches));
         if !last {

@@ -40,10 +40,14 @@ impl Replay {
     }
 }
 
-/// The head of the run's checkpoint; or a file of it that no one in reach has, of those that have been missed so far.
+/// The head of the run's checkpoint, with its pending states; or a file of it that no one in reach has, of those that
+/// have been missed so far.
 pub(crate) async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<Head, Missing> {
     let Some(saved) = record.saved else { return Ok(Head::default()) };
-    let head: Head = store.load(&record.run, &[saved.head]).await?;
+    let mut head: Head = store.load(&record.run, &[saved.head]).await?;
+    if !head.pending_files.is_empty() {
+        head.pending = store.load(&record.run, &head.pending_files).await?;
+    }
     if let Some(file) = record.missing.filter(|file| head.files().contains(file) || head.has_sink_file(file)) {
         store.get(&record.run, file).await?;
     }

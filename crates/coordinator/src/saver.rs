@@ -168,6 +168,11 @@ impl<'a> Saver<'a> {
             let file = self.add_file(codec::encode(&batches));
             self.head.carried.push(file);
         }
+        self.head.pending_files.clear();
+        if self.head.pending.iter().flatten().map(Bytes::len).sum::<usize>() > self.file_bytes {
+            let contents = codec::encode(&std::mem::take(&mut self.head.pending));
+            self.head.pending_files = self.add_files(&contents);
+        }
         self.add_segments(outputs);
         let head = self.add_file(codec::encode(&self.head));
 
@@ -186,14 +191,17 @@ impl<'a> Saver<'a> {
         for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
             let contents = codec::encode(&versions);
             let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
-            let files =
-                contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
+            let files = self.add_files(&contents);
             let last = first + versions.len() as Version - 1;
             let has_sink_files = versions.iter().flat_map(VersionOutput::files).next().is_some();
             self.head.segments.push(Segment { first, last, fence: self.lease.fence, files, has_sink_files });
             self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
         }
         assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");
+    }
+
+    fn add_files(&mut self, contents: &Bytes) -> Vec<FileName> {
+        contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect()
     }
 
     fn add_file(&mut self, contents: Bytes) -> FileName {

@@ -123,8 +123,9 @@ pub trait PredicateParser: Debug + Send + Sync {
         false
     }
 
-    /// Makes sure that it is safe to parse all of `texts`. An error comes with the position of the text to blame.
-    fn vet(&self, _texts: &[&str], _scope: &[ScopeColumn]) -> Result<(), (usize, EvalError)> {
+    /// Makes sure that it is safe to parse all of `texts`, which so many `versions` may have added to a rule set. An error
+    /// comes with the position of the text to blame.
+    fn vet(&self, _texts: &[&str], _scope: &[ScopeColumn], _versions: u64) -> Result<(), (usize, EvalError)> {
         Ok(())
     }
 }

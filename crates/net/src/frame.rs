@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::Cause;
 
-/// The largest message, request or reply.
-pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
+/// The largest message, request or reply. It has room for the largest state that a workflow may have, which is 1 GiB.
+pub const MAX_MESSAGE_BYTES: usize = (1024 + 64) << 20;
 pub(crate) const HEADER_BYTES: usize = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

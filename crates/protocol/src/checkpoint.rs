@@ -94,6 +94,8 @@ pub struct Head {
     pub version: Version,
     /// The states of the next `in_flight` versions: for each state table, an Arrow IPC stream.
     pub pending: Vec<Vec<Bytes>>,
+    /// If those are too large for one file: their bytes, cut into files of bounded size. `pending` is then saved empty.
+    pub pending_files: Vec<FileName>,
     /// The output of versions 1 to `version`, in order.
     pub segments: Vec<Segment>,
     /// Files that each hold a list of [`CarriedBatch`].
@@ -240,7 +242,8 @@ impl VersionOutput {
 impl Head {
     /// The files that it names. Its segments name further ones.
     pub fn files(&self) -> BTreeSet<FileName> {
-        self.segments.iter().flat_map(|segment| &segment.files).chain(&self.carried).copied().collect()
+        let of_segments = self.segments.iter().flat_map(|segment| &segment.files);
+        of_segments.chain(&self.carried).chain(&self.pending_files).copied().collect()
     }
 
     /// Each file of carried rows, with the worker that is to restore it. That is its writer if possible, which has a

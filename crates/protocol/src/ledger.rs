@@ -8,7 +8,7 @@ use crate::{Version, checkpoint::Checkpoints, failure::Failure};
 
 /// The loop waits once this many versions are open or unsaved, unless `in_flight` asks for more.
 const MAX_UNSAVED_VERSIONS: u64 = 256;
-/// It also waits once their output takes this much.
+/// It also waits once their states and their output take this much. That also bounds the `Open`s that wait on a link.
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
 /// On a worker group with relays it also waits while this many more than `in_flight` are open on some worker. Relayed
 /// rows take no credit, so this is what bounds them.
@@ -137,7 +137,12 @@ impl<S: Clone, O> Ledger<S, O> {
         self.underway.insert(version, Underway { checkpoints: Checkpoints::default(), output: None });
     }
 
-    /// Loop End has the version's output.
+    /// The state of an open version takes so many bytes.
+    pub fn count_state(&mut self, version: Version, bytes: usize) {
+        *self.unsaved_bytes.entry(version).or_default() += bytes;
+    }
+
+    /// Loop End has the version's output, which takes so many bytes beside its state.
     pub fn set_output(&mut self, version: Version, output: O, bytes: usize) {
         self.underway.get_mut(&version).expect("only an open version has output").output = Some(output);
         *self.unsaved_bytes.entry(version).or_default() += bytes;

@@ -43,6 +43,8 @@ struct Parsed {
     older: HashMap<String, Arc<Predicate>>,
     /// Those that may have rows to forget, by their address.
     still: HashMap<usize, Arc<Predicate>>,
+    /// The newest version whose rules have all been parsed, or 0.
+    newest_version: u64,
 }
 
 impl RuleCache {
@@ -88,7 +90,9 @@ impl RuleCache {
         let blame = |row: usize, error: EvalError| error.within(&format!("rule {}", ids[row]));
         let new_rows = Vec::from_iter(order.iter().copied().filter(|&row| !parsed.lock().has(text(row))));
         let new_texts = Vec::from_iter(new_rows.iter().map(|&row| text(row)));
-        self.parser.vet(&new_texts, named(scope)).map_err(|(at, error)| blame(new_rows[at], error))?;
+        // After a restart all rules are new to this worker, though the run has gained them a few at a time.
+        let versions = version.saturating_sub(parsed.lock().newest_version).max(1);
+        self.parser.vet(&new_texts, named(scope), versions).map_err(|(at, error)| blame(new_rows[at], error))?;
         let predicate = |&row: &usize| self.parse(text(row), scope, &parsed).map_err(|error| blame(row, error));
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
         let still = parsed.lock().note(version, &predicates);
@@ -115,6 +119,7 @@ impl RuleCache {
 impl Parsed {
     /// Notes the predicates of a version. Gives each again, if it is to remember its rows.
     fn note(&mut self, version: u64, predicates: &[Arc<Predicate>]) -> Vec<Option<Arc<Predicate>>> {
+        self.newest_version = self.newest_version.max(version);
         let are_still: Vec<bool> = predicates.iter().map(|predicate| predicate.is_still_in(version)).collect();
         self.still.retain(|_, predicate| predicate.outlasts(version));
         let admit = |(predicate, is_still): (&Arc<Predicate>, bool)| {

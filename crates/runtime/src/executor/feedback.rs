@@ -20,6 +20,11 @@ use crate::{
     message::{Fault, Piece},
 };
 
+/// A state is there about so many more times while it is sent, digested and saved.
+const PASSING_COPIES: u64 = 6;
+/// Up to this size, those copies fit the room that a worker keeps for operators and for rows in motion.
+const USUAL_STATE_BYTES: u64 = 64 << 20;
+
 /// Loop End's account of the versions. A state is an Arrow IPC stream for each table. An output comes with the digest
 /// of its rows.
 pub type LoopLedger = Ledger<Vec<Bytes>, (VersionOutput, Digest)>;
@@ -85,7 +90,10 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
         state.push(encoded);
     }
     // Every version in flight has its own state on every worker, both encoded and decoded.
-    opened.executor.claim((2 * bytes).saturating_mul(graph.in_flight.min(graph.iterations)) as usize)?;
+    let in_flight_bytes = (2 * bytes).saturating_mul(graph.in_flight.min(graph.iterations));
+    opened
+        .executor
+        .claim(in_flight_bytes.saturating_add(PASSING_COPIES * bytes.saturating_sub(USUAL_STATE_BYTES)) as usize)?;
     Ok(state)
 }
 
@@ -126,7 +134,7 @@ async fn collect_output(
     let digest = sinks.iter().fold(digest, |digest, sorted| digest.then(Digest(sorted.hash_sum)));
     let sinks = sinks.into_iter().map(|sorted| sorted.batches).collect();
     let output = VersionOutput { state: opened.encoded_state.clone(), sinks };
-    let (bytes, digest) = (output.bytes(), digest.then(loop_end.take_input_digest(version)));
+    let (bytes, digest) = (output.bytes() - state_bytes, digest.then(loop_end.take_input_digest(version)));
     loop_end.ledger().update(|ledger| ledger.set_output(version, (output, digest), bytes));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_columns::{Batch, Column};
 use baton_operators::{Destinations, Output};
-use baton_plan::{EdgeId, Placement, Plan, Role, Route, Scope, Target};
+use baton_plan::{EdgeId, EvalError, Placement, Plan, Role, Route, Scope, Target};
 use baton_protocol::{Rank, Version, frame::Data, gateways::Gateways, grid::Grid};
 use baton_submission::Tuning;
 
@@ -13,6 +13,8 @@ use crate::message::Start;
 
 /// A longer frame would keep the markers of other channels waiting.
 const MAX_FRAME_BYTES: usize = 1 << 20;
+/// The rest of the largest message is for what travels with the rows.
+const MOST_SENT_BYTES: usize = baton_net::MAX_MESSAGE_BYTES - (64 << 20);
 
 /// Before the loop, whole inputs cross the network. In a worker group of more than so many, the smallest window is so
 /// many times larger then, or the load would go in packets of a few KiB. It costs memory that the loop's tables do not
@@ -292,4 +294,15 @@ pub(super) fn slices(batch: Batch, max_bytes: usize) -> impl Iterator<Item = Bat
     let rows = batch.rows();
     let step = rows.div_ceil(batch.bytes().div_ceil(max_bytes.max(1)).max(1)).max(1);
     (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+}
+
+/// Refuses rows that no message can hold. Their link would be closed, and that be taken for the loss of a worker.
+pub(super) fn check_sendable(what: &str, bytes: usize) -> Result<(), EvalError> {
+    if bytes <= MOST_SENT_BYTES {
+        return Ok(());
+    }
+    let (bytes, most) = (bytes >> 20, MOST_SENT_BYTES >> 20);
+    Err(EvalError::NoRoom(format!(
+        "{what} takes {bytes} MiB, and no more than {most} MiB can be sent or saved at once"
+    )))
 }

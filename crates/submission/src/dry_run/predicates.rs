@@ -43,24 +43,28 @@ impl PredicateParser for VettedPredicates {
         Predicates.is_simple(text, scope)
     }
 
-    fn vet(&self, texts: &[&str], scope: &[ScopeColumn]) -> Result<(), (usize, EvalError)> {
+    /// Each version gets a dry run of its own, which goes on from the predicate at which the last one met its limits.
+    fn vet(&self, texts: &[&str], scope: &[ScopeColumn], mut versions: u64) -> Result<(), (usize, EvalError)> {
         let doubtful = Vec::from_iter((0..texts.len()).filter(|&at| !self.is_simple(texts[at], scope)));
-        if doubtful.is_empty() || !baton_sandbox::is_available() {
-            return Ok(());
-        }
-        let job = Job::Predicates(NewPredicates::new(doubtful.iter().map(|&at| texts[at].into()).collect(), scope));
-        let mut progress = Vec::new();
-        let outcome = baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut |report| {
-            progress = report
-        });
-        outcome.map(drop).map_err(|stop| {
-            let reached = doubtful[codec::decode(&progress).unwrap_or(0_usize)];
+        let mut rest = &doubtful[..];
+        while !rest.is_empty() && baton_sandbox::is_available() {
+            let job = Job::Predicates(NewPredicates::new(rest.iter().map(|&at| texts[at].into()).collect(), scope));
+            let mut progress = Vec::new();
+            let outcome =
+                baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut |report| {
+                    progress = report
+                });
+            let Err(stop) = outcome else { break };
+            let compiled = codec::decode(&progress).unwrap_or(0_usize);
+            (rest, versions) = (&rest[compiled..], versions - 1);
             let cause = format!("compiling its predicate {stop}");
             match stop {
-                Stop::Memory(_) | Stop::Time | Stop::Crash(_) => (reached, EvalError::Halted(cause)),
-                Stop::Cancelled | Stop::Unavailable(_) => (reached, EvalError::Interrupted(cause)),
+                Stop::Memory(_) | Stop::Time if compiled > 0 && versions > 0 => {}
+                Stop::Memory(_) | Stop::Time | Stop::Crash(_) => return Err((rest[0], EvalError::Halted(cause))),
+                Stop::Cancelled | Stop::Unavailable(_) => return Err((rest[0], EvalError::Interrupted(cause))),
             }
-        })
+        }
+        Ok(())
     }
 }
 

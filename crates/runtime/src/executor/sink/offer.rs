@@ -6,7 +6,7 @@ use baton_columns::{Batch, Selection, hash_int};
 
 use super::{Buffers, ROW_BYTES, Sort, least_bytes, size_of_rows};
 use crate::{
-    executor::{Executor, allowance::Claim},
+    executor::{Executor, allowance::Claim, topology::check_sendable},
     message::{Fault, Offer, Offers, SinkStep},
 };
 
@@ -55,7 +55,9 @@ impl Sort {
             }
             first = end;
         }
-        Ok(Offer::Sample { sender: self.executor.topology.rank, rows, bytes, sample: Batch::concat(&pieces).encode() })
+        let sample = Batch::concat(&pieces).encode();
+        check_sendable("a sample of a sink's rows", sample.len())?;
+        Ok(Offer::Sample { sender: self.executor.topology.rank, rows, bytes, sample })
     }
 
     /// The coordinator keeps offers until all have come. A hub passes them on once it has those of its row.

@@ -9,7 +9,10 @@ use super::{
     size_of_rows,
 };
 use crate::{
-    executor::{inlet::Rows, topology::slices},
+    executor::{
+        inlet::Rows,
+        topology::{check_sendable, slices},
+    },
     message::{Fault, Shipment, SinkStep, Splitters},
 };
 
@@ -18,6 +21,8 @@ use crate::{
 pub(super) const WINDOW_BYTES: usize = 2 << 20;
 /// A longer message would keep markers waiting.
 const MESSAGE_BYTES: usize = 512 << 10;
+/// However unevenly long values are spread over the rows, a piece of several takes no more than this.
+const MOST_PIECE_BYTES: usize = 16 << 20;
 /// A sender's last message to an owner takes no credit if it is this short, which saves the message back.
 const QUIET_BYTES: usize = 4 << 10;
 
@@ -75,8 +80,10 @@ impl Sort {
                 // A slice would keep all the other rows in memory.
                 pieces.push((range, Rows::Batch(rows.compact())));
             } else {
-                for rows in slices(rows, 2 * MESSAGE_BYTES) {
+                let even = slices(rows, 2 * MESSAGE_BYTES);
+                for rows in even.flat_map(|rows| rows.cut(MOST_PIECE_BYTES, Batch::unshared_bytes)) {
                     let encoded = self.executor.topology.encode(&rows);
+                    check_sendable("a row of a sink", encoded.len())?;
                     claim.grow(repeated_bytes(&rows, &encoded))?;
                     pieces.push((range, Rows::Encoded(encoded)));
                 }
