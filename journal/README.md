@@ -37,6 +37,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## SQL and inputs
 
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
+- [binding-names](binding-names.md): Every name is bound to one column before DataFusion sees the query.
 - [sweeping-functions](sweeping-functions.md): Every function is called with constants and with columns, every hint is run, and `-0.0` keeps its sign.
 - [join-ordering](join-ordering.md): Joins are ordered by cost, and what else TPC-H and TPC-DS showed.
 - [wrong-first-guesses](wrong-first-guesses.md): Why nine workflows had gained nothing: first plans that believed a guess, and partial aggregates that never learnt.

@@ -39,8 +39,8 @@ record is not.
 
 **DataFusion's names are trusted only for listed syntax.** There was a list of what its names leave out, and it applied
 to aggregates and windows. Now there is a list of what they are known to show, and any other aggregate, window or
-`unnest` gets a number in its name (`sql/src/query/names.rs`). A selected group key that an `ORDER BY` could be mistaken
-for is wrapped, so that DataFusion does not match it (`sort_keys.rs`).
+`unnest` gets a number in its name (`sql/src/query/calls.rs`). A selected group key that an `ORDER BY` could be mistaken
+for is wrapped, so that DataFusion does not match it (since replaced: see [binding-names](binding-names.md)).
 
 We considered these too, and built none of them:
 

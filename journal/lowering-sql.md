@@ -37,9 +37,10 @@ DataFusion names things:
 - It finds a computed column again by a name that leaves out casts, parentheses and subqueries. So
   `sum((a + b) * c)` beside `sum(a + b * c)`, or two `sum(CASE WHEN k IN (SELECT ...) ...)`, were refused as
   duplicates, and so was `SELECT id, 0, 0`. An alias beside `unnest` clashed with an input's column; the random
-  workflows found that one, in 22 of 150 seeds. `query/names.rs` keeps the names apart.
+  workflows found that one, in 22 of 150 seeds. `query/calls.rs` keeps the names apart.
 - After `USING (k)`, `*` put `k` where the table that is first *in the alphabet* has it. A `next` goes by position, so
   this could have changed an answer. `query/using.rs` spells the `*` out. After `NATURAL`, a `*` that it would misorder is refused.
+  Such patches have since given way to [binding every name](binding-names.md).
 
 Three more were seen in its source before any test, and handled from the start: a `USING` column is one side's column
 even in a full join; `INTERSECT ALL` and `EXCEPT ALL` are planned as plain semi and anti joins, which ignore the counts;

@@ -3,6 +3,7 @@
 from .corners import random_corners
 from .hazards import Hazardous
 from .joins import random_joins
+from .names import random_names
 from .pipelines import Pipelines
 from .queries import Queries
 from .queues import Queues
@@ -19,5 +20,6 @@ __all__ = [
     "random_case",
     "random_corners",
     "random_joins",
+    "random_names",
     "random_scoring",
 ]

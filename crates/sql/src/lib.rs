@@ -14,6 +14,7 @@ mod predicate;
 mod query;
 mod sql_error;
 mod types;
+mod unique;
 
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
 use datafusion_common::DFSchema;
 use datafusion_sql::sqlparser::{
-    ast::{self, Ident, visit_expressions_mut},
+    ast::{self, Ident, VisitMut, VisitorMut},
     dialect::GenericDialect,
     keywords::Keyword,
     tokenizer::{Token, Tokenizer},
@@ -15,9 +15,9 @@ use datafusion_sql::sqlparser::{
 use crate::{
     algebra::{Column, expr::cast},
     lower,
-    query::{Binder, folded, parse_condition, with_stack_for},
+    query::{Binder, folded, parse_condition, path_of, quoted, separate_path, with_fields, with_stack_for},
     sql_error::SqlError,
-    types::type_name,
+    types::{storable, type_name},
 };
 
 /// See `is_simple`.
@@ -87,32 +87,17 @@ fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, SqlError> {
         return Err(SqlError::new(cause, "compute that in a step, and name its column"));
     }
     // DataFusion sees only the columns that are named, so a wide `FROM` costs nothing.
-    let name_of = |position: usize| match &scope[position] {
-        ScopeColumn { table: Some(table), name, .. } => format!("{table}.{name}"),
-        ScopeColumn { name, .. } => name.clone(),
-    };
-    let mut named = BTreeSet::new();
-    let resolved = visit_expressions_mut(&mut syntax, |expr| {
-        let position = match expr {
-            ast::Expr::Identifier(name) => resolve(std::slice::from_ref(name), scope),
-            ast::Expr::CompoundIdentifier(path) => resolve(path, scope),
-            _ => return ControlFlow::Continue(()),
-        };
-        let position = position.map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
-        named.insert(position);
-        *expr = ast::Expr::Identifier(Ident::with_quote('"', name_of(position)));
-        ControlFlow::Continue(())
-    });
-    resolved.break_value().map_or(Ok(()), Err)?;
+    let mut names = Names { scope, named: BTreeSet::new() };
+    syntax.visit(&mut names).break_value().map_or(Ok(()), Err)?;
     let column = |&id: &usize| Column {
         id,
-        name: name_of(id).into(),
-        data_type: scope[id].data_type.clone(),
+        name: name_of(&scope[id]).into(),
+        data_type: storable(&scope[id].data_type),
         is_of_domain: false,
     };
-    let columns: Vec<_> = named.iter().map(column).collect();
-    let fields: Vec<_> =
-        columns.iter().map(|column| Field::new(&*column.name, column.data_type.clone(), true)).collect();
+    let columns: Vec<_> = names.named.iter().map(column).collect();
+    let field = |column: &Column| Field::new(&*column.name, scope[column.id].data_type.clone(), true);
+    let fields: Vec<_> = columns.iter().map(field).collect();
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
     let condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
     condition.check_size()?;
@@ -124,21 +109,53 @@ fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, SqlError> {
     }
 }
 
-fn resolve(path: &[Ident], scope: &[ScopeColumn]) -> Result<usize, SqlError> {
-    let mut parts: Vec<_> = path.iter().map(folded).collect();
-    let written = parts.join(".");
-    let name = parts.pop().unwrap_or_default();
-    let table = (!parts.is_empty()).then(|| parts.join("."));
-    // A `USING` column is in the scope once for each side, and once without a table.
-    if let Some(exact) = scope.iter().position(|column| column.name == name && column.table == table) {
-        return Ok(exact);
+fn name_of(column: &ScopeColumn) -> String {
+    column.table.as_ref().map_or_else(|| column.name.clone(), |table| format!("{table}.{}", column.name))
+}
+
+/// Binds the names in a predicate.
+struct Names<'a> {
+    scope: &'a [ScopeColumn],
+    /// The positions of the columns that have been named.
+    named: BTreeSet<usize>,
+}
+
+impl VisitorMut for Names<'_> {
+    type Break = SqlError;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        separate_path(expr);
+        ControlFlow::Continue(())
     }
-    let mut candidates = (0..scope.len()).filter(|&at| table.is_none() && scope[at].name == name);
-    match (candidates.next(), candidates.next()) {
-        (Some(only), None) => Ok(only),
-        (Some(_), Some(_)) => {
-            Err(SqlError::new(format!("`{name}` could mean more than one column"), "put its table's name before it"))
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        let Some(path) = path_of(expr) else { return ControlFlow::Continue(()) };
+        let (position, fields) = resolve(path, self.scope).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        self.named.insert(position);
+        *expr = with_fields(ast::Expr::Identifier(quoted(&name_of(&self.scope[position]))), fields);
+        ControlFlow::Continue(())
+    }
+}
+
+/// The position of the column with which a dotted name begins, and the fields that follow it.
+fn resolve<'a>(path: &'a [Ident], scope: &[ScopeColumn]) -> Result<(usize, &'a [Ident]), SqlError> {
+    let parts: Vec<_> = path.iter().map(folded).collect();
+    let find = |table: Option<&String>, name: &String| {
+        scope.iter().position(|column| column.name == *name && column.table.as_ref() == table)
+    };
+    if let [table, name, ..] = &parts[..]
+        && let Some(position) = find(Some(table), name)
+    {
+        return Ok((position, &path[2..]));
+    }
+    // A `USING` column is in the scope once for each side, and once without a table.
+    let mut candidates = (0..scope.len()).filter(|&at| scope[at].name == parts[0]);
+    match (find(None, &parts[0]), candidates.next(), candidates.next()) {
+        (Some(position), ..) | (None, Some(position), None) => Ok((position, &path[1..])),
+        (None, Some(_), Some(_)) => Err(SqlError::ambiguous_column(&parts[0])),
+        (None, None, _) => {
+            let known = scope.iter().map(|column| column.name.as_str());
+            Err(SqlError::unknown_column(&parts.join("."), &parts[parts.len() - 1], known))
         }
-        (None, _) => Err(SqlError::unknown_column(&written, &name, scope.iter().map(|column| column.name.as_str()))),
     }
 }

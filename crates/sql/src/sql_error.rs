@@ -3,6 +3,8 @@
 use datafusion_common::{DataFusionError, SchemaError};
 use datafusion_sql::sqlparser::tokenizer::Span;
 
+use crate::unique::as_written;
+
 /// An error in one query or predicate.
 #[derive(Clone, Debug)]
 pub struct SqlError {
@@ -26,7 +28,7 @@ pub enum Place {
 
 impl SqlError {
     pub fn new(cause: impl Into<String>, hint: impl Into<String>) -> Self {
-        Self { place: Place::Start, cause: cause.into(), hint: hint.into() }
+        Self { place: Place::Start, cause: as_written(&cause.into()).into(), hint: as_written(&hint.into()).into() }
     }
 
     pub fn at(self, span: Span) -> Self {
@@ -37,7 +39,7 @@ impl SqlError {
     }
 
     pub fn near(self, word: &str) -> Self {
-        Self { place: Place::Near(word.into()), ..self }
+        Self { place: Place::Near(as_written(word).into()), ..self }
     }
 
     pub fn unsupported(what: &str) -> Self {
@@ -67,6 +69,16 @@ impl SqlError {
 
     pub fn too_large() -> Self {
         Self::new("the SQL is too long or too deeply nested", "split it into several steps")
+    }
+
+    pub fn ambiguous_column(name: &str) -> Self {
+        let hint = format!("put its table's name before it, as in `t.{name}`, or rename one with AS");
+        Self::new(format!("`{name}` could mean more than one column"), hint)
+    }
+
+    pub fn repeated_column(name: &str) -> Self {
+        let hint = "give each table, and each column that is selected, a name of its own with AS";
+        Self::new(format!("two columns are called `{name}`"), hint)
     }
 
     /// `known` are the columns that could have been meant.
@@ -129,7 +141,7 @@ impl From<&DataFusionError> for SqlError {
                 sql_error.place = Place::At(span.start.line as usize, span.start.column as usize);
             }
             if let Some(help) = diagnostic.helps.first() {
-                sql_error.hint = help.message.clone();
+                sql_error.hint = as_written(&help.message).into();
             }
         }
         sql_error
@@ -137,23 +149,16 @@ impl From<&DataFusionError> for SqlError {
 }
 
 fn from_schema_error(error: &SchemaError) -> SqlError {
-    let repeated = |name: &str| {
-        let hint = "give each table, and each column that is selected, a name of its own with AS";
-        SqlError::new(format!("two columns are called `{name}`"), hint)
-    };
     match error {
         SchemaError::FieldNotFound { field, valid_fields } => {
             let known = valid_fields.iter().map(|column| column.name.as_str());
             SqlError::unknown_column(&field.flat_name(), &field.name, known).near(&field.name)
         }
-        SchemaError::AmbiguousReference { field } => {
-            let hint = format!("put its table's name before it, as in `t.{}`, or rename one with AS", field.name);
-            SqlError::new(format!("`{field}` could mean more than one column"), hint).near(&field.name)
-        }
+        SchemaError::AmbiguousReference { field } => SqlError::ambiguous_column(&field.name).near(&field.name),
         SchemaError::DuplicateQualifiedField { qualifier, name } => {
-            repeated(&format!("{qualifier}.{name}")).near(qualifier.table())
+            SqlError::repeated_column(&format!("{qualifier}.{name}")).near(qualifier.table())
         }
-        SchemaError::DuplicateUnqualifiedField { name } => repeated(name).near(name),
+        SchemaError::DuplicateUnqualifiedField { name } => SqlError::repeated_column(name).near(name),
     }
 }
 
@@ -183,6 +188,7 @@ fn from_message(message: &str) -> SqlError {
 /// The first line, within reason: some messages print a whole syntax tree.
 fn shorten(message: &str) -> String {
     const LONGEST: usize = 300;
+    let message = as_written(message);
     let line = message.trim().lines().next().unwrap_or_default();
     match line.char_indices().nth(LONGEST) {
         Some((cut, _)) => format!("{}...", &line[..cut]),

@@ -39,7 +39,7 @@ const OPTIONAL: &[(&str, &str)] = &[
         "simplify-outer-joins",
         "out: SELECT claim_id FROM claims LEFT JOIN policies USING (policy_id) WHERE holder_age < 25",
     ),
-    ("push-down", "out: SELECT holder_age, cutoff FROM claims JOIN bar USING (region) JOIN policies USING (policy_id)"),
+    ("push-down", "daily: SELECT day, count(*) AS n FROM claims GROUP BY 1\nout: SELECT n FROM daily WHERE day < 9"),
     (
         "filter-shared-steps",
         "daily: SELECT region, day, sum(amount_cents) AS cents FROM claims GROUP BY 1, 2\n\

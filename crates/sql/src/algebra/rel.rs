@@ -13,6 +13,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::WindowFrame;
 
 use super::expr::{columns_of, stored};
+use crate::unique::as_written;
 
 /// A column. In this module an [`ExprKind::Column`] holds its `id`.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,7 +29,12 @@ impl Column {
     /// A column unlike any other. Only the order of ids reaches the graph, so it is the same on every worker.
     pub fn new(name: &str, data_type: DataType) -> Self {
         static NEXT_ID: AtomicUsize = AtomicUsize::new(0);
-        Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), name: name.into(), data_type, is_of_domain: false }
+        Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            name: as_written(name).into(),
+            data_type,
+            is_of_domain: false,
+        }
     }
 
     /// Another column of the same name and type.

@@ -19,9 +19,10 @@ use crate::{
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
     lower,
-    query::{Binder, Mention, Query, RuleSetFunction},
+    query::{Binder, Mention, Query},
     sql_error::{SqlError, suggest},
     types::storable,
+    unique::distinct_names,
 };
 
 pub fn compile(
@@ -186,7 +187,7 @@ impl<'a> Compiler<'a> {
         let types = || found.fields().iter().map(|field| in_plan(field.data_type()));
         let node = self.leaf(Relation::Input(ordinal), position, &tables::schema(names.iter().zip(types())));
         self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
-        let schema = tables::schema(tables::distinct_names(&names).iter().zip(types()));
+        let schema = tables::schema(distinct_names(&names).iter().zip(types()));
         Some(Table { node, newest: node, start: node, schema, names })
     }
 
@@ -197,7 +198,7 @@ impl<'a> Compiler<'a> {
         let origin = role.origin(&table.name.value);
         let Lowered { rel, values, names } = self.lower(query, role, sql, &origin)?;
 
-        let distinct = tables::distinct_names(&names);
+        let distinct = distinct_names(&names);
         let types: Vec<DataType> = values.iter().map(|value| value.data_type.clone()).collect();
         let schema = tables::schema(distinct.iter().zip(types.iter().map(storable)));
         if table.kind == Kind::State {
@@ -241,9 +242,7 @@ impl<'a> Compiler<'a> {
         }
         for mention in &query.survey.rule_sets {
             match self.rule_set(mention, role) {
-                Ok(Some((state, weight))) => {
-                    binder.rule_functions.extend(RuleSetFunction::both(&mention.name, state, &weight))
-                }
+                Ok(Some(rule_set)) => _ = binder.rule_sets.insert(mention.name.clone(), rule_set),
                 Ok(None) => is_broken = true,
                 Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
             }
@@ -253,14 +252,10 @@ impl<'a> Compiler<'a> {
             return None;
         }
         self.begin(sql, origin.into());
-        let lowered = binder.query(query).and_then(|plan| {
+        let lowered = binder.query(query).and_then(|(plan, names)| {
             let (rel, values) =
                 lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
-            Ok(Lowered {
-                rel,
-                values,
-                names: plan.schema().fields().iter().map(|field| field.name().clone()).collect(),
-            })
+            Ok(Lowered { rel, values, names })
         });
         lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }

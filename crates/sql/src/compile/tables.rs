@@ -22,16 +22,6 @@ pub fn schema<'a>(columns: impl IntoIterator<Item = (&'a String, DataType)>) -> 
     Arc::new(Schema::new(fields))
 }
 
-/// Renames the second `id` to `id:1`, as DataFusion does in a subquery.
-pub fn distinct_names(names: &[String]) -> Vec<String> {
-    let mut distinct: Vec<String> = vec![];
-    for name in names {
-        let numbered = (1..).map(|number| format!("{name}:{number}")).filter(|it| !names.contains(it));
-        distinct.extend([name.clone()].into_iter().chain(numbered).find(|it| !distinct.contains(it)));
-    }
-    distinct
-}
-
 /// Checks the columns of a table that is written to files.
 pub fn check_output(names: &[String], schema: &Schema) -> Result<(), SqlError> {
     for field in schema.fields() {

@@ -1,5 +1,7 @@
 //! `GROUP BY`. Grouping sets become a union of one aggregate for each set.
 
+use std::rc::Rc;
+
 use arrow::datatypes::DataType;
 use baton_functions::{Failure, Typing};
 use baton_plan::{AggregateCall, AggregateFunction, Expr};
@@ -68,11 +70,12 @@ impl Lowering<'_> {
             (Rel::new(Op::Union(parts, columns.clone())), columns)
         };
         // From here on a rule can name only the columns that the rows are grouped by.
-        let from = input.scope.from.as_deref().unwrap_or_default().iter().filter_map(|(name, column)| {
-            let position = keys.iter().position(|(_, key)| *key == column.expr())?;
-            Some((name.clone(), columns[position].clone()))
+        let from = input.scope.from.iter().filter_map(|(name, value)| {
+            let position = keys.iter().position(|(_, key)| key == value);
+            let grouped = position.map(|position| columns[position].expr());
+            Some((name.clone(), if value.data_type.is_null() { value.clone() } else { grouped? }))
         });
-        let from = Some(from.collect());
+        let from = Rc::new(from.collect());
         let mut grouped = input.then(rel, &plan.schema, columns);
         grouped.scope.from = from;
         Ok(grouped)

@@ -12,20 +12,24 @@ mod pattern;
 mod relation;
 mod row;
 mod scalar;
+mod set_operation;
 mod subquery;
 mod trial;
 mod window;
 
 use std::{collections::HashMap, rc::Rc};
 
-use arrow::datatypes::DataType;
-use baton_plan::{Expr, NodeId, ScopeColumn, SortKey};
+use arrow::datatypes::{DataType, FieldRef};
+use baton_plan::{Expr, NodeId, SortKey};
 use baton_types::in_plan;
 use datafusion_common::DFSchemaRef;
 use datafusion_expr::LogicalPlan;
 
 use crate::{
-    algebra::{Column, Rel, expr::cast},
+    algebra::{
+        Column, Rel,
+        expr::{cast, null},
+    },
     sql_error::SqlError,
 };
 
@@ -65,8 +69,8 @@ struct Scope {
     schema: DFSchemaRef,
     /// Ours, one for each of those.
     columns: Vec<Column>,
-    /// The columns of the query's `FROM`, which a rule may name. `None` without a `FROM`.
-    from: Option<Rc<[(ScopeColumn, Column)]>>,
+    /// The values of the columns of the query's `FROM` that are still within reach, for rules and subqueries.
+    from: Rc<HashMap<datafusion_common::Column, Expr>>,
 }
 
 impl Scope {
@@ -84,9 +88,7 @@ impl Scope {
     }
 
     fn in_from(&self, column: &datafusion_common::Column) -> Option<Expr> {
-        let table = column.relation.as_ref().map(|table| table.table());
-        let found = self.from.as_deref()?.iter().find(|(it, _)| it.table.as_deref() == table && it.name == column.name);
-        found.map(|(_, own)| own.expr())
+        self.from.get(column).cloned()
     }
 }
 
@@ -101,11 +103,12 @@ struct Lowered {
 impl Lowered {
     /// Something that a `FROM` can read.
     fn table(rel: Rel, schema: DFSchemaRef, columns: Vec<Column>) -> Self {
-        let from = schema.iter().zip(&columns).map(|((table, field), column)| {
-            let (table, data_type) = (table.map(|table| table.table().to_owned()), column.data_type.clone());
-            (ScopeColumn::new(table, field.name().clone(), data_type), column.clone())
-        });
-        let from = Some(from.collect());
+        // A bare `NULL` is stored as a number, but fits any type.
+        let value = |(field, column): (&FieldRef, &Column)| match field.data_type() {
+            DataType::Null => null(&DataType::Null),
+            _ => column.expr(),
+        };
+        let from = Rc::new(schema.columns().into_iter().zip(schema.fields().iter().zip(&columns).map(value)).collect());
         Self { rel, scope: Scope { schema, columns, from }, order: vec![] }
     }
 

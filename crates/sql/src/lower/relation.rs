@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
+    query::SetOperation,
     sql_error::SqlError,
     types::storable,
 };
@@ -28,9 +29,12 @@ impl Lowering<'_> {
                 Ok(Lowered::table(Rel::new(Op::Node(node, columns.clone())), schema.clone(), columns))
             }
             LogicalPlan::EmptyRelation(empty) if empty.produce_one_row => {
-                let mut unit = Lowered::table(Rel::unit(), schema.clone(), vec![]);
-                unit.scope.from = None;
-                Ok(unit)
+                Ok(Lowered::table(Rel::unit(), schema.clone(), vec![]))
+            }
+            LogicalPlan::SubqueryAlias(alias)
+                if let Some(operation) = SetOperation::with_alias(alias.alias.table()) =>
+            {
+                self.set_operation(operation, alias)
             }
             LogicalPlan::SubqueryAlias(alias) => {
                 let input = self.relation(&alias.input)?;
@@ -56,7 +60,7 @@ impl Lowering<'_> {
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let input = self.relation(input)?;
                 for column in &input.scope.columns {
-                    refuse_as_key(&column.data_type, "DISTINCT, UNION, INTERSECT or EXCEPT")?;
+                    refuse_as_key(&column.data_type, "DISTINCT or UNION")?;
                 }
                 let rel = input.rel.distinct(&input.scope.columns);
                 Ok(Lowered::table(rel.clone(), schema.clone(), rel.columns.clone()))
@@ -69,7 +73,6 @@ impl Lowering<'_> {
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
             LogicalPlan::Window(window) => self.window(window),
-            LogicalPlan::AsOfJoin(_) => Err(SqlError::unsupported("ASOF JOIN").near("asof")),
             other => Err(SqlError::unsupported(&format!("`{}`", other.display()))),
         }
     }

@@ -1,7 +1,7 @@
 //! Scalar expressions.
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind, RuleCall, SortKey};
+use baton_plan::{Expr, ExprKind, RuleCall, ScopeColumn, SortKey};
 use baton_types::in_plan;
 use datafusion_common::DFSchema;
 use datafusion_expr::{
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     algebra::{Column, Rel, expr::*},
-    query::{FIRST, RuleSetFunction, SIDE},
+    query::{FIRST, RuleSetFunction},
     sql_error::SqlError,
 };
 
@@ -120,14 +120,12 @@ impl Site<'_, '_> {
         self.expr(expr)
     }
 
-    /// `ORDER BY` may name a column of the `FROM` that an `unnest` has hidden from DataFusion.
     fn column(&self, column: &datafusion_common::Column) -> Result<Expr> {
-        let selected = self.scope.position(column).map(|position| self.scope.value(position));
-        selected.or_else(|| self.scope.in_from(column)).ok_or_else(|| out_of_reach(column))
+        self.scope.position(column).map(|position| self.scope.value(position)).ok_or_else(|| out_of_reach(column))
     }
 
     fn outer_column(&self, column: &datafusion_common::Column) -> Result<Expr> {
-        // A subquery in `ORDER BY` may name a column of the `FROM` that is not selected.
+        // Beside an `unnest`, a subquery may name a column of the `FROM` that DataFusion has dropped.
         let find =
             |scope: &Scope| scope.position(column).map(|at| scope.columns[at].expr()).or_else(|| scope.in_from(column));
         self.lowering.outer.iter().rev().find_map(find).ok_or_else(|| out_of_reach(column))
@@ -167,9 +165,6 @@ impl Site<'_, '_> {
         }
         if name == FIRST {
             return self.expr(&call.args[0]);
-        }
-        if name == SIDE {
-            return Ok(cast(self.side(&call.args[0])?, data_type));
         }
         if call.func.signature().volatility != Volatility::Immutable {
             return Err(SqlError::unrepeatable(name).near(name));
@@ -214,32 +209,23 @@ impl Site<'_, '_> {
         Ok(Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() })
     }
 
-    /// A query without a `FROM` applies the rules to the row of the query around it.
     fn rules(&self, call: &RuleSetFunction, data_type: &DataType) -> Result<Expr> {
-        let mut scopes = [self.scope].into_iter().chain(self.lowering.outer.iter().rev());
-        let from = scopes.find_map(|scope| scope.from.as_deref());
-        if from.is_some_and(<[_]>::is_empty) {
+        let (mut scope, mut arguments) = (vec![], vec![]);
+        for column in &call.scope {
+            let mut scopes = [self.scope].into_iter().chain(self.lowering.outer.iter().rev());
+            let Some(value) = scopes.find_map(|scope| scope.in_from(&column.source)) else { continue };
+            scope.push(ScopeColumn::new(column.table.clone(), column.name.clone(), value.data_type.clone()));
+            // A predicate takes a column without a type for the constant NULL, and so never reads it.
+            arguments.push(Some(stored(value)));
+        }
+        if scope.iter().all(|column| column.data_type.is_null()) && scope.len() < call.scope.len() {
             let cause = format!("`{}` is about one row, but here the rows are already grouped", call.name);
             let sql_error = SqlError::new(cause, format!("put it inside an aggregate, as in `sum({})`", call.name));
             return Err(sql_error.near(call.name.split('(').next().unwrap_or_default()));
         }
-        let from = from.unwrap_or_default();
-        let scope = from.iter().map(|(name, _)| name.clone()).collect();
-        let arguments = from.iter().map(|(_, column)| Some(column.expr())).collect();
-        let call = RuleCall { function: call.function, state: call.state, is_newest: false, scope, arguments };
+        let call =
+            RuleCall { function: call.function, state: call.state, is_newest: false, scope: scope.into(), arguments };
         Ok(Expr { kind: ExprKind::Rules(call), data_type: data_type.clone() })
-    }
-
-    /// A `USING` column as one side of the join has it.
-    fn side(&mut self, reference: &df::Expr) -> Result<Expr> {
-        let (column, scope) = match reference {
-            df::Expr::Column(column) => (column, Some(self.scope)),
-            df::Expr::OuterReferenceColumn(_, column) => {
-                (column, self.lowering.outer.iter().rev().find(|scope| scope.position(column).is_some()))
-            }
-            other => return self.expr(other),
-        };
-        scope.and_then(|scope| scope.in_from(column)).ok_or_else(|| out_of_reach(column))
     }
 }
 

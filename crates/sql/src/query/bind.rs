@@ -1,4 +1,4 @@
-//! Has DataFusion resolve names and coerce types.
+//! Has DataFusion plan a query whose names are bound, and coerce its types.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -11,7 +11,7 @@ use datafusion_common::{
 };
 use datafusion_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF, TableSource, WindowUDF,
-    planner::{ContextProvider, ExprPlanner},
+    planner::{ContextProvider, ExprPlanner, RelationPlanner},
     utils::merge_schema,
 };
 use datafusion_optimizer::analyzer::{
@@ -23,18 +23,35 @@ use datafusion_sql::{
     sqlparser::ast,
 };
 
-use super::{Query, functions::REGISTRY, steady::steady};
+use super::{
+    Query, RuleSetFunction, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite, steady::steady,
+};
 use crate::sql_error::{Place, SqlError};
 
 /// The tables and rule sets that one query reads.
 #[derive(Default)]
 pub struct Binder {
     pub tables: HashMap<String, SchemaRef>,
-    pub rule_functions: Vec<Arc<ScalarUDF>>,
+    /// Each one's position in the state, and the type of its weights.
+    pub rule_sets: HashMap<String, (usize, DataType)>,
+    rule_functions: Vec<Arc<ScalarUDF>>,
+    relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 impl Binder {
-    pub fn query(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
+    /// The plan, and the names of its columns as they were written.
+    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>), Vec<SqlError>> {
+        let resolved = resolve(&mut query.syntax, &self.tables)?;
+        rewrite(&mut query.syntax);
+        for (position, call) in resolved.rule_calls.into_iter().enumerate() {
+            let (state, weight) = &self.rule_sets[&call.rule_set];
+            self.rule_functions.push(RuleSetFunction::of(call, position, *state, weight));
+        }
+        self.relation_planners.push(Arc::new(Relations { correlated: resolved.correlated }));
+        Ok((self.plan(query)?, resolved.names))
+    }
+
+    fn plan(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
         let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax)).and_then(steady);
         let plan = plan.map_err(|errors| errors.iter().map(SqlError::from).collect::<Vec<_>>())?;
         TypeCoercion::new().analyze(plan.clone(), &REGISTRY.options).map_err(|error| {
@@ -77,6 +94,10 @@ impl ContextProvider for Binder {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &REGISTRY.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.relation_planners
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

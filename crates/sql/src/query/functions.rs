@@ -13,10 +13,10 @@ use datafusion_expr::{
     planner::ExprPlanner,
 };
 
-use super::series::Series;
-
-/// Marks a reference to one side's `USING` column.
-pub const SIDE: &str = "one side";
+use super::{
+    names::{RuleCall, RuleColumn},
+    series::Series,
+};
 
 /// Gives its first argument. The second is never computed, and only changes how DataFusion names or places the call.
 pub const FIRST: &str = "first of two";
@@ -47,9 +47,7 @@ impl Registry {
         for function in scalars.iter_mut().filter(|function| SERIES.contains(&function.name())) {
             *function = Arc::new(Series(function.clone()).into());
         }
-        scalars.extend(
-            [SIDE, FIRST].map(|name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into())),
-        );
+        scalars.push(Arc::new(Mark(FIRST, Signature::variadic_any(Volatility::Immutable)).into()));
         let mut options = ConfigOptions::default();
         options.sql_parser.collect_spans = true;
         options.sql_parser.map_string_types_to_utf8view = false;
@@ -80,11 +78,7 @@ impl Registry {
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
         let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
-        known.map(String::as_str).filter(|name| ![SIDE, FIRST].contains(name)).chain([
-            "rule_score",
-            "rules_hit",
-            "unnest",
-        ])
+        known.map(String::as_str).filter(|name| *name != FIRST).chain(["rule_score", "rules_hit", "unnest"])
     }
 
     /// Whether it counts in `UInt64`, which would turn arithmetic with any other integer into decimal arithmetic.
@@ -120,33 +114,29 @@ pub fn rule_function_named(name: &str) -> Option<RuleFunction> {
     RULE_FUNCTIONS.into_iter().find(|(known, _)| *known == name).map(|(_, function)| function)
 }
 
-/// `rule_score` or `rules_hit` of one rule set. To DataFusion it has no arguments; lowering adds the `FROM`'s columns.
+/// `rule_score` or `rules_hit` of one rule set. To DataFusion it has no arguments; lowering adds those of `scope`.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct RuleSetFunction {
-    /// The whole call, as in `rule_score(rules)`.
+    /// The whole call, as in `rule_score(rules)`, with a mark.
     pub name: String,
     pub function: RuleFunction,
     pub state: usize,
+    pub scope: Vec<RuleColumn>,
     data_type: DataType,
     signature: Signature,
 }
 
 impl RuleSetFunction {
-    /// Both functions of the state table at position `state`.
-    pub fn both(table: &str, state: usize, weight: &DataType) -> [Arc<ScalarUDF>; 2] {
-        RULE_FUNCTIONS.map(|(name, function)| {
-            let data_type = match function {
-                RuleFunction::Hit => DataType::new_list(DataType::Int64, true),
-                RuleFunction::Score if weight.is_integer() => DataType::Int64,
-                RuleFunction::Score => DataType::Float64,
-            };
-            let (name, signature) = (Self::name_for(name, table), Signature::nullary(Volatility::Immutable));
-            Arc::new(Self { name, function, state, data_type, signature }.into())
-        })
-    }
-
-    pub fn name_for(function: &str, table: &str) -> String {
-        format!("{function}({table})")
+    /// The function for the call at `position`, whose rule set is the state table at position `state`.
+    pub(super) fn of(call: RuleCall, position: usize, state: usize, weight: &DataType) -> Arc<ScalarUDF> {
+        let function = rule_function_named(&call.function).expect("it is a call of one");
+        let data_type = match function {
+            RuleFunction::Hit => DataType::new_list(DataType::Int64, true),
+            RuleFunction::Score if weight.is_integer() => DataType::Int64,
+            RuleFunction::Score => DataType::Float64,
+        };
+        let (name, signature) = (call.name(position), Signature::nullary(Volatility::Immutable));
+        Arc::new(Self { name, function, state, scope: call.scope, data_type, signature }.into())
     }
 }
 

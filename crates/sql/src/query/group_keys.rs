@@ -1,26 +1,21 @@
 //! Gives different names to keys of a `GROUP BY` that DataFusion would name alike, and then refuse.
 //!
-//! Its names leave out casts, parentheses and the text of subqueries (see [`super::names`]), so `a / 2` and
+//! Its names leave out casts, parentheses and the text of subqueries (see [`super::calls`]), so `a / 2` and
 //! `CAST(a AS DOUBLE) / 2` have one name. Such keys are wrapped in a numbered call that lowering removes. DataFusion
-//! recognizes a key elsewhere in the query by its form, so each place that repeats the key is wrapped in the same way.
+//! recognizes a key elsewhere in the query by its form, so each place that repeats the key, in any spelling, is wrapped in
+//! the same way. The names are bound by now, and a key that is an item is its position.
 
 use std::ops::ControlFlow;
 
-use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut, visit_expressions_mut};
+use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut, visit_expressions_mut};
 
-use super::{
-    folded,
-    names::{bare, disguise},
-    number,
-    sort_keys::refers_to,
-    take,
-};
+use super::{bare, calls::disguise, meaning::Meaning, number, take};
 
 pub fn tell_group_keys_apart(select: &mut ast::Select, order_by: Option<&mut ast::OrderBy>) {
     let keys = computed_keys(select);
     let outlines: Vec<String> = keys.iter().map(|key| outline(key)).collect();
     let has_twin = |at: &usize| outlines.iter().filter(|other| **other == outlines[*at]).count() > 1;
-    let keys: Vec<_> = (0..keys.len()).filter(has_twin).map(|at| keys[at].clone()).collect();
+    let keys: Vec<_> = (0..keys.len()).filter(has_twin).map(|at| Meaning::of(keys[at])).collect();
     if keys.is_empty() {
         return;
     }
@@ -34,7 +29,7 @@ pub fn tell_group_keys_apart(select: &mut ast::Select, order_by: Option<&mut ast
     _ = order_by.map(|order_by| order_by.visit(&mut wrapper));
 }
 
-/// The different keys that are not just a column, with an item's expression in place of its name or position.
+/// The different keys that are not just a column, with an item's expression in place of its position.
 fn computed_keys(select: &ast::Select) -> Vec<&ast::Expr> {
     let ast::GroupByExpr::Expressions(written, _) = &select.group_by else { return vec![] };
     let in_sets = written.iter().flat_map(|key| match key {
@@ -45,9 +40,10 @@ fn computed_keys(select: &ast::Select) -> Vec<&ast::Expr> {
     });
     let mut keys = Vec::new();
     for key in in_sets {
-        let item = select.projection.iter().enumerate().find(|(position, item)| refers_to(key, *position, item));
-        let key = bare(if let Some((_, ast::SelectItem::ExprWithAlias { expr, .. })) = item { expr } else { key });
-        if !matches!(key, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)) && !keys.contains(&key) {
+        let position = if let ast::Expr::Value(value) = key { value.to_string().parse::<usize>().ok() } else { None };
+        let item = position.and_then(|position| select.projection.get(position.checked_sub(1)?));
+        let key = bare(if let Some(ast::SelectItem::ExprWithAlias { expr, .. }) = item { expr } else { key });
+        if !matches!(key, ast::Expr::CompoundIdentifier(_)) && !keys.contains(&key) {
             keys.push(key);
         }
     }
@@ -62,8 +58,6 @@ fn outline(key: &ast::Expr) -> String {
         match part {
             Nested(inner) | Cast { expr: inner, .. } => *part = take(inner),
             Subquery(_) | InSubquery { .. } | Exists { .. } | AnyOp { .. } | AllOp { .. } => *part = number(0),
-            Identifier(name) => *name = Ident::new(folded(name)),
-            CompoundIdentifier(path) if let Some(name) = path.last() => *part = Identifier(Ident::new(folded(name))),
             _ => {}
         }
         ControlFlow::<()>::Continue(())
@@ -72,7 +66,7 @@ fn outline(key: &ast::Expr) -> String {
 }
 
 struct Wrapper {
-    keys: Vec<ast::Expr>,
+    keys: Vec<Meaning>,
     /// Which key each expression that is being visited was, before the keys inside it were wrapped.
     open: Vec<Option<usize>>,
 }
@@ -81,7 +75,9 @@ impl VisitorMut for Wrapper {
     type Break = ();
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        self.open.push(self.keys.iter().position(|key| key == expr));
+        // A key in parentheses is wrapped once, inside them.
+        let meaning = (!matches!(expr, ast::Expr::Nested(_))).then(|| Meaning::of(expr));
+        self.open.push(self.keys.iter().position(|key| Some(key) == meaning.as_ref()));
         ControlFlow::Continue(())
     }
 

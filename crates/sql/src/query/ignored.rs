@@ -93,7 +93,7 @@ impl Visitor for Checker {
             (!locks.is_empty() || for_clause.is_some(), "a FOR clause"),
             (settings.is_some(), "SETTINGS"),
             (format_clause.is_some(), "FORMAT"),
-            // The planner follows pipes, but the corrections of `super::rewrite` would not reach their clauses.
+            // The planner follows pipes, but `super::names` does not bind the names in their clauses.
             (!pipe_operators.is_empty(), "the pipe operator `|>`"),
         ];
         refuse(clauses, || query.span())

@@ -1,24 +1,26 @@
-//! From SQL text to DataFusion's logical plan: parse, [`survey`], [`rewrite`], [`bind`].
+//! From SQL text to DataFusion's logical plan: [`parse`], [`survey`], bind the [`names`], [`rewrite`], [`bind`] the types.
 
 mod aggregates;
 mod bind;
+mod calls;
 mod frames;
 mod functions;
 mod group_keys;
 mod ignored;
 mod long_sums;
+mod meaning;
 mod names;
 mod parse;
+mod parts;
+mod relations;
 mod rewrite;
 mod series;
-mod sort_keys;
 mod steady;
 mod survey;
-mod using;
-mod wildcards;
 
 pub use bind::Binder;
-pub use functions::{FIRST, RuleSetFunction, SIDE, options, scalar_function};
+pub use functions::{FIRST, RuleSetFunction, options, scalar_function};
+pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
 
@@ -31,6 +33,16 @@ pub fn folded(ident: &Ident) -> String {
 
 fn folded_path(name: &ObjectName) -> String {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), folded)).collect::<Vec<_>>().join(".")
+}
+
+/// A name that is not to be folded.
+pub fn quoted(name: &str) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+/// An expression without the parentheses around it.
+fn bare(expr: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 
 /// The call `name(arguments)`.

@@ -18,7 +18,7 @@ const MAX_SQL_BYTES: usize = 1 << 20;
 /// Of parentheses and subqueries. Chains such as `a + b + c` are bounded by the [`Survey`].
 const MAX_NESTING: usize = 100;
 
-/// A query that is fit for DataFusion's planner.
+/// A query whose syntax has been checked.
 #[derive(Clone, Debug)]
 pub struct Query {
     pub syntax: Box<ast::Query>,
@@ -27,10 +27,9 @@ pub struct Query {
 
 impl Query {
     pub fn parse(sql: &str) -> Result<Self, Vec<SqlError>> {
-        let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
+        let syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
         let survey = Survey::of(&syntax)?;
         refuse_ignored_syntax(&syntax)?;
-        rewrite(&mut syntax)?;
         Ok(Self { syntax, survey })
     }
 }
@@ -40,7 +39,7 @@ pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<SqlError>> 
     let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
     let survey = Survey::of(&syntax)?;
     refuse_ignored_syntax(&syntax)?;
-    rewrite(&mut syntax)?;
+    rewrite(&mut syntax);
     Ok((syntax, survey))
 }
 

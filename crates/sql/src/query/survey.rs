@@ -116,9 +116,8 @@ impl Visitor for Surveyor {
             }
             ast::TableFactor::Table { name, args: None, .. } => {
                 let mention = Mention { name: folded_path(name), span: name.span() };
-                let mut defined = self.queries.iter().flat_map(|query| &query.defined);
-                match defined.rfind(|(name, _)| *name == mention.name) {
-                    Some((_, tables)) => self.tables += tables,
+                match self.with_query(&mention.name) {
+                    Some(tables) => self.tables += tables,
                     None => self.survey.tables.push(mention),
                 }
             }
@@ -155,6 +154,12 @@ impl Visitor for Surveyor {
 }
 
 impl Surveyor {
+    /// The number of tables in the `WITH` query that has this name here, if one has.
+    fn with_query(&self, name: &str) -> Option<usize> {
+        let mut defined = self.queries.iter().flat_map(|query| &query.defined);
+        defined.rfind(|(own, _)| own == name).map(|(_, tables)| *tables)
+    }
+
     fn variable(&mut self, name: &str, span: Span) -> Result<(), SqlError> {
         let known = ["$iteration", "$last"];
         if !known.contains(&name) {
@@ -172,6 +177,10 @@ impl Surveyor {
             let hint = format!("write `{name}(rules)`, where `rules` is a state table");
             let table =
                 rule_set_of(function).ok_or_else(|| SqlError::new(format!("`{name}` takes a rule set"), hint))?;
+            if self.with_query(&folded(table)).is_some() {
+                let cause = format!("a rule set is a state table, and `{}` is a WITH query here", folded(table));
+                return Err(SqlError::new(cause, "choose the rules in the state table's own `start` and `next`"));
+            }
             self.survey.rule_sets.push(Mention { name: folded(table), span: table.span });
         } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
             // The version names the processor's architecture.

@@ -1,0 +1,189 @@
+//! The select list, with each `*` spelt out.
+
+use std::collections::{HashMap, HashSet};
+
+use datafusion_sql::sqlparser::{
+    ast::{self, Ident, SelectItem, SelectItemQualifiedWildcardKind::ObjectName, Spanned},
+    tokenizer::Span,
+};
+
+use super::{
+    Resolver, Result,
+    path::path_of,
+    scope::{Column, Scope},
+};
+use crate::{
+    query::{bare, folded, folded_path, quoted},
+    sql_error::SqlError,
+};
+
+/// One selected column.
+pub struct Item {
+    /// Its expression, with the names bound.
+    pub value: ast::Expr,
+    /// The column that it is, if it is nothing more.
+    pub column: Option<Column>,
+    pub output: Column,
+}
+
+impl Item {
+    pub fn syntax(&self) -> SelectItem {
+        SelectItem::ExprWithAlias { expr: self.value.clone(), alias: quoted(&self.output.unique) }
+    }
+}
+
+impl Resolver<'_> {
+    /// `columns` are those of the `FROM`.
+    pub(super) fn items(&mut self, list: Vec<SelectItem>, columns: &[Column], scope: Scope) -> Result<Vec<Item>> {
+        let (mut items, mut texts) = (vec![], HashSet::new());
+        for (position, item) in list.into_iter().enumerate() {
+            match item {
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    items.push(self.item(expr, Some(folded(&alias)), scope)?)
+                }
+                // A computed item is called as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
+                SelectItem::UnnamedExpr(expr) => {
+                    let name = match bare(&expr).to_string() {
+                        text if !texts.insert(text.clone()) => Some(format!("{text}:{}", position + 1)),
+                        text => path_of(bare(&expr)).is_none().then_some(text),
+                    };
+                    items.push(self.item(expr, name, scope)?);
+                }
+                SelectItem::Wildcard(options) if columns.is_empty() => {
+                    let sql_error = SqlError::new("`*` has no columns here", "add a FROM");
+                    return Err(sql_error.at(options.wildcard_token.0.span));
+                }
+                SelectItem::Wildcard(options) => {
+                    items.extend(self.wildcard(columns.iter().filter(|it| it.is_bare).collect(), options, scope)?);
+                }
+                SelectItem::QualifiedWildcard(ObjectName(table), options) => {
+                    let name = folded_path(&table);
+                    let own = own_columns(columns, &name);
+                    if own.is_empty() {
+                        let hint = "before `.*`, write the name or the alias of a table in this query's FROM";
+                        return Err(SqlError::new(format!("there is no table `{name}` here"), hint).at(table.span()));
+                    }
+                    items.extend(self.wildcard(own, options, scope)?);
+                }
+                other => return Err(SqlError::unsupported(&format!("`{other}`")).at(other.span())),
+            }
+        }
+        refuse_clashes(&items)?;
+        Ok(items)
+    }
+
+    /// An item that is just `column`.
+    pub(super) fn column_item(&mut self, column: &Column, span: Span) -> Item {
+        let (unique_table, unique) = (String::new(), self.marks.unique(&column.name));
+        let output = Column { unique_table, unique, is_bare: true, ..column.clone() };
+        Item { value: column.reference(span), column: Some(column.clone()), output }
+    }
+
+    /// An item whose names are bound already.
+    pub(super) fn computed_item(&mut self, value: ast::Expr, name: String) -> Item {
+        let is_struct = matches!(bare(&value), ast::Expr::Dictionary(_) | ast::Expr::Struct { .. });
+        let unique = self.marks.unique(&name);
+        Item { value, column: None, output: Column { is_struct, ..Column::new(name, unique) } }
+    }
+
+    /// Without a `name`, `value` is a dotted name.
+    fn item(&mut self, mut value: ast::Expr, name: Option<String>, scope: Scope) -> Result<Item> {
+        let path = path_of(bare(&value)).unwrap_or_default();
+        let found = (!path.is_empty()).then(|| scope.find(path).ok()).flatten();
+        let (column, fields) = found.map_or((None, &[][..]), |found| (found.column, &path[found.parts..]));
+        let name = name.unwrap_or_else(|| match (column, fields) {
+            (Some(Column { table, name, .. }), [_, ..]) => {
+                let table = table.iter().map(|table| format!("{table}."));
+                table.chain([name.clone()]).chain(fields.iter().map(|field| format!("[{}]", folded(field)))).collect()
+            }
+            (Some(column), []) => column.name.clone(),
+            (None, _) => value.to_string(),
+        });
+        let column = column.filter(|_| fields.is_empty()).cloned();
+        self.expressions(&mut value, scope)?;
+        let mut item = self.computed_item(value, name);
+        if let Some(column) = &column {
+            item.output.is_struct = column.is_struct;
+            item.output.table = column.table.clone().filter(|_| column.name == item.output.name);
+        }
+        Ok(Item { column, ..item })
+    }
+
+    fn wildcard(
+        &mut self,
+        mut columns: Vec<&Column>,
+        options: ast::WildcardAdditionalOptions,
+        scope: Scope,
+    ) -> Result<Vec<Item>> {
+        let span = options.wildcard_token.0.span;
+        if options.opt_rename.is_some() {
+            return Err(SqlError::unsupported("`* RENAME`").at(span));
+        }
+        let mut excluded: Vec<Vec<Ident>> = match options.opt_exclude {
+            Some(ast::ExcludeSelectItem::Single(name)) => vec![parts_of(name)],
+            Some(ast::ExcludeSelectItem::Multiple(names)) => names.into_iter().map(parts_of).collect(),
+            None => vec![],
+        };
+        if let Some(except) = options.opt_except {
+            excluded.extend([except.first_element].into_iter().chain(except.additional_elements).map(|it| vec![it]));
+        }
+        for path in excluded {
+            let positions = matching(&columns, &path)?;
+            positions.into_iter().rev().for_each(|at| _ = columns.remove(at));
+        }
+        let mut items: Vec<_> = columns.iter().map(|column| self.column_item(column, span)).collect();
+        let mut replaced = HashSet::new();
+        for replacement in options.opt_replace.into_iter().flat_map(|replace| replace.items) {
+            let (name, span) = (folded(&replacement.column_name), replacement.column_name.span);
+            match matching(&columns, &[replacement.column_name])?[..] {
+                [at] if replaced.insert(at) => items[at] = self.item(replacement.expr, Some(name), scope)?,
+                [_] => return Err(SqlError::new(format!("`{name}` is replaced twice"), "replace it once").at(span)),
+                _ => return Err(SqlError::ambiguous_column(&name).at(span)),
+            }
+        }
+        Ok(items)
+    }
+}
+
+/// The columns of `table.*`, in the table's own order, which a right or full `USING` does not keep.
+fn own_columns<'a>(columns: &'a [Column], table: &str) -> Vec<&'a Column> {
+    let mut own: Vec<_> = columns.iter().filter(|column| column.is_in(table)).collect();
+    own.sort_by_key(|column| column.position);
+    own
+}
+
+fn parts_of(name: ast::ObjectName) -> Vec<Ident> {
+    name.0.iter().filter_map(|part| part.as_ident().cloned()).collect()
+}
+
+/// The positions of the columns of a `*` that have this name. There must be one.
+fn matching(columns: &[&Column], path: &[Ident]) -> Result<Vec<usize>> {
+    let parts: Vec<_> = path.iter().map(folded).collect();
+    let is_meant = |column: &Column| match &parts[..] {
+        [name] => column.name == *name,
+        [table, name] => column.name == *name && column.is_in(table),
+        _ => false,
+    };
+    let positions: Vec<_> = (0..columns.len()).filter(|&at| is_meant(columns[at])).collect();
+    match (path.first(), parts.last()) {
+        (Some(first), Some(name)) if positions.is_empty() => {
+            let known = columns.iter().map(|column| &*column.name);
+            Err(SqlError::unknown_column(&parts.join("."), name, known).at(first.span))
+        }
+        _ => Ok(positions),
+    }
+}
+
+/// Columns of different tables may have one name. But after `SELECT *, amount / 100 AS amount`, a reader of `amount`
+/// would silently get the first.
+fn refuse_clashes(items: &[Item]) -> Result<()> {
+    let is_renamed = |item: &Item| item.column.as_ref().is_none_or(|column| column.name != item.output.name);
+    let mut first_of: HashMap<&str, &Item> = HashMap::new();
+    for item in items {
+        let (name, first) = (&item.output.name, *first_of.entry(&item.output.name).or_insert(item));
+        if (is_renamed(first) || is_renamed(item)) && first.value != item.value {
+            return Err(SqlError::repeated_column(name).near(name));
+        }
+    }
+    Ok(())
+}

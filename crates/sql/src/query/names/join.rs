@@ -1,0 +1,181 @@
+//! Joins. `USING` and `NATURAL` become `ON`.
+//!
+//! A shared column is the left side's in an inner or left join, and the right side's in a right join. In a full join it
+//! is the `coalesce` of both, in their common type. Each side keeps its own column, which `side.column` names.
+
+use std::collections::HashSet;
+
+use datafusion_sql::sqlparser::{
+    ast::{self, BinaryOperator, Ident, JoinConstraint, JoinOperator, Spanned},
+    tokenizer::Span,
+};
+
+use super::{
+    Resolver, Result,
+    from::refuse_repeats,
+    scope::{Column, Scope, find_bare},
+    syntax,
+};
+use crate::{
+    query::{argument, call, folded, folded_path, quoted},
+    sql_error::SqlError,
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    InnerOrLeft,
+    Right,
+    Full,
+    /// A semi or anti join that gives the left side's columns.
+    OnlyLeft,
+    OnlyRight,
+}
+
+impl Resolver<'_> {
+    /// Gives the columns of the joined tables. A lateral table can also name those `before` them.
+    pub(super) fn joins(
+        &mut self,
+        from: &mut ast::TableWithJoins,
+        before: &[Column],
+        outer: Option<&Scope>,
+    ) -> Result<Vec<Column>> {
+        let mut columns = self.table(&mut from.relation, before, outer)?;
+        for mut join in std::mem::take(&mut from.joins) {
+            let (kind, constraint) = kind_of(&mut join.join_operator)?;
+            let right = self.table(&mut join.relation, &[before, &columns].concat(), outer)?;
+            refuse_repeats(&columns, &right)?;
+            let middle = columns.len();
+            columns.extend(right);
+            let shared = shared_columns(constraint, &columns, middle)?;
+            match constraint {
+                JoinConstraint::On(condition) => self.expressions(condition, Scope::new(&columns, outer))?,
+                JoinConstraint::None => {}
+                _ => *constraint = JoinConstraint::On(equalities(&shared, &columns)),
+            }
+            from.joins.push(join);
+            match kind {
+                Kind::OnlyLeft => columns.truncate(middle),
+                Kind::OnlyRight => _ = columns.drain(..middle),
+                Kind::Right | Kind::Full if !shared.is_empty() => columns = self.merge(from, kind, &shared, columns),
+                _ => shared.iter().for_each(|pair| columns[pair.right].is_bare = false),
+            }
+        }
+        Ok(columns)
+    }
+
+    /// Makes the joins so far a subquery, which has each shared column where the left side has it. The sides' own come
+    /// last, because the order of the columns breaks a window's ties.
+    fn merge(
+        &mut self,
+        from: &mut ast::TableWithJoins,
+        kind: Kind,
+        shared: &[Shared],
+        columns: Vec<Column>,
+    ) -> Vec<Column> {
+        let table = self.marks.unwritten();
+        let mut projection = vec![];
+        let mut select = |expr: ast::Expr, name: &str| {
+            let unique = self.marks.unique(name);
+            projection.push(ast::SelectItem::ExprWithAlias { expr, alias: quoted(&unique) });
+            unique
+        };
+        let (mut merged, mut sides) = (vec![], vec![]);
+        for (at, column) in columns.iter().enumerate().filter(|(at, _)| shared.iter().all(|pair| pair.right != *at)) {
+            let Some(pair) = shared.iter().find(|pair| pair.left == at) else {
+                merged.push(Column { unique: select(column.reference(Span::empty()), &column.name), ..column.clone() });
+                continue;
+            };
+            let [left, right] = pair.references(&columns);
+            let unique = match kind {
+                Kind::Full => select(call(Ident::new("coalesce"), vec![argument(left), argument(right)]), &column.name),
+                _ => select(right, &column.name),
+            };
+            // In a right join, `k` and `right.k` stay one column, so that grouping by either allows both.
+            sides.extend([(column, None), (&columns[pair.right], (kind == Kind::Right).then(|| unique.clone()))]);
+            merged.push(Column { table: None, unique, ..column.clone() });
+        }
+        for (side, unique) in sides {
+            let Some(written) = side.table.as_ref().map(|table| format!("{table}.{}", side.name)) else { continue };
+            let unique = unique.unwrap_or_else(|| select(side.reference(Span::empty()), &written));
+            merged.push(Column { unique, is_bare: false, ..side.clone() });
+        }
+        merged.iter_mut().for_each(|column| column.unique_table = table.clone());
+        *from = syntax::derived(ast::SetExpr::Select(Box::new(syntax::select(projection, from.clone()))), &table);
+        merged
+    }
+}
+
+fn kind_of(operator: &mut JoinOperator) -> Result<(Kind, &mut JoinConstraint)> {
+    use JoinOperator::*;
+    match operator {
+        Semi(on) => *operator = LeftSemi(on.clone()),
+        Anti(on) => *operator = LeftAnti(on.clone()),
+        _ => {}
+    }
+    match operator {
+        Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) => Ok((Kind::InnerOrLeft, on)),
+        Right(on) | RightOuter(on) => Ok((Kind::Right, on)),
+        FullOuter(on) => Ok((Kind::Full, on)),
+        LeftSemi(on) | LeftAnti(on) => Ok((Kind::OnlyLeft, on)),
+        RightSemi(on) | RightAnti(on) => Ok((Kind::OnlyRight, on)),
+        AsOf { .. } => Err(SqlError::unsupported("ASOF JOIN").near("asof")),
+        _ => Err(SqlError::unsupported("this kind of join").near("join")),
+    }
+}
+
+/// A column of a `USING`, by its positions among those of both sides.
+struct Shared {
+    left: usize,
+    right: usize,
+    span: Span,
+}
+
+impl Shared {
+    fn references(&self, columns: &[Column]) -> [ast::Expr; 2] {
+        [self.left, self.right].map(|at| columns[at].reference(self.span))
+    }
+}
+
+/// The right side's `columns` begin at `middle`.
+fn shared_columns(constraint: &JoinConstraint, columns: &[Column], middle: usize) -> Result<Vec<Shared>> {
+    let (left, right) = columns.split_at(middle);
+    let mut names: Vec<Ident> = match constraint {
+        JoinConstraint::Using(names) => {
+            names.iter().map(|name| Ident::with_quote_and_span('"', name.span(), folded_path(name))).collect()
+        }
+        JoinConstraint::Natural => {
+            let known: HashSet<_> = left.iter().filter(|it| it.is_bare).map(|it| &it.name).collect();
+            right.iter().filter(|it| it.is_bare && known.contains(&it.name)).map(|it| quoted(&it.name)).collect()
+        }
+        JoinConstraint::On(_) | JoinConstraint::None => vec![],
+    };
+    let mut seen = HashSet::new();
+    names.retain(|name| seen.insert(name.value.clone()));
+    let find = |side: &[Column], name: &Ident| {
+        let written = folded(name);
+        let unknown = || SqlError::unknown_column(&written, &written, side.iter().map(|it| &*it.name)).at(name.span);
+        let ambiguous = |sql_error: SqlError| {
+            let hint = "one side of this join has it twice; join with ON, and put its table's name before it".into();
+            SqlError { hint, ..sql_error }.near("natural").at(name.span)
+        };
+        find_bare(side, name).map_err(ambiguous)?.ok_or_else(unknown)
+    };
+    let shared = |name| Ok(Shared { left: find(left, name)?, right: middle + find(right, name)?, span: name.span });
+    names.iter().map(shared).collect()
+}
+
+fn equalities(shared: &[Shared], columns: &[Column]) -> ast::Expr {
+    let binary = |left, op, right| ast::Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
+    match shared {
+        [] => ast::Expr::value(ast::Value::Boolean(true)),
+        [only] => {
+            let [left, right] = only.references(columns);
+            binary(left, BinaryOperator::Eq, right)
+        }
+        // The tree is balanced, because a natural join can share thousands of columns.
+        _ => {
+            let (first, second) = shared.split_at(shared.len() / 2);
+            binary(equalities(first, columns), BinaryOperator::And, equalities(second, columns))
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! What a name means at one place in a query.
+
+use std::collections::HashMap;
+
+use datafusion_sql::sqlparser::{
+    ast::{self, Ident},
+    tokenizer::Span,
+};
+
+use super::{Result, RuleColumn, items::Item};
+use crate::{
+    query::{folded, parts::Parts, quoted},
+    sql_error::SqlError,
+};
+
+/// A column of a `FROM`, or of a query's result.
+#[derive(Clone)]
+pub struct Column {
+    /// The name that may be written before it.
+    pub table: Option<String>,
+    pub name: String,
+    /// Its place among the columns of that table.
+    pub position: usize,
+    /// What DataFusion calls its table. It is empty in a query's result.
+    pub unique_table: String,
+    /// What DataFusion calls it.
+    pub unique: String,
+    /// Whether it is in `*`, and can be named without its table. Of the two sides of a `USING`, at most one can.
+    pub is_bare: bool,
+    /// Whether it is known to have fields.
+    pub is_struct: bool,
+}
+
+impl Column {
+    pub fn new(name: String, unique: String) -> Self {
+        Self { table: None, name, position: 0, unique_table: String::new(), unique, is_bare: true, is_struct: false }
+    }
+
+    pub fn is_in(&self, table: &str) -> bool {
+        self.table.as_deref() == Some(table)
+    }
+
+    /// A reference to it, whose errors are reported at `span`.
+    pub fn reference(&self, span: Span) -> ast::Expr {
+        let path = [&self.unique_table, &self.unique].map(|name| Ident::with_quote_and_span('"', span, name));
+        ast::Expr::CompoundIdentifier(path.into())
+    }
+}
+
+/// The position of the column that `name` means without a table.
+pub fn find_bare(columns: &[Column], name: &Ident) -> Result<Option<usize>> {
+    let wanted = folded(name);
+    let mut found = (0..columns.len()).filter(|&at| columns[at].is_bare && columns[at].name == wanted);
+    match (found.next(), found.next()) {
+        (_, Some(_)) => Err(SqlError::ambiguous_column(&wanted).at(name.span)),
+        (only, None) => Ok(only),
+    }
+}
+
+/// The names of one clause of one query.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    /// Those of the `FROM`.
+    columns: &'a [Column],
+    /// The select list, in the clauses that see it.
+    items: &'a [Item],
+    pub clause: Clause,
+    outer: Option<&'a Scope<'a>>,
+}
+
+/// Says whether a name is first looked for in the `FROM` or in the select list.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Clause {
+    /// The `FROM` comes first. Of several columns of one name, the one that is selected is meant.
+    Plain,
+    /// The arguments of an aggregate or a window function. The `FROM` comes first.
+    Call,
+    /// The select list comes first, and a computed item is referred to by its unique name.
+    OrderBy,
+    /// The `ORDER BY` of a `DISTINCT ON`, which is sorted before the select list is computed. That still comes first.
+    EarlyOrderBy,
+}
+
+/// What the first parts of a dotted name mean.
+pub struct Found<'a> {
+    pub value: ast::Expr,
+    /// The column, unless it is a computed item.
+    pub column: Option<&'a Column>,
+    /// How many parts name it. The rest are fields.
+    pub parts: usize,
+    pub is_outer: bool,
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(columns: &'a [Column], outer: Option<&'a Scope<'a>>) -> Self {
+        Self { columns, items: &[], clause: Clause::Plain, outer }
+    }
+
+    pub fn with_items(self, items: &'a [Item], clause: Clause) -> Self {
+        Self { items, clause, ..self }
+    }
+
+    /// The innermost query that has the name decides. `a.b` is the column of a table or the field of a struct. A column
+    /// `a` whose type is not known to be a struct hides no table `a`.
+    pub fn find(self, path: &[Ident]) -> Result<Found<'a>> {
+        let span = Span::union_iter(path.iter().map(|part| part.span));
+        let of_column = |column: &'a Column, parts, depth| Found {
+            value: column.reference(span),
+            column: Some(column),
+            parts,
+            is_outer: depth > 0,
+        };
+        let names: Vec<_> = path.iter().map(folded).collect();
+        if let [first, second, ..] = &names[..] {
+            for (depth, scope) in self.chain().enumerate() {
+                let mut found = scope.columns.iter().filter(|column| column.name == *second && column.is_in(first));
+                match (found.next(), found.next()) {
+                    (Some(only), None) => return Ok(of_column(only, 2, depth)),
+                    (Some(_), Some(_)) => return Err(SqlError::ambiguous_column(second).at(span)),
+                    _ if scope.columns.iter().any(|it| it.is_struct && it.is_bare && it.name == *first) => break,
+                    _ => {}
+                }
+            }
+        }
+        for (depth, scope) in self.chain().enumerate() {
+            match scope.bare(&path[0])? {
+                Some(Meaning::Column(column)) => return Ok(of_column(column, 1, depth)),
+                Some(Meaning::Item(item)) => {
+                    let value = scope.item_value(item, depth > 0).map_err(|sql_error| sql_error.at(span))?;
+                    return Ok(Found { value, column: None, parts: 1, is_outer: depth > 0 });
+                }
+                None => {}
+            }
+        }
+        let known: Vec<_> = self.chain().flat_map(|scope| scope.columns).map(|column| &*column.name).collect();
+        let known = known.into_iter().chain(self.items.iter().map(|item| &*item.output.name));
+        Err(SqlError::unknown_column(&names.join("."), &names[names.len() - 1], known).at(span))
+    }
+
+    /// The position of the item that is called `name`.
+    pub fn find_item(self, name: &Ident) -> Result<Option<usize>> {
+        let wanted = folded(name);
+        let mut found = (0..self.items.len()).filter(|&at| self.items[at].output.name == wanted);
+        let Some(first) = found.next() else { return Ok(None) };
+        match found.all(|other| self.items[other].value == self.items[first].value) {
+            true => Ok(Some(first)),
+            false => Err(SqlError::ambiguous_column(&wanted).at(name.span)),
+        }
+    }
+
+    /// What a rule may name: the `FROM`, or in a query without one that of the query around it.
+    pub fn rule_columns(self) -> Vec<RuleColumn> {
+        let columns = self.chain().map(|scope| scope.columns).find(|it| !it.is_empty()).unwrap_or_default();
+        let entry = |column: &Column, table| {
+            let source = datafusion_common::Column::new(
+                Some(datafusion_common::TableReference::bare(&*column.unique_table)),
+                &column.unique,
+            );
+            RuleColumn { table, name: column.name.clone(), source }
+        };
+        let mut bare: HashMap<&str, usize> = columns.iter().filter(|it| !it.is_bare).map(|it| (&*it.name, 0)).collect();
+        for column in columns.iter().filter(|column| column.is_bare) {
+            bare.entry(&column.name).and_modify(|count| *count += 1);
+        }
+        // A column that `USING` shares is there once for each side, and once without a table unless that is ambiguous.
+        let shared = columns.iter().filter(|column| column.is_bare && bare.get(&*column.name) == Some(&1));
+        let own = columns.iter().filter(|column| column.table.is_some());
+        own.map(|column| entry(column, column.table.clone())).chain(shared.map(|column| entry(column, None))).collect()
+    }
+
+    fn chain(self) -> impl Iterator<Item = Scope<'a>> {
+        std::iter::successors(Some(self), |scope| scope.outer.copied())
+    }
+
+    fn bare(self, name: &Ident) -> Result<Option<Meaning<'a>>> {
+        let item = || Ok(self.find_item(name)?.map(|at| Meaning::of(&self.items[at])));
+        if matches!(self.clause, Clause::OrderBy | Clause::EarlyOrderBy)
+            && let Some(item) = item()?
+        {
+            return Ok(Some(item));
+        }
+        match find_bare(self.columns, name) {
+            Ok(Some(at)) => Ok(Some(Meaning::Column(&self.columns[at]))),
+            Ok(None) => item(),
+            Err(ambiguous) => match item()? {
+                Some(Meaning::Column(selected)) if self.clause == Clause::Plain && selected.name == folded(name) => {
+                    Ok(Some(Meaning::Column(selected)))
+                }
+                _ => Err(ambiguous),
+            },
+        }
+    }
+
+    fn item_value(self, item: &Item, is_in_subquery: bool) -> Result<ast::Expr> {
+        if self.clause == Clause::OrderBy {
+            return Ok(ast::Expr::Identifier(quoted(&item.output.unique)));
+        }
+        // There, an aggregate or a rule would be about the rows of the subquery.
+        if is_in_subquery && !Parts::of(&item.value).is_scalar() {
+            let cause = format!("a subquery in this clause cannot name `{}`, which is selected here", item.output.name);
+            return Err(SqlError::new(cause, "select it in a subquery or a step of its own"));
+        }
+        Ok(ast::Expr::Nested(Box::new(item.value.clone())))
+    }
+}
+
+enum Meaning<'a> {
+    Column(&'a Column),
+    Item(&'a Item),
+}
+
+impl<'a> Meaning<'a> {
+    fn of(item: &'a Item) -> Self {
+        item.column.as_ref().map_or(Self::Item(item), Self::Column)
+    }
+}

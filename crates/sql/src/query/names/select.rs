@@ -1,0 +1,120 @@
+//! One `SELECT`, clause by clause.
+
+use datafusion_sql::sqlparser::ast::{self, GroupByExpr};
+
+use super::{
+    Resolver, Result,
+    items::Item,
+    scope::{Clause, Column, Scope, find_bare},
+};
+use crate::{
+    query::{bare, group_keys::tell_group_keys_apart, number, parts::Parts},
+    sql_error::SqlError,
+};
+
+impl Resolver<'_> {
+    /// Gives the selected columns.
+    pub(super) fn select(
+        &mut self,
+        select: &mut ast::Select,
+        order_by: Option<&mut ast::OrderBy>,
+        outer: Option<&Scope>,
+    ) -> Result<Vec<Column>> {
+        let columns = self.from(&mut select.from, outer)?;
+        let scope = Scope::new(&columns, outer);
+        if select.projection.is_empty() && select.flavor != ast::SelectFlavor::Standard {
+            select.projection.push(ast::SelectItem::Wildcard(Default::default()));
+            select.flavor = ast::SelectFlavor::Standard;
+        }
+        let items = self.items(std::mem::take(&mut select.projection), &columns, scope)?;
+        self.expressions(&mut select.selection, scope)?;
+        self.expressions(&mut select.named_window, scope.with_items(&items, Clause::Call))?;
+        // DataFusion would expand a window that uses itself without end.
+        if Parts::of(&select.named_window).has_window {
+            return Err(SqlError::unsupported("a window function in the definition of a window").near("window"));
+        }
+
+        let scope = scope.with_items(&items, Clause::Plain);
+        match &mut select.group_by {
+            GroupByExpr::All(_) => select.group_by = GroupByExpr::Expressions(all_keys(&items), vec![]),
+            GroupByExpr::Expressions(keys, _) => {
+                keys.iter_mut().try_for_each(|key| self.group_key(key, &items, &columns, scope))?;
+            }
+        }
+        self.expressions(&mut select.having, scope)?;
+        self.expressions(&mut select.qualify, scope)?;
+        if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
+            for key in keys {
+                match item_meant_by(key, &items, scope)? {
+                    Some(at) => *key = items[at].value.clone(),
+                    None => self.expressions(key, scope)?,
+                }
+            }
+        }
+        self.finish(select, order_by, &items, &columns, scope)
+    }
+
+    /// Binds the `ORDER BY`, and puts `items` into the select list.
+    pub(super) fn finish(
+        &mut self,
+        select: &mut ast::Select,
+        mut order_by: Option<&mut ast::OrderBy>,
+        items: &[Item],
+        columns: &[Column],
+        scope: Scope,
+    ) -> Result<Vec<Column>> {
+        let keys = match order_by.as_deref_mut().map(|order_by| &mut order_by.kind) {
+            Some(ast::OrderByKind::Expressions(keys)) => keys.iter_mut().map(|key| &mut key.expr).collect(),
+            _ => vec![],
+        };
+        let is_early = matches!(select.distinct, Some(ast::Distinct::On(_)));
+        let scope = scope.with_items(items, if is_early { Clause::EarlyOrderBy } else { Clause::OrderBy });
+        let mut computed = vec![];
+        for key in keys {
+            if let Some(key) = self.sort_key(key, items, scope)? {
+                computed.push(key);
+            }
+        }
+        select.projection = items.iter().map(Item::syntax).collect();
+        if is_early || computed.is_empty() {
+            tell_group_keys_apart(select, order_by);
+            return Ok(items.iter().map(|item| item.output.clone()).collect());
+        }
+        self.sort_outside(select, computed, items, columns)
+    }
+
+    /// An item is referred to by its position, for a constant in its place would be taken for one.
+    fn group_key(&mut self, key: &mut ast::Expr, items: &[Item], columns: &[Column], scope: Scope) -> Result<()> {
+        let is_in_from =
+            matches!(bare(key), ast::Expr::Identifier(name) if !matches!(find_bare(columns, name), Ok(None)));
+        match if is_in_from { None } else { item_meant_by(key, items, scope)? } {
+            Some(at) => *key = number(at + 1),
+            None => self.expressions(key, scope)?,
+        }
+        Ok(())
+    }
+}
+
+/// The position of the item, if `key` is just its name or its number.
+pub fn item_meant_by(key: &ast::Expr, items: &[Item], scope: Scope) -> Result<Option<usize>> {
+    match bare(key) {
+        ast::Expr::Identifier(name) => scope.find_item(name),
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), span }) => match digits.parse() {
+            Ok(position) if (1..=items.len()).contains(&position) => Ok(Some(position - 1)),
+            Ok(position) => {
+                let hint = format!("the select list has {} column(s), which count from 1", items.len());
+                Err(SqlError::new(format!("there is no column at position {position}"), hint).at(*span))
+            }
+            Err(_) => Ok(None),
+        },
+        _ => Ok(None),
+    }
+}
+
+/// The keys of `GROUP BY ALL`. Constants alone are none: `SELECT 5, count(*)` has one row even for no rows.
+fn all_keys(items: &[Item]) -> Vec<ast::Expr> {
+    let (totals, keys): (Vec<_>, Vec<_>) =
+        items.iter().map(|item| Parts::of(&item.value)).zip(1..).partition(|(parts, _)| parts.has_aggregate);
+    let are_constants = keys.iter().all(|(parts, _)| !parts.has_column && !parts.has_rule && !parts.has_unnest);
+    if are_constants && !totals.is_empty() { vec![] } else { keys.into_iter().map(|(_, at)| number(at)).collect() }
+}
