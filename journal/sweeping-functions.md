@@ -40,8 +40,8 @@ One option was to pass every argument as a column. That leaves one implementatio
 the defects of `map` and `lpad`. We did not build it. Instead `plain/corrections.rs` keeps rows with a NULL away from these functions, and checks
 the two lengths.
 
-One difference is left, and the sweep allows it by name. Comparing a timestamp after 2262 with a column of nanoseconds is an error, though comparing it with a
-constant is not. It never gives a wrong value.
+One difference was left, and the sweep allowed it by name: comparing a timestamp after 2262 with nanoseconds was an error.
+That excuse hid [a bug](bugs/W37-an-open-ended-date-fails-a-run.md), and both are gone.
 
 The series of dates and timestamps were replaced whole (`query/series.rs`). Reading DataFusion's code for the two known faults showed a third,
 which is silent: `range` from 1 to 10 January by 2 days ended on the 7th. The sweep cannot see such a defect, since a constant and a column

@@ -11,6 +11,8 @@ mod mapping;
 mod nested;
 mod temporal;
 mod text;
+mod truncate;
+mod zone;
 mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
@@ -18,4 +20,6 @@ pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan};
 pub use nested::{convert_leaves, map_leaves};
 pub use text::{Style, cast_to_text, formatter};
+pub use truncate::truncate;
+pub use zone::{END_OF_LISTS, Zone, correct_cast_to_zone, unlisted_offsets};
 pub use zoned::{add_intervals, is_zoned_sum, shifted_instants};

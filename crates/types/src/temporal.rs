@@ -5,15 +5,15 @@
 use std::fmt::{self, Write};
 
 use arrow::{
-    array::{Array, AsArray, Int64Array, make_array, timezone::Tz},
+    array::{Array, AsArray, Int64Array, make_array},
     compute::cast,
     datatypes::{DataType, TimeUnit},
     error::ArrowError,
     util::display::{DisplayIndex, FormatResult},
 };
-use chrono::{DateTime, Datelike, Offset, TimeZone};
+use chrono::{DateTime, Datelike};
 
-use crate::Style;
+use crate::{Style, Zone};
 
 pub(crate) const SECOND: i128 = 1_000_000_000;
 pub(crate) const DAY: i128 = 86_400 * SECOND;
@@ -42,7 +42,7 @@ pub(crate) struct Temporal {
 enum Kind {
     Date,
     Time,
-    Timestamp(Option<Tz>),
+    Timestamp(Option<Zone>),
     Duration,
 }
 
@@ -80,17 +80,13 @@ impl Temporal {
     }
 
     /// The zone's offset in seconds, or 0 if the reader could not take it. The text is then in UTC.
-    fn offset(&self, zone: &Tz, instant: i128) -> i32 {
-        // No zone has rules that far from now, so the offset stays as it is beyond.
-        const FAR_SECONDS: i128 = 1 << 40;
-        let near = DateTime::from_timestamp(instant.div_euclid(SECOND).clamp(-FAR_SECONDS, FAR_SECONDS) as i64, 0);
-        let near = near.expect("it is within 35,000 years").naive_utc();
-        let offset = zone.offset_from_utc_datetime(&near).fix().local_minus_utc();
+    fn offset(&self, zone: &Zone, instant: i128) -> i32 {
+        let offset = zone.offset_at(instant.div_euclid(SECOND));
         let is_too_large = self.style == Style::Postgres && offset.abs() >= 16 * 3600;
         if offset % 60 != 0 || is_too_large { 0 } else { offset }
     }
 
-    fn timestamp(&self, zone: Option<&Tz>, instant: i128, out: &mut dyn Write) -> fmt::Result {
+    fn timestamp(&self, zone: Option<&Zone>, instant: i128, out: &mut dyn Write) -> fmt::Result {
         let offset = zone.map(|zone| self.offset(zone, instant));
         let local = instant + i128::from(offset.unwrap_or(0)) * SECOND;
         let era = self.date(local, out)?;

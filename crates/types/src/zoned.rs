@@ -4,14 +4,17 @@
 //! may exist twice. Arrow then gives an error, so `filed - INTERVAL '30 days'` would fail on any large table.
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, make_array, timezone::Tz},
+    array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, make_array},
     compute::{cast, try_binary},
     datatypes::{DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit},
     error::ArrowError,
 };
-use chrono::{DateTime, MappedLocalTime, Months, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, MappedLocalTime, Months, NaiveDateTime, TimeDelta};
 
-use crate::temporal::{DAY, DAYS_IN_400_YEARS, SECOND, nanoseconds};
+use crate::{
+    Zone,
+    temporal::{DAY, DAYS_IN_400_YEARS, SECOND, nanoseconds},
+};
 
 /// Whether [`add_intervals`] is for operands of these types.
 pub fn is_zoned_sum(timestamps: &DataType, intervals: &DataType) -> bool {
@@ -25,7 +28,7 @@ pub fn add_intervals(timestamps: &ArrayRef, intervals: &ArrayRef, subtracts: boo
     let DataType::Timestamp(unit, Some(zone)) = timestamps.data_type() else {
         return Err(ArrowError::InvalidArgumentError(format!("{} has no time zone", timestamps.data_type())));
     };
-    let (unit, zone, sign) = (nanoseconds(unit), zone.parse::<Tz>()?, if subtracts { -1 } else { 1 });
+    let (unit, zone, sign) = (nanoseconds(unit), zone.parse::<Zone>()?, if subtracts { -1 } else { 1 });
     let values = cast(timestamps, &DataType::Int64)?;
     let intervals = cast(intervals, &DataType::Interval(IntervalUnit::MonthDayNano))?;
     let add = |value: i64, interval: IntervalMonthDayNano| {
@@ -52,7 +55,7 @@ pub fn shifted_instants(
 ) -> Result<(Decimal128Array, Decimal128Array), ArrowError> {
     let (unit, zone) = match values.data_type() {
         DataType::Date32 => (DAY, None),
-        DataType::Timestamp(unit, zone) => (nanoseconds(unit), zone.as_deref().map(str::parse::<Tz>).transpose()?),
+        DataType::Timestamp(unit, zone) => (nanoseconds(unit), zone.as_deref().map(str::parse::<Zone>).transpose()?),
         other => return Err(ArrowError::InvalidArgumentError(format!("an interval cannot be added to {other}"))),
     };
     let interval = cast(interval, &DataType::Interval(IntervalUnit::MonthDayNano))?;
@@ -77,7 +80,7 @@ pub fn shifted_instants(
 
 /// As [`move_date`], but it gives nanoseconds. Beyond the years of the calendar library, it moves a date that is some
 /// whole cycles of 400 years away.
-fn move_any_date(zone: &Tz, seconds: i64, months: i64, days: i64) -> i128 {
+fn move_any_date(zone: &Zone, seconds: i64, months: i64, days: i64) -> i128 {
     if let Some(moved) = move_date(zone, seconds, months, days) {
         return i128::from(moved) * SECOND;
     }
@@ -89,16 +92,16 @@ fn move_any_date(zone: &Tz, seconds: i64, months: i64, days: i64) -> i128 {
 }
 
 /// The same time on the clock, some months and days later. Both instants are in seconds since 1970.
-fn move_date(zone: &Tz, seconds: i64, months: i64, days: i64) -> Option<i64> {
+fn move_date(zone: &Zone, seconds: i64, months: i64, days: i64) -> Option<i64> {
     if (months, days) == (0, 0) {
         return Some(seconds);
     }
-    let offset_at = |utc: NaiveDateTime| zone.offset_from_utc_datetime(&utc).fix();
+    let offset_at = |utc: NaiveDateTime| zone.offset_from_utc_datetime(&utc);
     let utc = DateTime::from_timestamp(seconds, 0)?.naive_utc();
     let (local, step) = (utc.checked_add_offset(offset_at(utc))?, Months::new(months.unsigned_abs().try_into().ok()?));
     let local = if months < 0 { local.checked_sub_months(step) } else { local.checked_add_months(step) }?;
     let local = local.checked_add_signed(TimeDelta::try_days(days)?)?;
-    let offset = match zone.offset_from_local_datetime(&local).map(|offset| offset.fix()) {
+    let offset = match zone.offset_from_local_datetime(&local) {
         MappedLocalTime::Ambiguous(earlier, _) if months == 0 && earlier == offset_at(utc) => earlier,
         MappedLocalTime::Ambiguous(_, offset) | MappedLocalTime::Single(offset) => offset,
         MappedLocalTime::None => offset_at(local.checked_sub_signed(TimeDelta::days(1))?),

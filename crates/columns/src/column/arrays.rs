@@ -21,14 +21,27 @@ pub(crate) fn conform(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef,
 
 /// The same values, with one zero and one NaN, so that Arrow's total order is SQL's.
 pub(crate) fn comparable(array: &ArrayRef) -> ArrayRef {
+    map_floats(array, |float| f64::from_bits(canonical_bits(float)))
+}
+
+/// The same values with one NaN. Each zero keeps its sign.
+pub(crate) fn with_one_nan(array: &ArrayRef) -> ArrayRef {
+    map_floats(array, |float| if float.is_nan() { f64::NAN } else { float })
+}
+
+fn map_floats(array: &ArrayRef, change: impl Fn(f64) -> f64 + Copy) -> ArrayRef {
     if let Some(floats) = array.as_primitive_opt::<Float64Type>() {
-        Arc::new(floats.unary::<_, Float64Type>(|float| f64::from_bits(canonical_bits(float))))
+        Arc::new(floats.unary::<_, Float64Type>(change))
     } else if let Some(floats) = array.as_primitive_opt::<Float32Type>() {
-        Arc::new(floats.unary::<_, Float32Type>(|float| if float.is_nan() { f32::NAN } else { float + 0.0 }))
+        Arc::new(
+            floats.unary::<_, Float32Type>(|float| if float.is_nan() { f32::NAN } else { change(float.into()) as f32 }),
+        )
     } else if array.data_type().is_nested() {
         let data = array.to_data();
-        let children = data.child_data().iter().map(|child| comparable(&make_array(child.clone())).to_data()).collect();
-        make_array(data.into_builder().child_data(children).build().expect("the children keep their shapes"))
+        let children = data.child_data().iter().map(|child| map_floats(&make_array(child.clone()), change).to_data());
+        make_array(
+            data.clone().into_builder().child_data(children.collect()).build().expect("the children keep their shapes"),
+        )
     } else {
         array.clone()
     }

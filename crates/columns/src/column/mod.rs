@@ -26,7 +26,7 @@ use std::{
 pub(crate) use crate::simd::{Width, with_width};
 use answers::Answers;
 pub(crate) use answers::{Question, Recall};
-pub(crate) use arrays::{comparable, conform};
+pub(crate) use arrays::{comparable, conform, with_one_nan};
 use arrow::{
     array::StringViewArray,
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},

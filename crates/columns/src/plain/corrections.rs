@@ -16,16 +16,37 @@ use baton_expr::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ColumnarValue;
 
+use super::{conform, groups::in_groups, lists};
+
+/// A `DOUBLE` has no digit further than this from its point.
+const MOST_PLACES: i64 = 400;
+
 /// The result of the function `name`, where `invoke` gives DataFusion's for some arguments and a number of rows.
 pub(super) fn apply(
     name: &str,
     mut arguments: Vec<ColumnarValue>,
     data_type: &DataType,
     rows: usize,
-    invoke: impl FnOnce(Vec<ColumnarValue>, usize) -> Result<ColumnarValue, EvalError>,
+    invoke: impl Fn(Vec<ColumnarValue>, usize) -> Result<ColumnarValue, EvalError>,
 ) -> Result<ColumnarValue, EvalError> {
+    lists::equalize(name, &mut arguments, rows)?;
     match (name, &mut arguments[..]) {
-        ("lpad" | "rpad", [_, length, ..]) => raise_to_zero(length),
+        // A negative length means the same as zero, but DataFusion would set memory aside for it as for a huge one.
+        ("lpad" | "rpad", [_, length, ..]) => clamp(length, 0, i64::MAX),
+        // It would take the places modulo 2^32.
+        ("trunc", [_, places]) => clamp(places, -MOST_PLACES, MOST_PLACES),
+        ("array_length", [lists, dimensions]) => {
+            return Ok(lists::length_at(&lists.to_array(rows)?, &dimensions.to_array(rows)?)?.into());
+        }
+        // It would sort every list in the order that the first row asks for.
+        ("array_sort", [_, options @ ..]) if options.iter().any(|it| matches!(it, ColumnarValue::Array(_))) => {
+            return in_groups(texts_by_row(options, rows)?, &arguments, |_, arguments, rows| invoke(arguments, rows));
+        }
+        ("date_trunc", [ColumnarValue::Scalar(ScalarValue::Utf8(Some(period))), times])
+            if let Some(beginnings) = baton_types::truncate(&times.to_array(rows)?, period) =>
+        {
+            return Ok(beginnings?.into());
+        }
         ("map", [keys, values]) => check_lengths(&keys.to_array(rows)?, &values.to_array(rows)?)?,
         _ => {}
     }
@@ -74,15 +95,23 @@ fn nulls(argument: &ColumnarValue, rows: usize) -> Option<NullBuffer> {
     }
 }
 
-/// A negative length means the same as zero, but DataFusion would set memory aside for it as for a huge one.
-fn raise_to_zero(length: &mut ColumnarValue) {
-    match length {
-        ColumnarValue::Scalar(ScalarValue::Int64(Some(length))) => *length = 0.max(*length),
-        ColumnarValue::Array(lengths) if lengths.data_type() == &DataType::Int64 => {
-            *lengths = Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)));
+fn clamp(value: &mut ColumnarValue, least: i64, most: i64) {
+    match value {
+        ColumnarValue::Scalar(ScalarValue::Int64(Some(value))) => *value = (*value).clamp(least, most),
+        ColumnarValue::Array(values) if values.data_type() == &DataType::Int64 => {
+            *values = Arc::new(values.as_primitive::<Int64Type>().unary::<_, Int64Type>(|it| it.clamp(least, most)));
         }
         _ => {}
     }
+}
+
+fn texts_by_row(arguments: &[ColumnarValue], rows: usize) -> Result<Vec<Vec<Option<String>>>, EvalError> {
+    let mut by_row = vec![Vec::new(); rows];
+    for argument in arguments {
+        let texts = conform(argument.to_array(rows)?, &DataType::Utf8)?;
+        by_row.iter_mut().zip(texts.as_string::<i32>()).for_each(|(row, text)| row.push(text.map(str::to_owned)));
+    }
+    Ok(by_row)
 }
 
 /// DataFusion's `map` compares only the total lengths of a batch, and would give one row's spare values to the next.

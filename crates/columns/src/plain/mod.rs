@@ -8,10 +8,13 @@ mod control;
 mod corrections;
 mod exp_ln;
 mod function;
+mod groups;
 mod growth;
+mod lists;
 mod math;
 mod overflow;
 mod sandboxed;
+mod zones;
 
 use std::sync::{Arc, LazyLock};
 
@@ -23,7 +26,9 @@ use arrow::{
 pub(crate) use attempt::{Attempt, by_halves, failed_rows, first_errors};
 use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
-use baton_types::{add_intervals, cast_to_text, floats_to_decimals, is_float_to_decimal, is_zoned_sum};
+use baton_types::{
+    add_intervals, cast_to_text, correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, is_zoned_sum,
+};
 pub(crate) use cheap::is_short_search;
 pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
@@ -80,13 +85,28 @@ impl Call<'_> {
         let arguments = arguments.iter().zip(self.is_literal).map(|(column, &is_literal)| argument(column, is_literal));
         let arguments = arguments.collect::<Result<Vec<_>, _>>()?;
         let attempt = || {
-            let array = conform(self.dispatch(arguments, computed)?.into_array(computed)?, self.data_type)?;
+            let array = conform(self.dispatch_in_zone(arguments, computed)?.into_array(computed)?, self.data_type)?;
             assert_eq!(array.len(), computed, "it gives the wrong number of rows");
             check_precision(&array)?;
             Ok(Column::from_arrow(&array))
         };
         baton_sandbox::catch_panic(attempt)
             .unwrap_or_else(|cause| Err(EvalError::Invalid(format!("a function cannot handle its input: {cause}"))))
+    }
+
+    fn dispatch_in_zone(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
+        let is_cast = matches!(self.function, Function::Cast | Function::TryCast);
+        match self.data_type {
+            DataType::Timestamp(_, Some(_)) if is_cast => {
+                let source = arguments[0].to_array(rows)?;
+                Ok(correct_cast_to_zone(&source, self.dispatch(arguments, rows)?.into_array(rows)?)?.into())
+            }
+            DataType::Timestamp(_, Some(_)) => self.dispatch(arguments, rows),
+            result if !result.is_nested() && (is_cast || matches!(self.function, Function::Scalar(_))) => {
+                zones::by_the_clock(arguments, rows, |arguments, rows| self.dispatch(arguments, rows))
+            }
+            _ => self.dispatch(arguments, rows),
+        }
     }
 
     fn dispatch(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
@@ -149,7 +169,8 @@ fn binary(operator: Operator, mut arguments: Vec<ColumnarValue>, rows: usize) ->
         arguments = arguments.into_iter().map(compare::comparable_value).collect::<Result<_, _>>()?;
     }
     if matches!(operator, BitwiseShiftLeft | BitwiseShiftRight) {
-        overflow::check_shift(&arguments[0].to_array(rows)?, &arguments[1].to_array(rows)?)?;
+        let (values, counts) = (arguments[0].to_array(rows)?, arguments[1].to_array(rows)?);
+        overflow::check_shift(&values, &counts, operator == BitwiseShiftLeft)?;
     }
     if operator == Plus && is_zoned_sum(&arguments[1].data_type(), &arguments[0].data_type()) {
         arguments.swap(0, 1);
@@ -190,6 +211,7 @@ fn scalar_function(
     }
     corrections::apply(function.name(), args, data_type, rows, |args, rows| {
         growth::check_result(function.name(), &args, rows)?;
+        overflow::check_arguments(function.name(), &args, rows)?;
         let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
         let result = function.invoke_with_args(ScalarFunctionArgs {
             arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),

@@ -7,10 +7,12 @@ use std::{
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
-use baton_types::{floats_to_decimals, is_float_to_decimal};
+use baton_types::{correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, unlisted_offsets};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 use datafusion_functions::datetime::to_local_time;
+
+use super::instants::without_widening;
 
 /// What to put in place of some columns.
 pub type Substitution = HashMap<usize, Expr>;
@@ -36,26 +38,11 @@ pub fn stored(value: Expr) -> Expr {
 
 /// A comparison, `AND` or `OR`.
 pub fn test(left: Expr, operator: Operator, right: Expr) -> Expr {
-    let (left, right) = in_own_unit(&left, &right)
-        .or_else(|| in_own_unit(&right, &left).map(|(right, left)| (left, right)))
-        .unwrap_or((left, right));
+    let (left, right) = without_widening(left, right);
     Expr {
         kind: ExprKind::Binary(operator, Box::new(stored(left)), Box::new(stored(right))),
         data_type: DataType::Boolean,
     }
-}
-
-/// DataFusion compares a timestamp with a constant in nanoseconds, and that cast fails for a year after 2262. This gives
-/// the two in the timestamp's own unit, if the constant is exact in it.
-fn in_own_unit(timestamp: &Expr, constant: &Expr) -> Option<(Expr, Expr)> {
-    let (ExprKind::Cast(own), ExprKind::Literal(known)) = (&timestamp.kind, &constant.kind) else { return None };
-    let (DataType::Timestamp(unit, zone), DataType::Timestamp(finer_unit, same_zone)) =
-        (&own.data_type, &timestamp.data_type)
-    else {
-        return None;
-    };
-    let converted = (unit < finer_unit && zone == same_zone).then(|| known.cast_to(&own.data_type).ok())??;
-    (converted.cast_to(&constant.data_type).ok()? == *known).then(|| ((**own).clone(), Expr::literal(converted)))
 }
 
 pub fn not(value: Expr) -> Expr {
@@ -125,15 +112,25 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
     if let ExprKind::Literal(known) = &value.kind
         && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
         && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| cast_constant(known, data_type)))
+        && (matches!(data_type, DataType::Timestamp(_, Some(_))) || !is_past_its_zones_list(known))
     {
         return Expr::literal(converted);
     }
     Expr { kind: ExprKind::Cast(Box::new(value)), data_type: data_type.clone() }
 }
 
+/// Whether Arrow would read its clock with a wrong offset.
+fn is_past_its_zones_list(known: &ScalarValue) -> bool {
+    known.to_array().is_ok_and(|array| matches!(unlisted_offsets(&array), Ok(Some(_))))
+}
+
 fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Result<ScalarValue> {
     if !is_float_to_decimal(&known.data_type(), to, false) {
-        return known.cast_to(to);
+        let made = known.cast_to(to)?;
+        if !is_past_its_zones_list(&made) {
+            return Ok(made);
+        }
+        return ScalarValue::try_from_array(&correct_cast_to_zone(&known.to_array()?, made.to_array()?)?, 0);
     }
     ScalarValue::try_from_array(&floats_to_decimals(&known.to_array()?, to, false)?, 0)?.cast_to(to)
 }

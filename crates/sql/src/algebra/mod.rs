@@ -7,6 +7,7 @@ mod domain;
 mod emit;
 mod exact;
 pub mod expr;
+pub mod instants;
 mod joins;
 mod rel;
 mod subquery;

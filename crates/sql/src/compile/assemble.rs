@@ -10,6 +10,7 @@ use crate::{
     Predicates,
     algebra::{Emitter, expr::cast},
     file::{Kind, SinkSection, Text},
+    lower::refuse_as_key,
 };
 
 impl Compiler<'_> {
@@ -78,6 +79,12 @@ impl Compiler<'_> {
         let update = self.feedback(position, Role::Update, table.as_ref().map(|table| &table.schema));
         let (name, table) = (&definition.name.value, table?);
         let key = tables::positions(&definition.key, name, &table.schema, &mut self.diagnostics);
+        for (column, field) in
+            definition.key.iter().filter_map(|it| Some((it, table.schema.field_with_name(&it.value).ok()?)))
+        {
+            let refusal = refuse_as_key(field.data_type(), "a key").err();
+            self.report(column, &format!("the `key` of `{name}`"), refusal);
+        }
         Some(CarriedTable {
             name: name.to_string(),
             schema: table.schema.clone(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::{
     compute::can_cast_types,
-    datatypes::{DataType, Field, Schema, SchemaRef},
+    datatypes::{DataType, Field, Fields, Schema, SchemaRef},
 };
 use baton_plan::Expr;
 use baton_protocol::view::Diagnostic;
@@ -51,14 +51,43 @@ pub fn conform(values: Vec<Expr>, table: &Schema) -> Result<Vec<Expr>, SqlError>
         return Err(SqlError::new(cause, format!("select {}, in this order", names.join(", "))));
     }
     let convert = |(value, field): (Expr, &Arc<Field>)| {
-        if can_cast_types(&value.data_type, field.data_type()) {
-            return Ok(cast(value, field.data_type()));
-        }
+        let Some(hint) = misfit(&value.data_type, field.data_type()) else { return Ok(cast(value, field.data_type())) };
         let (from, to) = (type_name(&value.data_type), type_name(field.data_type()));
         let cause = format!("it gives a {from} for `{}`, which is a {to}", field.name());
-        Err(SqlError::new(cause, "columns go by position, and keep the types that `start` gave them"))
+        Err(SqlError::new(cause, hint))
     };
     values.into_iter().zip(fields).map(convert).collect()
+}
+
+/// What to do, if a cast between these types is impossible, or would give the value a meaning that no one has asked for.
+fn misfit(from: &DataType, to: &DataType) -> Option<&'static str> {
+    use DataType::*;
+    match (from, to) {
+        (List(from), List(to)) => misfit(from.data_type(), to.data_type()),
+        (Map(..), Map(..)) if let (Some(from), Some(to)) = (entries(from), entries(to)) => {
+            from.iter().zip(to).find_map(|(from, to)| misfit(from.data_type(), to.data_type()))
+        }
+        // The cast goes by the fields' names, and makes NULL what it does not find.
+        (Struct(from), Struct(to)) => {
+            if from.len() != to.len() || to.iter().any(|field| from.find(field.name()).is_none()) {
+                return Some(
+                    "give the struct the fields that it has in `start`, with their names, as in `{low: 1, high: 2}`",
+                );
+            }
+            to.iter().find_map(|field| misfit(from.find(field.name())?.1.data_type(), field.data_type()))
+        }
+        (_, List(to)) if !from.is_null() && can_cast_types(from, to.data_type()) => misfit(from, to.data_type()),
+        _ if from.is_numeric() && to.is_temporal() => {
+            Some("a number is no date or time; write DATE '2024-01-31', or convert it with a function")
+        }
+        _ if can_cast_types(from, to) => None,
+        _ => Some("columns go by position, and keep the types that `start` gave them"),
+    }
+}
+
+fn entries(map: &DataType) -> Option<&Fields> {
+    let DataType::Map(entries, _) = map else { return None };
+    if let DataType::Struct(fields) = entries.data_type() { Some(fields) } else { None }
 }
 
 pub fn check_until(values: &[Expr]) -> Result<(), SqlError> {

@@ -36,7 +36,7 @@ pub(super) fn comparable(value: Expr) -> Expr {
 
 /// Refuses an interval in a place that keeps one of several equal values. `1 month` and `30 days` are equal, but give
 /// different dates when they are added to one, and nothing says which of them to keep.
-pub(super) fn refuse_as_key(data_type: &DataType, place: &str) -> super::Result<()> {
+pub fn refuse_as_key(data_type: &DataType, place: &str) -> super::Result<()> {
     if !matches!(data_type, DataType::Interval(_)) {
         return Ok(());
     }

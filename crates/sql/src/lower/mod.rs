@@ -17,6 +17,8 @@ mod subquery;
 mod trial;
 mod window;
 
+pub use interval::refuse_as_key;
+
 use std::{collections::HashMap, rc::Rc};
 
 use arrow::datatypes::{DataType, FieldRef};

@@ -12,7 +12,11 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, binary::BinaryTypeCoercer};
 
 use super::{Result, interval::comparable, row::compare};
-use crate::{algebra::expr::*, sql_error::SqlError, types::type_name};
+use crate::{
+    algebra::{expr::*, instants::unwidened},
+    sql_error::SqlError,
+    types::type_name,
+};
 
 const MOST_FIXED_BYTES: i32 = 1024;
 
@@ -124,7 +128,7 @@ pub(super) fn in_list(value: Expr, list: Vec<Expr>) -> Result<Expr> {
     let value = stored(value);
     let list: Vec<_> = list.into_iter().map(|item| comparable(cast(item, &value.data_type))).collect();
     let value = comparable(value);
-    if let Some(constants) = list.iter().map(|item| constant_of(item).cloned()).collect() {
+    if let (None, Some(constants)) = (unwidened(&value), list.iter().map(|item| constant_of(item).cloned()).collect()) {
         return Ok(Expr { kind: ExprKind::InList(Box::new(value), constants), data_type: DataType::Boolean });
     }
     let value = repeatable(value, list.len())?;

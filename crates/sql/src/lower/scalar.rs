@@ -1,6 +1,6 @@
 //! Scalar expressions.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use baton_plan::{Expr, ExprKind, RuleCall, ScopeColumn, SortKey};
 use baton_types::in_plan;
 use datafusion_common::DFSchema;
@@ -20,8 +20,8 @@ use super::{
     trial::try_call,
 };
 use crate::{
-    algebra::{Column, Rel, expr::*},
-    query::{FIRST, RuleSetFunction},
+    algebra::{Column, Rel, expr::*, instants::unwidened},
+    query::{FIRST, RuleSetFunction, ToTimestamp},
     sql_error::SqlError,
 };
 
@@ -76,6 +76,9 @@ impl Site<'_, '_> {
             Cast(it) => self.cast(&it.expr, it.field.data_type())?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),
+            ScalarFunction(_) if let Some((cast, value)) = ToTimestamp::of(expr) => {
+                self.timestamp(cast, value, &expr.get_type(&self.scope.schema)?)?
+            }
             ScalarFunction(call) => self.function(call, &in_plan(&expr.get_type(&self.scope.schema)?))?,
             Exists(it) => negate(it.negated, self.exists(&it.subquery)?),
             InSubquery(it) => negate(it.negated, self.in_subquery(it)?),
@@ -131,7 +134,22 @@ impl Site<'_, '_> {
         self.lowering.outer.iter().rev().find_map(find).ok_or_else(|| out_of_reach(column))
     }
 
+    fn timestamp(&mut self, cast: &ToTimestamp, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
+        if cast.is_try { try_cast(self.expr(value)?, data_type.clone()) } else { self.cast(value, data_type) }
+    }
+
     fn cast(&mut self, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
+        // Texts that meet nanoseconds are read with all their digits, and not by way of microseconds.
+        if let Some((inner, text)) = ToTimestamp::of(value)
+            && let (DataType::Timestamp(_, own_zone), DataType::Timestamp(TimeUnit::Nanosecond, zone)) =
+                (value.get_type(&self.scope.schema)?, data_type)
+            && own_zone == *zone
+            && !inner.is_try
+            && text.get_type(&self.scope.schema)?.is_string()
+            && !matches!(text, df::Expr::Literal(..))
+        {
+            return self.cast(text, data_type);
+        }
         let (value, data_type) = (self.uncast(value)?, in_plan(data_type));
         check_cast(&value.data_type, &data_type)?;
         Ok(cast(value, &data_type))
@@ -202,7 +220,13 @@ impl Site<'_, '_> {
         if data_type.is_null() {
             return Ok(null(data_type));
         }
-        let arguments = self.exprs(&call.args)?;
+        let mut arguments = self.exprs(&call.args)?;
+        // It takes any unit, but DataFusion casts every timestamp with a zone to nanoseconds for it.
+        if name == "to_char"
+            && let Some(own) = unwidened(&arguments[0])
+        {
+            arguments[0] = own;
+        }
         if self.lowering.is_submission {
             try_call(&call.func, &arguments, data_type)?;
         }

@@ -11,7 +11,7 @@ use datafusion_common::{
 };
 use datafusion_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF, TableSource, WindowUDF,
-    planner::{ContextProvider, ExprPlanner, RelationPlanner},
+    planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner},
     utils::merge_schema,
 };
 use datafusion_optimizer::analyzer::{
@@ -24,7 +24,8 @@ use datafusion_sql::{
 };
 
 use super::{
-    Query, RuleSetFunction, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite, steady::steady,
+    Query, RuleSetFunction, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite,
+    steady::steady, time_units, written_types::WrittenTypes,
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -54,7 +55,7 @@ impl Binder {
     fn plan(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
         let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax)).and_then(steady);
         let plan = plan.map_err(|errors| errors.iter().map(SqlError::from).collect::<Vec<_>>())?;
-        TypeCoercion::new().analyze(plan.clone(), &REGISTRY.options).map_err(|error| {
+        coerce(plan.clone()).map_err(|error| {
             let sql_error = SqlError::from(error);
             vec![SqlError { place: place_of_type_error(&plan).unwrap_or(sql_error.place), ..sql_error }]
         })
@@ -62,8 +63,16 @@ impl Binder {
 
     pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, SqlError> {
         let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
-        Ok(expr.rewrite(&mut TypeCoercionRewriter::new(schema))?.data)
+        let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
+        let expr = time_units::in_expression(coerce(expr)?)?;
+        Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
     }
+}
+
+fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
+    let plan = time_units::in_plan(analyze(plan)?)?;
+    if plan.transformed { analyze(plan.data) } else { Ok(plan.data) }
 }
 
 /// Coercion does not say where it failed, so this looks for the smallest expression on which it does.
@@ -98,6 +107,10 @@ impl ContextProvider for Binder {
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
         &self.relation_planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(WrittenTypes))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

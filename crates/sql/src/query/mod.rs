@@ -17,12 +17,15 @@ mod rewrite;
 mod series;
 mod steady;
 mod survey;
+mod time_units;
+mod written_types;
 
 pub use bind::Binder;
 pub use functions::{FIRST, RuleSetFunction, options, scalar_function};
 pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
+pub use time_units::ToTimestamp;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectName};
 

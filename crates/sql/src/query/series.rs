@@ -14,7 +14,7 @@ use arrow::{
         TimestampNanosecondType,
     },
 };
-use baton_types::add_intervals;
+use baton_types::{END_OF_LISTS, add_intervals};
 use datafusion_common::{Result, ScalarValue, exec_err, internal_err};
 use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature};
 
@@ -126,8 +126,10 @@ impl Calendar {
         let Self::Timestamps(zone, name) = self else {
             return Date32Type::add_month_day_nano_opt(item.try_into().ok()?, step).map(i64::from);
         };
-        // Arrow's sum is the quicker, but has no result for a local time that the clocks skip or repeat.
-        TimestampNanosecondType::add_month_day_nano(item, step, *zone).or_else(|| {
+        // Arrow's sum is the quicker, but has no result for a local time that the clocks skip or repeat, and a
+        // wrong one where its list of their changes has ended.
+        let sum = TimestampNanosecondType::add_month_day_nano(item, step, *zone);
+        sum.filter(|&sum| sum.max(item) < END_OF_LISTS * 1_000_000_000).or_else(|| {
             let item = ScalarValue::TimestampNanosecond(Some(item), Some(name.clone())).to_array().ok()?;
             let sum = add_intervals(&item, &ScalarValue::IntervalMonthDayNano(Some(step)).to_array().ok()?, false);
             Some(sum.ok()?.as_primitive::<TimestampNanosecondType>().value(0))

@@ -34,19 +34,13 @@ pub struct Query(Graph);
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Value(String),
-    Error(String),
+    Error(#[allow(dead_code, reason = "it is shown with a defect")] String),
 }
 
 impl Outcome {
     /// Two errors may have different words.
     pub fn agrees_with(&self, other: &Self) -> bool {
         self.value() == other.value()
-    }
-
-    /// The one known difference, which docs/workflows.md states: a timestamp after 2262 can be compared with a constant
-    /// in nanoseconds, but fails when it is cast for comparison with a column of them.
-    pub fn is_beyond_nanoseconds(&self) -> bool {
-        matches!(self, Self::Error(cause) if cause.contains("to Timestamp(ns") && cause.contains("exceeds"))
     }
 
     pub fn value(&self) -> Option<String> {

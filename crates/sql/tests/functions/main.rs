@@ -144,9 +144,6 @@ impl Form {
                     *calls += 1;
                     let call = format!("{sql} of {:?}", rows[at].iter().map(|value| &value.sql).collect::<Vec<_>>());
                     let outcome = query.of_row(&rows[at]).map_err(|defect| format!("{call}: {defect}"))?;
-                    if outcome.is_beyond_nanoseconds() {
-                        continue;
-                    }
                     match agreed[at].get_or_insert_with(|| (call.clone(), outcome.clone())) {
                         (_, first) if first.agrees_with(&outcome) => good.extend(outcome.value().map(|it| (at, it))),
                         (other, first) => return Err(format!("{other} gives {first:?}, but {sql} gives {outcome:?}")),

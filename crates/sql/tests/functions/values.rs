@@ -24,12 +24,12 @@ pub struct Value {
 impl Kind {
     /// These are tried first, and are the only ones in calls with many arguments.
     pub fn is_common(&self) -> bool {
-        ["BIGINT", "DOUBLE", "VARCHAR", "TIMESTAMP", "BIGINT[]", "VARCHAR[]"].contains(&self.name)
+        ["BIGINT", "DOUBLE", "VARCHAR", "TIMESTAMP", "TIMESTAMP(9)", "BIGINT[]", "VARCHAR[]"].contains(&self.name)
     }
 }
 
 /// Each type with its values, which `;` separates. NULL is added to each.
-const VALUES: [(&str, &str); 16] = [
+const VALUES: [(&str, &str); 17] = [
     ("BIGINT", "0;1;2;3;-1;-2;7;70;9223372036854775807;'-9223372036854775808'"),
     ("INT", "0;1;-1;12;2147483647;-2147483648"),
     ("BIGINT UNSIGNED", "0;2;'18446744073709551615'"),
@@ -40,7 +40,8 @@ const VALUES: [(&str, &str); 16] = [
     ("VARCHAR", r"'';'a';'a,b,,a';' É ßü😀';'12';'%a_';'(a)|\';'i';'day';'hex';'md5';'%Y-%m-%d';'2024-02-29'"),
     ("BYTEA", "'';'61';'é'"),
     ("DATE", "'1970-01-01';'2024-02-29';'2024-03-31';'1969-12-31';'9999-12-31'"),
-    ("TIMESTAMP", "'1970-01-01';'2024-02-29T23:59:59.5';'1969-12-31T12:00:00.25';'2262-04-11T23:47:16.854775807'"),
+    ("TIMESTAMP", "'1970-01-01';'2024-02-29T23:59:59.5';'1969-12-31T12:00:00.25';'9999-12-31'"),
+    ("TIMESTAMP(9)", "'1970-01-01';'2024-02-29T23:59:59.5';'1969-12-31T12:00:00.25';'2262-04-11T23:47:16.854775807'"),
     ("TIME", "'00:00:00';'23:59:59.5'"),
     ("INTERVAL", "'0 days';'1 month';'-400 days';'9000 hours'"),
     ("BIGINT[]", "[];[1];[3, 1, NULL, 1];[-1, 2, 7];[NULL]"),

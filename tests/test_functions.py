@@ -1,0 +1,142 @@
+"""A function's value depends on its own row alone, is true in any year and zone, and is never made up."""
+
+import datetime
+import math
+import zoneinfo
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from test_types import answer, copy_of, refusal
+
+NEW_YORK = "America/New_York"
+
+
+def select(cluster, folder, columns, query):
+    pq.write_table(pa.table(columns), folder / "t.parquet")
+    return answer(cluster, folder, **copy_of("t.parquet", query))
+
+
+def assert_all_true(cluster, folder, columns, conditions):
+    query = "SELECT " + ", ".join(f"{condition} AS c{place}" for place, condition in enumerate(conditions)) + " FROM t"
+    rows = select(cluster, folder, columns, query).to_pylist()
+    assert [it for place, it in enumerate(conditions) if not all(row[f"c{place}"] for row in rows)] == []
+
+
+FILED, ENDS = datetime.datetime(2024, 3, 1), datetime.datetime(9999, 12, 31)
+POLICY = {
+    "filed": [FILED],
+    "filed_in_zone": pa.array([FILED], pa.timestamp("us", NEW_YORK)),
+    "filed_ns": pa.array([1709251200_000000001], pa.timestamp("ns")),
+    "filed_text": ["2024-03-01T00:00:00.000000001"],
+    "ends": [ENDS.date()],
+    "ends_at": [ENDS],
+    "ends_in_zone": pa.array([ENDS], pa.timestamp("us", NEW_YORK)),
+    "ends_text": ["9999-12-31"],
+}
+
+
+def test_an_open_ended_date_is_a_date_like_any_other(cluster, tmp_path):
+    conditions = [f"{filed} < {ends}" for filed in list(POLICY)[:3] for ends in ("ends", "ends_at", "'9999-12-31'")]
+    conditions += [
+        "filed_ns < ends_in_zone",
+        "filed_ns BETWEEN filed AND ends",
+        "filed_ns NOT IN (TIMESTAMP '9999-12-31', TIMESTAMP '2024-03-01')",
+        "ends_at = ends_text AND ends_at = '9999-12-31' AND ends_at = ends",
+        "ends_at IN (TIMESTAMP '2020-01-01', TIMESTAMP '9999-12-31')",
+        "ends_at > TIMESTAMP '2020-01-01' + INTERVAL '30 days'",
+        "TRY_CAST(ends AS TIMESTAMP) = CAST(ends_text AS TIMESTAMP)",
+        "coalesce(ends, filed) = greatest(filed, ends)",
+        "CASE WHEN filed > ends THEN filed ELSE ends END = ends_at",
+        "date_part('day', ends_at - CAST(ends AS TIMESTAMP)) = 0",
+        "date_trunc('month', ends) = DATE '9999-12-01' AND date_trunc('quarter', ends_at) = DATE '9999-10-01'",
+        "date_part('hour', date_trunc('day', ends_in_zone)) = 0",
+        "ends IN (SELECT ends_at FROM t) AND EXISTS (SELECT 1 FROM t u WHERE u.filed_ns < t.ends)",
+        "(SELECT max(x) FROM (SELECT ends AS x FROM t UNION ALL SELECT filed FROM t)) = ends_at",
+        "(SELECT max(x) FROM (VALUES (TIMESTAMP '9999-12-31'), (NULL)) v(x)) = ends_at",
+        # Nanoseconds that are there, or are asked for, are kept.
+        "CAST(filed_ns AS TIMESTAMP) > filed AND filed_ns = filed_text",
+        "filed_ns = TIMESTAMP '2024-03-01 00:00:00.000000001' AND CAST(filed_text AS TIMESTAMP(9)) > filed",
+    ]
+    assert_all_true(cluster, tmp_path, POLICY, conditions)
+
+
+@pytest.mark.parametrize("zone", [NEW_YORK, "Europe/London", "Australia/Sydney", "Africa/Cairo"])
+def test_the_clocks_change_in_every_year(zone, cluster, tmp_path):
+    noons = [datetime.datetime(year, 1, 1, 12) for year in (2098, 2099, 2100, 2104, 2400, 9998)]
+    noons = [first + datetime.timedelta(days=day) for first in noons for day in range(366)]
+    instants = [int(noon.replace(tzinfo=zoneinfo.ZoneInfo(zone)).timestamp()) * 10**6 for noon in noons]
+    columns = {"x": pa.array(instants, pa.timestamp("us", zone)), "noon": noons, "text": [str(it) for it in noons]}
+    conditions = [
+        "date_part('hour', x) = 12 AND CAST(x AS TIMESTAMP) = noon AND CAST(x AS TIME) = TIME '12:00:00'",
+        "to_char(x, '%H') = '12' AND CAST(x AS VARCHAR) LIKE '%T12:00:00%'",
+        "x = text AND x = noon AND x = CAST(x AS VARCHAR)",
+        "date_part('hour', x + INTERVAL '6 months') = 12",
+        "CAST(date_trunc('month', x) AS TIMESTAMP) = date_trunc('month', noon)",
+    ]
+    assert_all_true(cluster, tmp_path, columns, conditions)
+
+
+@pytest.mark.parametrize(
+    ("zone", "midnight"), [("Atlantic/Azores", "2024-10-27T00:00Z"), ("America/Sao_Paulo", "2018-11-04T03:00Z")]
+)
+def test_a_day_has_one_beginning_where_midnight_repeats_or_is_skipped(zone, midnight, cluster, tmp_path):
+    first = datetime.datetime.fromisoformat(midnight)
+    filed = pa.array([first + datetime.timedelta(minutes=30 + 60 * n) for n in range(12)], pa.timestamp("us", zone))
+    query = "SELECT date_trunc('day', x) AS day, count(DISTINCT date_trunc('hour', x)) AS hours FROM t GROUP BY 1"
+    got = select(cluster, tmp_path, {"x": filed}, query)
+    assert (got["day"].cast("int64").to_pylist(), got["hours"].to_pylist()) == ([first.timestamp() * 10**6], [12])
+
+
+def test_each_list_is_sorted_in_its_own_order(cluster, tmp_path):
+    columns = {"id": [1, 2, 3, 4], "way": ["ASC", "DESC", None, "ASC"], "nulls": ["NULLS LAST"] * 3 + ["NULLS FIRST"]}
+    got = select(cluster, tmp_path, columns, "SELECT id, array_sort([2, NULL, 1], way, nulls) AS sorted FROM t")
+    assert got["sorted"].to_pylist() == [[1, 2, None], [2, 1, None], None, [None, 1, 2]]
+
+
+def test_an_empty_list_has_no_second_dimension(cluster, tmp_path):
+    columns = {"id": [1, 2, 3, 4], "x": [[[4, 5]], [], [None], None]}
+    got = select(cluster, tmp_path, columns, "SELECT id, array_length(x, 1) AS a, array_length(x, 2) AS b FROM t")
+    assert (got["a"].to_pylist(), got["b"].to_pylist()) == ([1, 0, 1, None], [2, None, None, None])
+
+
+def test_lists_are_searched_by_equality_and_not_by_bits(cluster, tmp_path):
+    conditions = [
+        "x = ANY([y, 5.0]) AND NOT (x <> ALL([y, 5.0])) AND array_has([x], y) AND [x] @> [y]",
+        "array_has_any([x], [y]) AND array_has_all([x], [y]) AND array_has([[x]], [y])",
+        "array_position([1.0, x], y) = 2 AND cardinality(array_positions([x, y], y)) = 2",
+        "cardinality(array_remove([x, x], y)) = 1 AND cardinality(array_remove_all([x, y], y)) = 0",
+        "array_replace([x], y, 7.0)[1] = 7.0 AND array_replace_n([x, x, x], y, 7.0, 2)[2] = 7.0",
+        "map_extract(map([x], [1]), y)[1] = 1 AND cardinality(array_distinct([x, y])) = 1",
+        "array_max([x, -1.0]) = y AND array_sort([x, -1.0])[1] = -1.0",
+        # What stays keeps its sign.
+        "CAST(array_remove([x, x], y)[1] AS VARCHAR) = CAST(x AS VARCHAR)",
+    ]
+    assert_all_true(cluster, tmp_path, {"x": [-0.0, 0.0, -math.nan], "y": [0.0, -0.0, math.nan]}, conditions)
+
+
+NUMBERS = {"ms": [1700000000000.0], "nan": [math.nan], "three": [3], "x": [1234.5678], "far": [99999999999999]}
+
+
+def test_extreme_arguments_give_the_true_value(cluster, tmp_path):
+    conditions = ["round(x, 400) = x", "round(x, -400) = 0", "trunc(x, 400) = x", "trunc(x, -400) = 0"]
+    conditions += ["trunc(x, 4294967297) = x", "round(x - x, 400) = 0", "three << 61 = 6917529027641081856"]
+    assert_all_true(cluster, tmp_path, NUMBERS, [*conditions, "(three - 4) << 63 < 0"])
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "to_timestamp(ms)",
+        "to_timestamp(nan)",
+        "to_timestamp(CAST(ms AS DECIMAL(20, 2)))",
+        "to_unixtime(ms * 1e10)",
+        "three << 62",
+        "round(x * 1.4e305, -308)",
+        "date_part('year', to_timestamp_seconds(far))",
+    ],
+)
+def test_an_overflow_is_an_error(expression, cluster, tmp_path):
+    pq.write_table(pa.table(NUMBERS), tmp_path / "t.parquet")
+    assert "overflows" in refusal(cluster, tmp_path, **copy_of("t.parquet", f"SELECT {expression} AS v FROM t"))
