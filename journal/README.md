@@ -32,6 +32,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [catalog](catalog.md): Revisions are random numbers, a slow member is not given up on, and a circuit breaker holds retries back in an outage.
 - [returning-catalog-members](returning-catalog-members.md): An etcd member never trusts its disk, and comes back as a learner.
+- [damaged-catalogs](damaged-catalogs.md): Clients check every answer, members check their own databases, and whatever may have lost a write is a restart.
 - [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears all machines but one; orders are counted; tombstones go behind a horizon.
 
 ## SQL and inputs

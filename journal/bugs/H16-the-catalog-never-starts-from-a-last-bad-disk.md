@@ -1,19 +1,17 @@
-# H16: The catalog never starts from one last bad disk
+# H16: The catalog never started from one last bad disk
 
-**State:** open. **Against:** P23, P43.
+**State:** fixed. **Against:** P23, P43.
 
-**How it showed.** If the catalog's last disk has damage that the launcher's inspection misses, the catalog never starts
-again. All three members start after an outage. Two have empty disks, and the third has lost its `.snap` files. The
-launcher rebuilds the cluster from that one, etcd exits at once ("failed to read WAL, cannot be repaired"), and that is
-repeated for ever. The workers have every record, but every command fails with "no catalog quorum" until someone empties
-the third disk by hand.
+**How it showed.** Two members had empty disks, and the third had lost its `.snap` files. The launcher rebuilt the cluster from
+that one, etcd exited at once, and that was repeated for ever.
 
-**Cause.** `decide` (crates/catalog/src/launcher/decide.rs) returns `Rebuild` whenever all others are empty, before it
-looks at `exit`, and `must_yield` gives up a disk that crashes etcd only for a better one. `Disk::inspect` (disk/mod.rs)
-looks at the log and the database one by one, and never at the snapshots. The cause comes from reading the code, and may
-be incomplete.
+**Cause.** The inspection cannot find everything that etcd refuses, and a disk that crashed etcd was given up only for a better one.
 
-**Fix.** None yet.
+**Fix.** After five crashes in a row, the launcher tries etcd on an empty folder of the same disk, with the same ports. If that
+runs, and the data crashes etcd once more, the data is set aside like any damaged data. So a full disk or a port that is taken costs no
+data. See [damaged catalogs](../damaged-catalogs.md).
 
-**Test.** `tests/known_bugs/catalog/the-catalog-never-starts-from-a-last-bad-disk.py`, which is expected to fail:
-`scripts/known-bugs H16`. Default settings. The control is the same outage with damage that the inspection does find.
+**Test.** `the_last_disk_is_given_up_if_etcd_cannot_start_from_it` in `crates/catalog/tests/catalog/damage.rs`, and beside it
+`the_last_disk_is_kept_if_etcd_cannot_start_for_another_reason`.
+
+**Cost.** None known.

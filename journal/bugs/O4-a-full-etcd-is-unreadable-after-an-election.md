@@ -1,20 +1,17 @@
-# O4: A full etcd is unreadable after an election
+# O4: A full etcd hid its reason after an election, and gave up sound disks
 
-**State:** open. **Against:** P45.
+**State:** fixed. **Against:** P45.
 
-**How it showed.** Once etcd is full, one restart of its leader makes the catalog unreadable, and hides the reason. Etcd
-has raised its alarm for lack of space. (The test raises it through etcd's own API, in place of writing 8 GiB.) Finished
-runs can still be read, and the status gives the true reason. Then the leader is restarted, so there is an election.
-From then on nothing can be read, and the status says `no catalog quorum`, although two members never stopped. After 15
-s the launchers give up the sound disk of one of those two, and rebuild the cluster from the other alone, which helps
-nothing.
+**How it showed.** etcd had reached its quota, and its leader was restarted. From then on the status said `no catalog quorum`,
+although two members never stopped. After 15 s the launchers gave up a sound disk, and rebuilt the cluster from another.
 
-**Cause.** After each election no read is answered until a launcher has written a new stamp (`read_stamped` in
-crates/catalog/src/etcd/incarnation.rs), and a full etcd refuses that write. `watch`
-(crates/catalog/src/launcher/mod.rs) drops the error of `probe_and_stamp`, and reports that it has no quorum, so
-`decide` comes to `Yield` and `Rebuild`. The cause comes from reading the code, and may be incomplete.
+**Cause.** After each election the launchers write a new stamp, which a full etcd refuses. They took that for the lack of a quorum,
+and clients waited for the stamp until their time was up.
 
-**Fix.** None yet.
+**Fix.** A launcher whose stamp is refused for lack of space reports that it has a quorum. A client that waits for a stamp asks
+whether etcd is full, and then fails with `the catalog refuses to write: etcd's database is full`.
 
-**Test.** `tests/known_bugs/catalog/a-full-etcd-is-unreadable-after-an-election.py`, which is expected to fail:
-`scripts/known-bugs O4`. Default settings. The control is the same alarm before the election.
+**Test.** `crates/catalog/tests/catalog/full.rs`.
+
+**Cost.** None known. As before, runs cannot be read between such an election and the moment at which there is room again. Without
+a stamp a client cannot tell an election from a restart on old disks, and a full etcd takes no write that could carry one.

@@ -1,5 +1,6 @@
 //! The catalog of a laptop: one process with one file, reached over HTTP.
 
+mod file;
 mod server;
 mod table;
 
@@ -16,8 +17,7 @@ use crate::{
 
 const PATH: &str = "/catalog/v1";
 
-/// Answered with a number that the server drew when it started, and what the method of `Catalog` of the same name
-/// gives.
+/// Answered with the incarnation, and what the method of `Catalog` of the same name gives.
 #[derive(Serialize, Deserialize)]
 enum Request {
     Get { key: String },

@@ -36,12 +36,11 @@ async fn handle(State(queue): State<mpsc::Sender<Waiting>>, body: Bytes) -> Resu
 }
 
 fn answer_all(mut table: Table, mut waiting: mpsc::Receiver<Waiting>) {
-    let life = postcard::to_stdvec(&rand::random::<u64>()).expect("a number is plain data");
     let mut batch = Vec::new();
     while waiting.blocking_recv_many(&mut batch, MAX_WAITING) > 0 {
         let (requests, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         let answers = match table.apply(&requests) {
-            Ok(answers) => answers.into_iter().map(|answer| Ok([&life[..], &answer].concat())).collect(),
+            Ok(answers) => answers.into_iter().map(Ok).collect(),
             Err(error) => {
                 tracing::warn!("the catalog's file fails: {error}");
                 vec![Err(format!("the catalog's file fails: {error}")); senders.len()]

@@ -1,124 +1,191 @@
-//! The embedded catalog's file. redb makes each transaction atomic and durable, and checksums its pages.
+//! The embedded catalog's entries.
+//!
+//! The file may be damaged at any time, so the keys and their revisions are kept in memory too, and a value counts only
+//! if it is the one that they name. After any error the file is opened again, and may then hold an earlier state, or
+//! none. That is a new incarnation (see [`crate::Era`]).
 
 use std::{
-    fs::{self, File},
-    io::ErrorKind,
+    collections::BTreeMap,
+    ops::Bound,
+    panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
-use bytes::Bytes;
-use redb::{Database, DatabaseError, ReadableTable, StorageError, TableDefinition};
+use anyhow::{Context, anyhow};
+use redb::{Database, ReadableTable};
 
-use super::Request;
-use crate::{Entry, Revision};
-
-const FILE: &str = "catalog.redb";
-const ENTRIES: TableDefinition<&str, (Revision, &[u8])> = TableDefinition::new("entries");
-
-type Entries<'a> = redb::Table<'a, &'static str, (Revision, &'static [u8])>;
+use super::{
+    Request,
+    file::{self, ENTRIES},
+};
+use crate::{
+    Entry, Revision,
+    etcd::record::{seal, unseal},
+};
 
 pub(super) struct Table {
     dir: PathBuf,
     /// None after an error such as a full disk, from which redb recovers only by opening the file again.
     database: Option<Database>,
+    /// What the answers so far have promised.
+    revisions: BTreeMap<String, Revision>,
+    incarnation: u64,
+}
+
+/// The requests that share one transaction.
+struct Batch<'a> {
+    rows: redb::Table<'a, &'static str, &'static [u8]>,
+    revisions: &'a mut BTreeMap<String, Revision>,
+    /// Each key that was changed, with its revision before that.
+    undo: &'a mut Vec<(String, Option<Revision>)>,
 }
 
 impl Table {
     pub fn open(dir: &Path) -> anyhow::Result<Table> {
-        Ok(Table { database: Some(open(dir)?), dir: dir.into() })
+        let (database, revisions) = file::open(dir)?;
+        Ok(Table { database: Some(database), dir: dir.into(), revisions, incarnation: rand::random() })
     }
 
-    /// Carries out the requests in order, and gives their encoded answers once all is on disk.
+    /// Carries out the requests in order. Once all is on disk, it gives the encoded answers, each after the incarnation.
     pub fn apply(&mut self, requests: &[Request]) -> anyhow::Result<Vec<Vec<u8>>> {
-        let database = self.database.take().map_or_else(|| open(&self.dir), Ok)?;
+        let mut undo = Vec::new();
+        // redb checks its pages only when it opens the file, and may panic over damage that it meets later.
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.transact(requests, &mut undo)));
+        outcome.unwrap_or_else(|_| Err(anyhow!("a page is damaged"))).inspect_err(|_| {
+            for (key, revision) in undo.into_iter().rev() {
+                set(&mut self.revisions, &key, revision);
+            }
+        })
+    }
+
+    fn transact(
+        &mut self,
+        requests: &[Request],
+        undo: &mut Vec<(String, Option<Revision>)>,
+    ) -> anyhow::Result<Vec<Vec<u8>>> {
+        let database = self.database.take().map_or_else(|| self.reopen(), Ok)?;
         let transaction = database.begin_write()?;
-        let mut entries = transaction.open_table(ENTRIES)?;
-        let answers = requests.iter().map(|request| answer(&mut entries, request)).collect::<Result<_, _>>()?;
-        drop(entries);
-        if requests.iter().any(|request| !matches!(request, Request::Get { .. } | Request::List { .. })) {
-            transaction.commit()?;
-        } else {
+        let mut batch = Batch { rows: transaction.open_table(ENTRIES)?, revisions: &mut self.revisions, undo };
+        let incarnation = postcard::to_stdvec(&self.incarnation)?;
+        let answer = |request| Ok([&incarnation[..], &batch.answer(request)?].concat());
+        let answers = requests.iter().map(answer).collect::<anyhow::Result<_>>()?;
+        drop(batch);
+        if undo.is_empty() {
             transaction.abort()?;
+        } else {
+            transaction.commit()?;
         }
         self.database = Some(database);
         Ok(answers)
     }
-}
 
-fn open(dir: &Path) -> anyhow::Result<Database> {
-    let path = dir.join(FILE);
-    let attempt = || Database::builder().set_cache_size(64 << 20).set_check_integrity_on_open(true).create(&path);
-    let database = match attempt() {
-        Err(error) if is_damage(&error) => {
-            let aside = path.with_extension("damaged");
-            tracing::warn!("starting empty, as the catalog's file is damaged ({error}); it is now {}", aside.display());
-            fs::rename(&path, aside)?;
-            attempt()
+    fn reopen(&mut self) -> anyhow::Result<Database> {
+        let (database, revisions) = file::open(&self.dir)?;
+        if revisions != self.revisions {
+            (self.revisions, self.incarnation) = (revisions, rand::random());
         }
-        outcome => outcome,
-    };
-    File::open(dir)?.sync_all()?;
-    database.with_context(|| format!("cannot open {}", path.display()))
-}
-
-fn is_damage(error: &DatabaseError) -> bool {
-    match error {
-        DatabaseError::Storage(StorageError::Io(error)) => {
-            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        }
-        DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_) => true,
-        _ => false,
+        Ok(database)
     }
 }
 
-fn answer(entries: &mut Entries, request: &Request) -> anyhow::Result<Vec<u8>> {
-    let entry = |key: &str, (revision, value): (Revision, &[u8])| Entry {
-        key: key.into(),
-        value: Bytes::copy_from_slice(value),
-        revision,
-    };
-    Ok(match request {
-        Request::Get { key } => postcard::to_stdvec(&entries.get(key.as_str())?.map(|row| entry(key, row.value())))?,
-        Request::List { prefix } => {
-            let mut found = Vec::new();
-            for row in entries.range(prefix.as_str()..)? {
-                let (key, row) = row?;
-                if !key.value().starts_with(prefix) {
-                    break;
+impl Batch<'_> {
+    fn answer(&mut self, request: &Request) -> anyhow::Result<Vec<u8>> {
+        Ok(match request {
+            Request::Get { key } => {
+                postcard::to_stdvec(&self.revisions.get_key_value(key).map(|found| self.read(found)).transpose()?)?
+            }
+            Request::List { prefix } => {
+                let onwards = self.revisions.range::<String, _>((Bound::Included(prefix), Bound::Unbounded));
+                let found = onwards.take_while(|(key, _)| key.starts_with(prefix)).map(|found| self.read(found));
+                postcard::to_stdvec(&found.collect::<anyhow::Result<Vec<_>>>()?)?
+            }
+            Request::Swap { key, expected, value } => {
+                let revision = (self.revisions.get(key) == expected.as_ref()).then(rand::random::<Revision>);
+                if let Some(revision) = revision {
+                    self.rows.insert(key.as_str(), &seal(key, revision, value)[..])?;
+                    self.undo.push((key.clone(), set(self.revisions, key, Some(revision))));
                 }
-                found.push(entry(key.value(), row.value()));
+                postcard::to_stdvec(&revision)?
             }
-            postcard::to_stdvec(&found)?
-        }
-        Request::Swap { key, expected, value } => {
-            let current = entries.get(key.as_str())?.map(|row| row.value().0);
-            let revision = (current == *expected).then(rand::random::<Revision>);
-            if let Some(revision) = revision {
-                entries.insert(key.as_str(), (revision, &value[..]))?;
+            Request::RemoveAt { key, revision } if self.revisions.get(key) != Some(revision) => Vec::new(),
+            Request::Remove { key } | Request::RemoveAt { key, .. } => {
+                self.rows.remove(key.as_str())?;
+                self.undo.push((key.clone(), set(self.revisions, key, None)));
+                Vec::new()
             }
-            postcard::to_stdvec(&revision)?
-        }
-        Request::Remove { key } => {
-            entries.remove(key.as_str())?;
-            Vec::new()
-        }
-        Request::RemoveAt { key, revision } => {
-            if entries.get(key.as_str())?.is_some_and(|row| row.value().0 == *revision) {
-                entries.remove(key.as_str())?;
-            }
-            Vec::new()
-        }
-    })
+        })
+    }
+
+    fn read(&self, (key, &revision): (&String, &Revision)) -> anyhow::Result<Entry> {
+        let stored = self.rows.get(key.as_str())?.and_then(|row| unseal(key.as_bytes(), row.value()));
+        let (_, value) = stored.filter(|stored| stored.0 == revision).context("a record is damaged")?;
+        Ok(Entry { key: key.clone(), value, revision })
+    }
+}
+
+/// Gives the revision that the key had.
+fn set(revisions: &mut BTreeMap<String, Revision>, key: &str, revision: Option<Revision>) -> Option<Revision> {
+    match revision {
+        Some(revision) => revisions.insert(key.into(), revision),
+        None => revisions.remove(key),
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::fs;
+
+    use super::{file::FILE, *};
 
     fn list(dir: &Path) -> Vec<Entry> {
-        let answers = Table::open(dir).unwrap().apply(&[Request::List { prefix: String::new() }]).unwrap();
-        postcard::from_bytes(&answers[0]).unwrap()
+        incarnation_and_entries(&mut Table::open(dir).unwrap()).unwrap().1
+    }
+
+    fn incarnation_and_entries(table: &mut Table) -> anyhow::Result<(u64, Vec<Entry>)> {
+        Ok(postcard::from_bytes(&table.apply(&[Request::List { prefix: String::new() }])?[0])?)
+    }
+
+    #[test]
+    fn the_incarnation_outlasts_an_error_only_if_every_write_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut table, path) = (Table::open(dir.path()).unwrap(), dir.path().join(FILE));
+        let create = |key: &str| [Request::Swap { key: key.into(), expected: None, value: "value".into() }];
+        table.apply(&create("first")).unwrap();
+        let old = fs::read(&path).unwrap();
+        table.apply(&create("second")).unwrap();
+        let mut last = incarnation_and_entries(&mut table).unwrap();
+
+        // This is the state in which an error leaves the table.
+        table.database = None;
+        assert_eq!(incarnation_and_entries(&mut table).unwrap(), last);
+        for (contents, entries) in [(old.clone(), 1), (vec![0; old.len()], 0)] {
+            table.database = None;
+            fs::write(&path, contents).unwrap();
+            let next = incarnation_and_entries(&mut table).unwrap();
+            assert!(next.0 != last.0 && next.1.len() == entries);
+            last = next;
+        }
+    }
+
+    #[test]
+    fn damage_to_the_open_file_is_never_an_answer() {
+        for (intact, damaged) in [(b"a value", b"a valud"), (b"the key", b"the kez")] {
+            let dir = tempfile::tempdir().unwrap();
+            let (mut table, path) = (Table::open(dir.path()).unwrap(), dir.path().join(FILE));
+            table.apply(&[Request::Swap { key: "the key".into(), expected: None, value: "a value".into() }]).unwrap();
+            let before = incarnation_and_entries(&mut table).unwrap();
+            // As with a file that is larger than the cache.
+            table.database = None;
+            table.database = Some(Database::builder().set_cache_size(0).create(&path).unwrap());
+            let mut contents = fs::read(&path).unwrap();
+            while let Some(at) = contents.windows(intact.len()).position(|bytes| bytes == intact) {
+                contents[at..][..damaged.len()].copy_from_slice(damaged);
+            }
+            fs::write(&path, contents).unwrap();
+            assert!(incarnation_and_entries(&mut table).is_err());
+            let after = incarnation_and_entries(&mut table).unwrap();
+            assert!(after.0 != before.0 && after.1.is_empty());
+        }
     }
 
     #[test]

@@ -6,6 +6,9 @@ use serde_json::{Value, json};
 use super::record::NAMESPACE;
 use crate::http::{self, Address, Http};
 
+/// What etcd says to a write once it has reached its quota.
+pub(super) const FULL: &str = "database space exceeded";
+
 #[derive(Clone)]
 pub(crate) struct Gateway {
     pub http: Http,
@@ -19,6 +22,13 @@ pub(crate) struct Failure {
     pub reason: String,
     /// Unless no connection was made, a write may have happened, or may yet.
     pub in_doubt: bool,
+}
+
+impl Failure {
+    /// Whether etcd has reached its quota. It then still has a quorum, and answers reads.
+    pub fn is_full(&self) -> bool {
+        self.reason.contains(FULL)
+    }
 }
 
 impl Gateway {
@@ -38,13 +48,23 @@ impl Gateway {
         }
     }
 
+    /// For an answer that fails its checks. The other members may have carried out what this one has refused.
+    pub(super) fn damaged(&self, is_write: bool) -> Failure {
+        Failure { reason: format!("{} gave a damaged record", self.address), in_doubt: is_write }
+    }
+
     /// Succeeds only if this member votes, has caught up, and is in touch with a quorum.
     pub async fn probe(&self) -> Result<(), Failure> {
         self.call("kv/range", &json!({ "key": encode(NAMESPACE) })).await.map(drop)
     }
 }
 
-pub(super) fn encode(bytes: impl AsRef<[u8]>) -> String {
+/// The end of the range of the keys that begin with `prefix`. No text has this byte in it.
+pub(crate) fn prefix_end(prefix: &str) -> Vec<u8> {
+    [prefix.as_bytes(), &[0xFF]].concat()
+}
+
+pub(crate) fn encode(bytes: impl AsRef<[u8]>) -> String {
     BASE64_STANDARD.encode(bytes)
 }
 

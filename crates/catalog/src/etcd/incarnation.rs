@@ -24,6 +24,8 @@ const KEY: &str = "baton/incarnation";
 /// second, as the launchers' write has to get past the reads of the whole fleet.
 const FIRST_POLL: Duration = Duration::from_millis(20);
 const SLOWEST_POLL: Duration = Duration::from_secs(2);
+/// A client that has slowed down to this asks whether there is room for the stamp.
+const SUSPICIOUS_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -83,16 +85,29 @@ impl Gateway {
         self.call("kv/txn", &transaction).await.map(drop)
     }
 
+    /// Makes the launchers begin a new incarnation.
+    pub async fn remove_stamp(&self) -> Result<(), Failure> {
+        self.call("kv/deleterange", &json!({ "key": encode(KEY) })).await.map(drop)
+    }
+
     /// Repeats a transaction that only reads, until its answer comes with a current stamp. Gives the incarnation too.
-    pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<(Value, u64), Failure> {
+    /// Gives nothing if etcd is full, as no stamp can be written then.
+    pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<Option<(Value, u64)>, Failure> {
         let mut pause = FIRST_POLL;
         loop {
             let answer = self.call("kv/txn", transaction).await?;
             if let Some(stamp) = ObservedStamp::of(&answer).current() {
-                return Ok((answer, stamp.incarnation));
+                return Ok(Some((answer, stamp.incarnation)));
+            }
+            if pause > SUSPICIOUS_POLL && self.is_full().await? {
+                return Ok(None);
             }
             sleep(pause).await;
             pause = SLOWEST_POLL.min(pause * 5 / 4);
         }
+    }
+
+    async fn is_full(&self) -> Result<bool, Failure> {
+        Ok(self.call("maintenance/status", &json!({})).await?["errors"].to_string().contains("NOSPACE"))
     }
 }

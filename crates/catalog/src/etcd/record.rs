@@ -13,7 +13,7 @@ pub(crate) const NAMESPACE: &str = "baton/";
 pub(super) const VALUES: &str = "baton/value/";
 pub(super) const REVISIONS: &str = "baton/revision/";
 
-pub(super) fn seal(key: &str, revision: Revision, value: &[u8]) -> Vec<u8> {
+pub(crate) fn seal(key: &str, revision: Revision, value: &[u8]) -> Vec<u8> {
     let mut record = [&revision.to_le_bytes(), value].concat();
     record.extend(checksum(key.as_bytes(), &record));
     record

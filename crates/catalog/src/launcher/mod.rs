@@ -4,6 +4,7 @@
 //! this file carries the step out. Whenever etcd stops, for whatever reason, it all begins again with a look at the
 //! disk.
 
+mod crashes;
 mod decide;
 mod disk;
 mod membership;
@@ -11,6 +12,7 @@ mod peers;
 mod process;
 mod rejoin;
 mod report;
+mod scrub;
 mod stamping;
 #[cfg(target_os = "linux")]
 mod watchdog;
@@ -23,8 +25,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
+    crashes::Crashes,
     decide::{Step, decide},
-    disk::Disk,
+    disk::{Damage, Disk},
     peers::{Peers, Port},
     process::{Etcd, Start},
     report::{Exit, Report, Stage},
@@ -55,6 +58,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
         most_present: 0,
         waiting_since: Instant::now(),
         failed_attempts: 0,
+        crashes: Crashes::default(),
         has_started_from_disk: false,
     };
     tokio::select! {
@@ -73,6 +77,7 @@ struct Launcher {
     waiting_since: Instant,
     /// The steps that have failed since this member was last part of a quorum.
     failed_attempts: u32,
+    crashes: Crashes,
     /// Whether etcd was started without a quorum to learn from, and no new incarnation has begun since.
     has_started_from_disk: bool,
 }
@@ -91,6 +96,9 @@ impl Launcher {
             }
             let outcome = self.take(step).await;
             self.update(|report| report.incarnation = None);
+            if let Some(&damage) = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+                self.give_up_data(damage).await;
+            }
             // The disk first: an empty member that waits is one that the others may do without.
             let log = self.on_disk(Disk::inspect).await;
             self.update(|report| (report.stage, report.log) = (Stage::Waiting, log));
@@ -101,6 +109,21 @@ impl Launcher {
                 // Partly at random, so that two members that got in each other's way do not do so again.
                 self.failed_attempts += 1;
                 sleep(POLL * (rand::random_range(1..5) + self.failed_attempts.min(7).pow(2))).await;
+            }
+        }
+    }
+
+    async fn give_up_data(&mut self, damage: Damage) {
+        self.crashes = Crashes::default();
+        if let Err(error) = self.on_disk(Disk::set_aside).await {
+            tracing::warn!("cannot set etcd's damaged data aside: {error}");
+        }
+        // The majority may be copies of one bad disk, so the workers must be asked for whatever it lacks.
+        if damage == Damage::Diverged {
+            for other in self.peers.others() {
+                if self.peers.gateway(other).remove_stamp().await.is_ok() {
+                    break;
+                }
             }
         }
     }
@@ -158,6 +181,12 @@ impl Launcher {
                 // A learner's end says nothing about any disk that counts.
                 self.update(|report| report.exit = (report.stage != Stage::Learning).then_some(exit));
                 ensure!(exit == Exit::Crashed, "etcd stopped, as its data is from an earlier membership");
+                // A signal comes from outside, and says nothing about the data.
+                if status.code().is_some() && self.report.lock().stage == Stage::Seeking {
+                    drop(etcd);
+                    self.enter(Stage::Waiting);
+                    ensure!(!self.is_data_to_blame().await, Damage::Crashes);
+                }
                 bail!("etcd stopped: {status}")
             }
             outcome = attend(self) => {
@@ -167,8 +196,17 @@ impl Launcher {
         }
     }
 
+    /// Returns when etcd must stop.
+    async fn watch(&mut self, is_rebuilding: bool) -> anyhow::Result<()> {
+        let peers = self.peers.clone();
+        tokio::select! {
+            damage = scrub::until_damaged(&peers) => Err(damage.into()),
+            outcome = self.watch_quorum(is_rebuilding) => outcome,
+        }
+    }
+
     /// Tells the others whether this member has a quorum. Returns if it has none, and must stop for one to come about.
-    async fn watch(&mut self, mut is_rebuilding: bool) -> anyhow::Result<()> {
+    async fn watch_quorum(&mut self, mut is_rebuilding: bool) -> anyhow::Result<()> {
         let own = self.peers.gateway(self.peers.me);
         let (mut quorum_at, mut left_out_since) = (Instant::now(), None);
         loop {
@@ -179,7 +217,7 @@ impl Launcher {
                 }
                 self.update(|report| (report.stage, report.exit) = (Stage::Serving, None));
                 (quorum_at, is_rebuilding, left_out_since) = (Instant::now(), false, None);
-                (self.most_present, self.failed_attempts) = (0, 0);
+                (self.most_present, self.failed_attempts, self.crashes) = (0, 0, Crashes::default());
                 sleep(PROBE_EVERY).await;
                 continue;
             }

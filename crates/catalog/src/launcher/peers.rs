@@ -25,6 +25,7 @@ pub(super) enum Port {
     Launchers,
 }
 
+#[derive(Clone)]
 pub(super) struct Peers {
     /// Sorted, so that all launchers number the members alike.
     members: Vec<Address>,
@@ -53,6 +54,10 @@ impl Peers {
 
     pub fn len(&self) -> usize {
         self.members.len()
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.len()).filter(|&member| member != self.me)
     }
 
     pub fn address(&self, member: usize, port: Port) -> Address {

@@ -46,7 +46,12 @@ pub(super) enum Start {
     FromDisk,
     /// From the disk, as the only member.
     Alone,
+    /// A new cluster with a second member that does not exist, so that it never answers a client.
+    Trial,
 }
+
+/// The name of that member.
+pub(super) const PHANTOM: &str = "phantom-member";
 
 pub(super) struct Etcd {
     _watchdog: watchdog::Watchdog,
@@ -78,11 +83,13 @@ impl Etcd {
         let listen = |port| peers.http.url(SocketAddr::new(bound.ip(), peers.address(peers.me, port).port), "");
         let (state, members) = match &start {
             Start::New => ("new", (0..peers.len()).collect()),
+            Start::Trial => ("new", vec![peers.me]),
             Start::Join(members) => ("existing", members.clone()),
             Start::FromDisk | Start::Alone => ("existing", vec![peers.me]),
         };
-        let members: Vec<_> =
-            members.iter().map(|&member| format!("member-{member}={}", peers.peer_url(member))).collect();
+        let members = members.iter().map(|&member| format!("member-{member}={}", peers.peer_url(member)));
+        let phantom = matches!(start, Start::Trial).then(|| format!("{PHANTOM}={}", peers.http.url("127.0.0.1:1", "")));
+        let members: Vec<_> = members.chain(phantom).collect();
         let mut command = etcd();
         command.args(SETTINGS).arg("--data-dir").arg(data).args([
             format!("--name=member-{}", peers.me),

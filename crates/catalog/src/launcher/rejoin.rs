@@ -12,6 +12,7 @@ use super::{
     membership::{self, Learner},
     process::Start,
     report::Stage,
+    scrub,
 };
 use crate::etcd::gateway::Gateway;
 
@@ -74,6 +75,10 @@ impl Launcher {
     }
 
     async fn vote(&mut self, learner: &Learner, incarnation: Option<u64>) -> anyhow::Result<()> {
+        // What it has learnt is a copy of the leader's file, with any damage that the leader has not yet found.
+        if let Some(damage) = scrub::pass(&self.peers.gateway(self.peers.me), Vec::new()).await? {
+            return Err(damage.into());
+        }
         // Before it has a vote, or an election just afterwards would look like a restart of the cluster.
         self.update(|report| report.incarnation = incarnation);
         self.while_there_is_a_quorum(async |through| learner.promote(&through).await).await?;

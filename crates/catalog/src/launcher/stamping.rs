@@ -9,7 +9,8 @@ use super::Launcher;
 use crate::etcd::{gateway::Failure, incarnation::Stamp};
 
 impl Launcher {
-    /// Succeeds only if this member votes, has caught up, and is in touch with a quorum. The stamp is then current.
+    /// Succeeds only if this member votes, has caught up, and is in touch with a quorum. The stamp is then current,
+    /// unless etcd is too full to take it.
     pub(super) async fn probe_and_stamp(&mut self) -> Result<(), Failure> {
         let own = self.peers.gateway(self.peers.me);
         loop {
@@ -27,7 +28,14 @@ impl Launcher {
                     Stamp { incarnation: rand::random(), first_term: seen.term, term: seen.term, cluster: seen.cluster }
                 }
             };
-            own.stamp(&seen, next).await?;
+            match own.stamp(&seen, next).await {
+                Err(failure) if failure.is_full() => {
+                    // Members that rejoin meanwhile must not learn an incarnation that is over.
+                    self.update(|report| report.incarnation = report.incarnation.filter(|&it| it == next.incarnation));
+                    return Ok(());
+                }
+                outcome => outcome?,
+            }
         }
     }
 

@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use baton_catalog::{Catalog, Options, connect};
+use baton_catalog::{Catalog, Options, Revision, connect};
+use futures::future::join_all;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -106,12 +108,23 @@ impl Cluster {
 
     pub async fn answers(&self, member: usize) {
         let client = self.client_of(member);
-        let asking = async {
-            while client.get("anything").await.is_err() {
-                sleep(Duration::from_millis(20)).await;
-            }
-        };
-        timeout(STUCK, asking).await.unwrap_or_else(|_| panic!("member {member} does not come back"));
+        until(&format!("member {member} comes back"), async || client.get("anything").await.ok()).await;
+    }
+
+    /// Calls etcd itself.
+    pub async fn call(&self, member: usize, method: &str, request: Value) -> Option<Value> {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let response = client.post(format!("http://{}/v3/{method}", self.addresses[member])).json(&request).send();
+        response.await.ok()?.error_for_status().ok()?.json().await.ok()
+    }
+
+    pub async fn leader(&self) -> usize {
+        until("there is a leader", async || {
+            let ask = |member| self.call(member, "maintenance/status", json!({}));
+            let statuses = join_all((0..self.addresses.len()).map(ask)).await;
+            statuses.iter().position(|it| it.as_ref().is_some_and(|it| it["leader"] == it["header"]["member_id"]))
+        })
+        .await
     }
 
     pub fn signal(&self, member: usize, signal: i32) {
@@ -182,6 +195,28 @@ impl Drop for Cluster {
             (0..self.addresses.len()).for_each(|member| eprintln!("--- member {member}\n{}", self.log(member)));
         }
     }
+}
+
+/// Repeats `attempt` until it gives something.
+pub async fn until<T>(what: &str, attempt: impl AsyncFn() -> Option<T>) -> T {
+    let trying = async {
+        loop {
+            if let Some(outcome) = attempt().await {
+                return outcome;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(STUCK, trying).await.unwrap_or_else(|_| panic!("waited in vain until {what}"))
+}
+
+/// Makes `value` the value of `key`, however often an answer is lost.
+pub async fn put(catalog: &dyn Catalog, key: &str, value: &'static str) -> Revision {
+    until("a write succeeds", async || {
+        let expected = catalog.get(key).await.ok()?.map(|entry| entry.revision);
+        catalog.swap(key, expected, value.into()).await.ok()?
+    })
+    .await
 }
 
 pub fn first_port(member: usize) -> usize {

@@ -2,8 +2,10 @@
 
 mod chaos;
 mod cluster;
+mod damage;
 mod doubt;
 mod faults;
+mod full;
 mod interface;
 mod load;
 mod outage;

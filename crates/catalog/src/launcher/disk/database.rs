@@ -18,6 +18,8 @@ const ELEMENT_BYTES: usize = 16;
 const MAX_DEPTH: usize = 32;
 /// The bucket that maps each of etcd's revisions to a `Pair`.
 const HISTORY: &[u8] = b"key";
+/// The bucket and the key of the index of the last entry that was applied.
+const APPLIED: (&[u8], &[u8]) = (b"meta", b"consistent_index");
 
 #[derive(Message)]
 struct Pair {
@@ -33,9 +35,11 @@ struct Database {
     file: File,
     page_bytes: u64,
     pages: u64,
+    applied: u64,
 }
 
-pub(super) fn check(path: &Path) -> anyhow::Result<()> {
+/// Gives the index of the last entry of the log that the database has applied.
+pub(super) fn check(path: &Path) -> anyhow::Result<u64> {
     let file = File::open(path)?;
     // Two pages point at a root. bbolt writes them in turns, and follows the newer one that is whole.
     let first = read(&file, 0, 80)?;
@@ -44,8 +48,9 @@ pub(super) fn check(path: &Path) -> anyhow::Result<()> {
     let second = read(&file, page_bytes, 80)?;
     ensure!(is_whole(&second)?, "the second page is damaged");
     let newest = if number(&second, 64, 8)? > number(&first, 64, 8)? { second } else { first };
-    let database = Database { file, page_bytes, pages: number(&newest, 56, 8)? };
-    database.walk(&database.page(number(&newest, 32, 8)?)?, &[], 0)
+    let mut database = Database { file, page_bytes, pages: number(&newest, 56, 8)?, applied: 0 };
+    database.walk(&database.page(number(&newest, 32, 8)?)?, &[], 0)?;
+    Ok(database.applied)
 }
 
 /// Such a page's fields lie within one sector, so a power cut cannot tear them.
@@ -63,9 +68,13 @@ impl Database {
         read(&self.file, id * self.page_bytes, length * self.page_bytes)
     }
 
-    fn walk(&self, page: &[u8], bucket: &[u8], depth: usize) -> anyhow::Result<()> {
+    fn walk(&mut self, page: &[u8], bucket: &[u8], depth: usize) -> anyhow::Result<()> {
         ensure!(depth < MAX_DEPTH, "the pages form a cycle");
-        for index in 0..number(page, 10, 2)? as usize {
+        let count = number(page, 10, 2)? as usize;
+        // The first key follows the last element. With too low a count, records would be missing without a trace.
+        let first_key = number(page, HEADER_BYTES + if number(page, 8, 2)? == BRANCH { 0 } else { 4 }, 4).unwrap_or(0);
+        ensure!(first_key as usize == count * ELEMENT_BYTES, "the count of a page's elements is damaged");
+        for index in 0..count {
             let element = page.get(HEADER_BYTES + index * ELEMENT_BYTES..).context("a page is too short")?;
             match number(page, 8, 2)? {
                 BRANCH => self.walk(&self.page(number(element, 8, 8)?)?, bucket, depth + 1)?,
@@ -76,7 +85,7 @@ impl Database {
         Ok(())
     }
 
-    fn check_element(&self, element: &[u8], bucket: &[u8], depth: usize) -> anyhow::Result<()> {
+    fn check_element(&mut self, element: &[u8], bucket: &[u8], depth: usize) -> anyhow::Result<()> {
         let [is_bucket, offset, key_bytes, value_bytes] = [0, 4, 8, 12].map(|at| number(element, at, 4));
         let (offset, key_bytes) = (offset? as usize, key_bytes? as usize);
         let (key, value) =
@@ -87,10 +96,15 @@ impl Database {
                 root => self.walk(&self.page(root)?, key, depth + 1),
             };
         }
+        if (bucket, key) == APPLIED {
+            self.applied = u64::from_be_bytes(value.try_into()?);
+        }
         // A longer key marks a deletion, which has no value.
         if bucket == HISTORY && key.len() != 18 {
             let pair = Pair::decode(value)?;
-            let is_foreign = !pair.key.starts_with(NAMESPACE.as_bytes());
+            // A record is ours too if it is only the beginning of its key that is damaged.
+            let as_ours = [NAMESPACE.as_bytes(), pair.key.get(NAMESPACE.len()..).unwrap_or_default()].concat();
+            let is_foreign = pair.key != as_ours && unseal(&as_ours, &pair.value).is_none();
             let is_intact = key.starts_with(&pair.revision.to_be_bytes())
                 && (is_foreign || unseal(&pair.key, &pair.value).is_some());
             ensure!(is_intact, "a record is damaged");

@@ -13,7 +13,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 use self::wal::Log;
 pub(super) use self::wal::Position;
@@ -21,6 +21,17 @@ pub(super) use self::wal::Position;
 /// A file that says that the data beside it began as a learner's, and has not been seen in a quorum. Unless its log
 /// holds the promotion, it has never voted and has promised nothing.
 const LEARNER_MARK: &str = "learner";
+
+/// Damage that shows only once etcd runs. The data is then set aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Damage {
+    #[error("etcd's data is damaged: a record fails its checksum")]
+    Record,
+    #[error("etcd's data is damaged: most members have other records")]
+    Diverged,
+    #[error("etcd's data is damaged: etcd crashes with it, and runs without it")]
+    Crashes,
+}
 
 #[derive(Clone)]
 pub(super) struct Disk {
@@ -33,6 +44,15 @@ impl Disk {
         self.root.join("etcd")
     }
 
+    /// The data directory for a trial of etcd without its data.
+    pub fn trial(&self) -> PathBuf {
+        self.root.join("etcd.trial")
+    }
+
+    pub fn remove_trial(&self) {
+        let _ = fs::remove_dir_all(self.trial());
+    }
+
     /// How far the log goes, if a member could vote with it: not if it is missing, damaged or has never met a leader.
     pub fn inspect(&self) -> Option<Position> {
         let is_learner =
@@ -40,11 +60,17 @@ impl Disk {
         if is_learner || !self.data().join("member").exists() {
             return None;
         }
-        let inspection =
-            database::check(&self.data().join("member/snap/db")).context("the database").and(self.position());
-        let position = inspection.inspect_err(|error| tracing::warn!("etcd's data is damaged: {error:#}")).ok();
+        let position = self.check().inspect_err(|error| tracing::warn!("etcd's data is damaged: {error:#}")).ok();
         // Term 1 has only the list of founders, which each of them writes for itself.
         position.filter(|position| position.term > 1)
+    }
+
+    fn check(&self) -> anyhow::Result<Position> {
+        let applied = database::check(&self.data().join("member/snap/db")).context("the database")?;
+        let position = self.position()?;
+        // Zeros within the log look like its end. etcd would start, and ignore new entries as having been applied.
+        ensure!(applied <= position.index, "the log ends at entry {}, and the database has {applied}", position.index);
+        Ok(position)
     }
 
     /// How far the log goes. etcd may be running.

@@ -1,0 +1,166 @@
+//! Damage that etcd does not notice itself is neither believed nor spread, and does not keep the catalog down.
+
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Disk, first_port, put, until};
+
+const PAGE_BYTES: usize = 4096;
+
+fn database(cluster: &Cluster, member: usize) -> PathBuf {
+    cluster.path(member, "disk").join("etcd/member/snap/db")
+}
+
+fn log_file(cluster: &Cluster, member: usize) -> PathBuf {
+    cluster.path(member, "disk").join("etcd/member/wal/0000000000000000-0000000000000000.wal")
+}
+
+/// Where the member's database has these bytes, once it has them.
+async fn places(cluster: &Cluster, member: usize, bytes: &[u8]) -> Vec<usize> {
+    let find = || {
+        let contents = fs::read(database(cluster, member)).unwrap();
+        Vec::from_iter((0..contents.len()).filter(|&at| contents[at..].starts_with(bytes)))
+    };
+    until("the database has the write", async || find().pop()).await;
+    // The page is written before the one that points at it.
+    sleep(Duration::from_millis(500)).await;
+    find()
+}
+
+fn write_at(file: &File, places: &[usize], bytes: &[u8]) {
+    places.iter().for_each(|&at| file.write_all_at(bytes, at as u64).unwrap());
+}
+
+fn open(path: PathBuf) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+async fn value_at(cluster: &Cluster, member: usize, key: &str) -> Option<Bytes> {
+    let client = cluster.client_of(member);
+    until("the member answers", async || client.get(key).await.ok()).await.map(|entry| entry.value)
+}
+
+/// Has member 1 skip the swap from "old" to "new", by damaging what the swap compares. Gives a way to undo the damage.
+async fn skip_a_write(cluster: &Cluster) -> impl FnOnce() {
+    let revision = put(&*cluster.client_of(0), "key", "old").await;
+    // In etcd's record, a value of 12 bytes: the revision and its checksum.
+    let record = |revision: u64| [&b"\x2a\x0c"[..], &revision.to_le_bytes()].concat();
+    let (places, file) = (places(cluster, 1, &record(revision)).await, open(database(cluster, 1)));
+    write_at(&file, &places, &record(revision ^ 1));
+    put(&*cluster.client_of(0), "key", "new").await;
+    move || write_at(&file, &places, &record(revision))
+}
+
+#[tokio::test]
+async fn a_member_that_has_skipped_a_write_does_not_serve_the_old_value() {
+    let cluster = Cluster::etcd(3).await;
+    let _undo = skip_a_write(&cluster).await;
+    let clients = Vec::from_iter((0..20).map(|_| cluster.client()));
+    for entry in join_all(clients.iter().map(|client| client.get("key"))).await.into_iter().flatten() {
+        assert_eq!(entry.unwrap().value, "new");
+    }
+    assert_eq!(value_at(&cluster, 1, "key").await.unwrap(), "new");
+}
+
+#[tokio::test]
+async fn a_member_that_has_skipped_a_write_is_replaced_even_if_no_damage_is_left() {
+    let cluster = Cluster::etcd(3).await;
+    let undo = skip_a_write(&cluster).await;
+    cluster.answers(1).await;
+    undo();
+    put(&*cluster.client_of(0), "another key", "").await;
+    until("the member has the write", async || value_at(&cluster, 1, "key").await.filter(|it| it == "new")).await;
+}
+
+#[tokio::test]
+async fn a_rolling_restart_does_not_spread_the_leaders_damage() {
+    let mut cluster = Cluster::etcd(3).await;
+    let catalog = &*cluster.client();
+    put(catalog, "key", "a sound value").await;
+    // After so many writes, a member that catches up is sent the leader's file.
+    let write = async |writer: usize| {
+        let (key, mut revision) = (&writer.to_string(), None);
+        for _ in 0..175 {
+            revision = match catalog.swap(key, revision, "".into()).await {
+                Ok(Some(revision)) => Some(revision),
+                _ => Some(put(catalog, key, "").await),
+            };
+        }
+    };
+    join_all((0..64).map(write)).await;
+
+    let leader = cluster.leader().await;
+    let places = places(&cluster, leader, b"a sound value").await;
+    write_at(&open(database(&cluster, leader)), &places, b"A");
+    for member in (1..=3).map(|turn| (leader + turn) % 3) {
+        cluster.kill(&[member]).await;
+        cluster.start_all().await;
+    }
+    for member in 0..3 {
+        assert_eq!(value_at(&cluster, member, "key").await.unwrap(), "a sound value");
+    }
+}
+
+#[tokio::test]
+async fn a_database_that_would_hide_a_record_is_not_used() {
+    let mut cluster = Cluster::etcd(1).await;
+    for hides_the_last in [false, true] {
+        put(&*cluster.client(), "key", "value").await;
+        let (places, file) = (places(&cluster, 0, b"baton/value/key").await, open(database(&cluster, 0)));
+        cluster.kill(&[0]).await;
+        if hides_the_last {
+            write_at(&file, &Vec::from_iter(places.iter().map(|at| at - at % PAGE_BYTES + 10)), &[1, 0]);
+        } else {
+            write_at(&file, &places, b"c");
+        }
+        let logged = cluster.log(0).len();
+        cluster.start_all().await;
+        assert!(cluster.log(0)[logged..].contains("data is damaged: the database"));
+    }
+}
+
+#[tokio::test]
+async fn a_zeroed_page_in_the_log_does_not_keep_a_lone_member_down() {
+    let mut cluster = Cluster::etcd(1).await;
+    for key in 0..200 {
+        put(&*cluster.client_of(0), &key.to_string(), "value").await;
+    }
+    places(&cluster, 0, b"baton/value/199").await;
+    cluster.kill(&[0]).await;
+    write_at(&open(log_file(&cluster, 0)), &[PAGE_BYTES], &[0; PAGE_BYTES]);
+    cluster.start_all().await;
+    put(&*cluster.client(), "key", "value").await;
+}
+
+#[tokio::test]
+async fn the_last_disk_is_given_up_if_etcd_cannot_start_from_it() {
+    let mut cluster = Cluster::etcd(3).await;
+    cluster.kill(&[0, 1, 2]).await;
+    (0..2).for_each(|member| cluster.change(member, Disk::Empty));
+    // The name says at which entry the file begins, which only etcd looks at.
+    let log = log_file(&cluster, 2);
+    fs::rename(&log, log.with_file_name("0000000000000000-0000000000000100.wal")).unwrap();
+    cluster.start_all().await;
+}
+
+#[tokio::test]
+async fn the_last_disk_is_kept_if_etcd_cannot_start_for_another_reason() {
+    let mut cluster = Cluster::etcd(1).await;
+    put(&*cluster.client(), "key", "value").await;
+    cluster.kill(&[0]).await;
+    let peer_port = (cluster.address(0).split_once(':').unwrap().0, first_port(0) as u16 + 1);
+    let squatter = until("the port is free", async || TcpListener::bind(peer_port).ok()).await;
+    cluster.start(0);
+    sleep(Duration::from_secs(8)).await;
+    drop(squatter);
+    assert_eq!(value_at(&cluster, 0, "key").await.unwrap(), "value");
+}
