@@ -15,7 +15,10 @@ digest that includes a random number, with the pinned inputs' digests in it (`MO
 crates/connectors/src/store/folder/digests.rs). Only `delete` removes it. etcd's log has it once more, until a snapshot.
 The cause comes from reading the code, and may be incomplete.
 
-**Fix.** None yet.
+**Fix.** None yet. Two were considered and not built. Removing a run's submission from the catalog when it ends would give up what
+`test_a_finished_run_outlives_the_loss_of_its_replicas_disks_and_then_of_the_catalog` checks, as the catalog's copy is then the last.
+Sharing equal lists of digests between runs needs reference counts in the catalog, and helps only runs that read the same columns of
+the same files.
 
 **Test.** `tests/known_bugs/catalog/every-run-keeps-megabytes-in-etcd.py`, which is expected to fail:
 `scripts/known-bugs O3`. Default settings. It needs about 2.5 GB of free disk. The control is the folder's size after
