@@ -34,6 +34,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [returning-catalog-members](returning-catalog-members.md): An etcd member never trusts its disk, and comes back as a learner.
 - [damaged-catalogs](damaged-catalogs.md): Clients check every answer, members check their own databases, and whatever may have lost a write is a restart.
 - [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears all machines but one; orders are counted; tombstones go behind a horizon.
+- [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears its witnesses; orders are counted; what tombstones are for.
+- [evidence-for-the-catalog](evidence-for-the-catalog.md): An old disk excuses no absent witness, dead witnesses are retired, and tombstones stay.
 
 ## SQL and inputs
 

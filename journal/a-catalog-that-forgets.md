@@ -4,6 +4,9 @@
 cancelled run is still going, or that a run does not exist. So workers keep copies of the records on their own disks, as
 *witnesses*. The question is when the catalog must be compared with those copies, and with how many of them.
 
+The number of witnesses that must be heard, and the horizon for tombstones, have since been
+[replaced](evidence-for-the-catalog.md).
+
 ## The first design, and how it failed
 
 It grew one special case at a time. A worker asked a run's three witnesses after a call to the catalog had failed, after

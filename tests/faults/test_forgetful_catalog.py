@@ -142,7 +142,8 @@ def delivered(fleet, run):
 
 
 def test_only_a_restart_of_the_catalog_waits_for_dead_workers_and_only_until_they_are_forgotten(tmp_path):
-    with Fleet(tmp_path, 5) as fleet:
+    # Two machines are too few to retire the dead ones, however long this takes.
+    with Fleet(tmp_path, 4) as fleet:
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
         first, second, alive, *_ = fleet.workers
@@ -162,7 +163,45 @@ def test_only_a_restart_of_the_catalog_waits_for_dead_workers_and_only_until_the
         fleet.command("forget", first.name)
         run.advance(6)
 
-        # One dead machine is never waited for, and the other stays forgotten.
+        # Workers that have kept running do without one dead machine, and the other stays forgotten.
         kill(fleet.members)
         start(fleet.members)
         run.finish()
+
+
+def test_a_witness_with_an_old_disk_does_not_outvote_a_sound_one(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        old, sound, unaware = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        back_up_running([*fleet.members, old])
+        unaware.kill()
+        fleet.command("cancel", run.id)
+        kill(fleet.nodes)
+        for node in [*fleet.members, old]:
+            node.restore()
+        start([*fleet.members, old, unaware])
+
+        def has_said_why():
+            answer = ask(fleet, [old, unaware], "status", run.id)
+            assert answer.returncode != 0, answer.stdout
+            return f"would know: {sound.name}." in answer.stderr
+
+        wait_for("the reason", has_said_why)
+        sound.start()
+        assert fleet.status(run.id)["phase"] == "cancelled"
+
+
+def test_the_first_worker_cannot_read_its_disk_and_the_others_name_it_until_it_is_forgotten(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        unlucky, *healthy = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        kill(fleet.nodes)
+        file = unlucky.dir / "records/witness-state/0"
+        file.unlink(missing_ok=True)
+        file.symlink_to(file)
+        start(fleet.nodes)
+        wait_for("the reason", lambda: f"would know: {unlucky.name}." in ask(fleet, healthy, "status", run.id).stderr)
+        wait_for("it to be forgotten", lambda: ask(fleet, healthy, "forget", unlucky.name).returncode == 0)
+        wait_for("a status", lambda: ask(fleet, healthy, "status", run.id).returncode == 0)

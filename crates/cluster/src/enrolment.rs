@@ -1,22 +1,27 @@
-//! Makes a worker a witness, and lets it stop being one.
+//! Makes a worker a witness, and keeps it up to date as one.
 //!
 //! A recovery must know every witness, even if the catalog has forgotten them all. So each worker keeps the list of
 //! members on its disk, and a new one acknowledges no record until it is on the disks of two witnesses. One of those is
 //! heard in any recovery. If it finds no two, nearly all members must know of it, or it must be one of the founders.
+//! The same holds for a worker that returns after it was struck off.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_protocol::{
     copies::Member,
-    recovery::{WitnessState, is_known_enough},
+    quorum::is_known_enough,
+    recovery::{Term, WitnessState},
+    standing::{Standing, Standings},
 };
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Registry, Reply, Request};
+use crate::{Registry, Reply, Request, late_orders, recovery::name_some, registry::restarted};
 
 const PAUSE: Duration = Duration::from_secs(1);
+/// In a large fleet the pause is this long for each member, so that the catalog's load does not grow with it.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_millis(100);
 /// When a whole fleet starts for the first time, there are hardly any witnesses to be found.
 const MAX_ASKED: usize = 32;
@@ -24,62 +29,106 @@ const MAX_ASKED: usize = 32;
 const SEARCH_TIME: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The members that have noted this worker on their disks, by name, and in which [`Member::life`] they did.
-type Informed = BTreeMap<String, u64>;
+/// This worker's attempts to enrol under one standing.
+struct Application {
+    standing: Standing,
+    began: Instant,
+    /// The members that have noted it on their disks, by name, and in which [`Member::life`] they did.
+    informed: BTreeMap<String, u64>,
+}
 
 pub(crate) async fn run(registry: Arc<Registry>) {
     registry.fleet.until_listed().await;
-    let (began, mut informed) = (Instant::now(), Informed::new());
+    let mut application = None;
     loop {
-        sleep(if stay_enrolled(&registry, began, &mut informed).await.is_ok() { PAUSE } else { RETRY }).await;
+        let pause = PAUSE.max(PAUSE_PER_MEMBER * registry.fleet.known().len() as u32);
+        sleep(if stay_enrolled(&registry, &mut application).await.is_ok() { pause } else { RETRY }).await;
     }
 }
 
-async fn stay_enrolled(registry: &Registry, began: Instant, informed: &mut Informed) -> Result<(), Unavailable> {
-    let (state, term) = (&registry.witness.state, registry.recovery.trust().await?.term);
-    let mut checked_ms = 0;
-    if !state.peek(|state| state.is_enrolled).await {
-        // An empty disk has no record whose delete it could have missed.
-        checked_ms = registry.horizon.read().await?.last_turn_ms();
-        registry.fleet.refresh().await?;
-        if !term.founders.contains(&registry.fleet.me.name) && !introduce(registry, began, informed).await {
-            return Err(Unavailable("too few workers know of this one".into()));
+async fn stay_enrolled(registry: &Registry, application: &mut Option<Application>) -> Result<(), Unavailable> {
+    let (Registry { fleet, witness, .. }, trust) = (registry, registry.recovery.trust().await?);
+    let (state, term) = (&witness.state, &trust.term);
+    let may_catch_up = !witness.has_caught_up() && registry.lists_all_records();
+    if may_catch_up {
+        registry.refresh_revocations().await?;
+        registry.list().await?;
+    }
+    late_orders::carry_out(registry).await?;
+    let standing = registry.exchange_standings().await?.of(&fleet.me.name);
+    let is_enrolled = state.peek(|state| state.is_enrolled && state.enrolled_as == standing).await;
+    let enrols_as = (!is_enrolled && !fleet.is_draining()).then(|| standing.as_witness());
+    if may_catch_up || enrols_as.is_some() {
+        fleet.refresh().await?;
+    }
+    if registry.era() != trust.era {
+        return Err(restarted());
+    }
+    if let Some(wanted) = enrols_as {
+        // A worker that was forgotten for its bad disk would only be in the way again.
+        if wanted != standing && state.update(|_| {}).await.is_err() {
+            return Ok(());
         }
+        application.take_if(|application| application.standing != wanted);
+        let new = || Application { standing: wanted, began: Instant::now(), informed: BTreeMap::new() };
+        enrol(registry, term, application.get_or_insert_with(new)).await?;
+        witness.note_obstacle(None);
     }
     let update = |state: &mut WitnessState| {
-        (state.is_enrolled, state.members) = (true, registry.fleet.known().to_vec());
+        if let Some(standing) = enrols_as {
+            (state.is_enrolled, state.enrolled_as) = (true, standing);
+        }
+        state.members = fleet.known().to_vec();
         state.origins.extend(&term.origins);
         state.promised = state.promised.max(term.number);
-        state.horizon_ms = state.horizon_ms.max(term.horizon_ms);
-        state.checked_ms = state.checked_ms.max(checked_ms);
+        if may_catch_up {
+            witness.note_caught_up();
+        }
     };
     // A full disk shows elsewhere, and the next round tries again.
     let _ = state.update(update).await;
     Ok(())
 }
 
-/// Tells others of this worker. Gives whether every recovery will learn of it.
-async fn introduce(registry: &Registry, began: Instant, informed: &mut Informed) -> bool {
-    let (fleet, request) = (&registry.fleet, &Request::Enrol(registry.fleet.me.clone()));
+/// Returns once every recovery will learn that this worker is a witness.
+async fn enrol(registry: &Registry, term: &Term, application: &mut Application) -> Result<(), Unavailable> {
+    let (fleet, Application { standing, began, .. }) = (&registry.fleet, &*application);
+    if *standing == Standing::default() && term.founders.contains(&fleet.me.name) {
+        return Ok(());
+    }
+    // Whoever retires a witness that has noted this worker passes on only what the catalog has.
+    fleet.stay_registered().await?;
+    registry.witness.state.edit(|state| state.standings.raise(&fleet.me.name, *standing)).await;
+    registry.exchange_standings().await?;
+    let request = Request::Note(vec![fleet.me.clone()], Standings::only(&fleet.me.name, *standing));
     // Each attempt asks others, as a large fleet that is starting has few witnesses.
     let order = format!("{}{}", fleet.me.name, began.elapsed().as_millis());
-    if registry.witness.ask_two_machines(&order, request, MAX_ASKED).await.is_ok() {
-        return true;
-    } else if fleet.known().len() > MAX_ASKED && began.elapsed() < SEARCH_TIME {
-        return false;
+    match registry.attest(term.number, &order, &request, MAX_ASKED).await {
+        Ok(()) => Ok(()),
+        Err(shortfall) if fleet.known().len() > MAX_ASKED && began.elapsed() < SEARCH_TIME => Err(shortfall.into()),
+        Err(_) => tell_all(registry, &request, &mut application.informed).await,
     }
+}
+
+async fn tell_all(
+    registry: &Registry,
+    request: &Request,
+    informed: &mut BTreeMap<String, u64>,
+) -> Result<(), Unavailable> {
+    let fleet = &registry.fleet;
+    let (era, standings) = (registry.recovery.trust().await?.era, registry.exchange_standings().await?);
     let ask = async |member: &Member| {
         // It may remember members that the catalog has forgotten.
         let Ok(Reply::State { state, .. }) = fleet.call(member, &Request::Inquire).await else { return None };
         fleet.remember(&state.members);
         match fleet.call(member, request).await {
-            Ok(Reply::Fsynced(_)) => Some(true),
+            Ok(Reply::Fsynced(_, enrolled_as)) => Some(standings.counts(&member.name, enrolled_as)),
             Ok(Reply::Yes) => Some(false),
             _ => None,
         }
     };
-    let members = fleet.known();
-    let others = Vec::from_iter(members.iter().filter(|member| !member.gone && member.name != fleet.me.name));
+    let members = fleet.refresh().await?;
+    let others = Vec::from_iter(members.iter().filter(|it| standings.is_needed(&it.name) && it.name != fleet.me.name));
     let answers = join_all(Vec::from_iter(others.iter().map(|member| timeout(CALL_TIMEOUT, ask(member))))).await;
     let answers = Vec::from_iter(others.into_iter().zip(answers).map(|(member, answer)| {
         let answer = answer.ok().flatten();
@@ -88,33 +137,15 @@ async fn introduce(registry: &Registry, began: Instant, informed: &mut Informed)
         // witness, though, as that would excuse another machine from knowing.
         (member, answer.or((informed.get(&member.name) == Some(&member.life)).then_some(false)))
     }));
-    fleet.known().len() == members.len() && is_known_enough(answers)
-}
-
-/// Notes a new worker on this one's disk.
-pub(crate) async fn sponsor(registry: &Registry, member: Member) -> Reply {
-    registry.fleet.remember(std::slice::from_ref(&member));
-    let is_own = member.name == registry.fleet.me.name;
-    let add = |state: &mut WitnessState| {
-        if !state.members.contains(&member) {
-            state.members.push(member);
-        }
-    };
-    let state = &registry.witness.state;
-    let is_witness = state.peek(|state| state.is_enrolled).await;
-    match !is_own && state.update(add).await.is_ok() {
-        true if is_witness => Reply::Fsynced(registry.fleet.me.machine.clone()),
-        true => Reply::Yes,
-        false => Reply::No,
+    if !is_known_enough(answers.iter().copied()) {
+        let unaware = name_some(answers.iter().filter(|(_, answer)| answer.is_none()).map(|(member, _)| *member));
+        let obstacle = format!(
+            "{} does not count until these have its name on disk: {unaware}. Start them, or run `baton forget WORKER`",
+            fleet.me.name
+        );
+        registry.witness.note_obstacle(Some(obstacle.clone()));
+        return Err(Unavailable(obstacle));
     }
-}
-
-/// Has others keep the records of a worker that is draining, and lists it as gone, so that no recovery waits for it.
-pub(crate) async fn hand_over(registry: &Registry) -> Result<(), Unavailable> {
-    for id in registry.witness.kept_ids().await {
-        if let Some(record) = registry.get(&id).await?.record {
-            registry.confirm(&record).await?;
-        }
-    }
-    registry.fleet.retire().await
+    let is_unchanged = registry.exchange_standings().await? == standings && fleet.known().len() == members.len();
+    if is_unchanged && registry.era() == era { Ok(()) } else { Err(restarted()) }
 }

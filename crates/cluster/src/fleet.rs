@@ -111,8 +111,7 @@ impl Fleet {
     pub async fn read_all(&self) -> Result<Arc<[Member]>, Unavailable> {
         // Until this process is listed, a request to drain is one that its predecessor was given.
         let was_listed = self.is_listed();
-        let entries = self.catalog.list(PREFIX).await?;
-        let listed = entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
+        let listed = self.listed().await?;
         let members = self.merge(|known| known.iter().cloned().chain(listed).collect());
         // A slow answer may have undone a newer one.
         *self.roster.lock() = None;
@@ -120,6 +119,12 @@ impl Fleet {
             self.is_draining.store(true, Relaxed);
         }
         Ok(members)
+    }
+
+    /// Only those that the catalog has.
+    pub(crate) async fn listed(&self) -> Result<Vec<Member>, Unavailable> {
+        let entries = self.catalog.list(PREFIX).await?;
+        Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
     }
 
     /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each

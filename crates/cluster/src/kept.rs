@@ -114,29 +114,6 @@ impl KeptRecords {
         lock.try_lock().is_ok_and(|kept| kept.record.is_some() && is_news(kept.record.as_ref(), record))
     }
 
-    /// Removes an id's files, if `may_go` says so while no write is under way. What a failing disk keeps is found
-    /// again after the next start.
-    pub async fn remove(&self, id: &str, may_go: impl FnOnce() -> bool) {
-        let lock = self.of(id);
-        let mut kept = lock.lock().await;
-        if !may_go() {
-            return;
-        }
-        // The older file goes first, and for good. It may have the live record of a run whose tombstone is in the
-        // other, and if it were left alone together with an empty catalog, the run would come back.
-        for is_second in [!kept.is_in_second_file, kept.is_in_second_file] {
-            if self.disk.remove(&path(id, is_second)).await.is_err() || self.disk.sync_removals().await.is_err() {
-                break;
-            }
-        }
-        *kept = Kept::default();
-        let mut files = self.files.lock();
-        // Unless a write is waiting for this lock, only the map and this function have it.
-        if Arc::strong_count(&lock) == 2 {
-            files.remove(id);
-        }
-    }
-
     /// The ids that it has a record of, or is writing one of.
     pub fn ids(&self) -> Vec<String> {
         self.files.lock().keys().cloned().collect()

@@ -9,31 +9,36 @@
 //! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
 //! | `identity`, `drains` | which cluster this worker belongs to; who may leave it |
 //! | `rpc`, `message` | typed calls, which the crates above use too; and this crate's own |
-//! | `registry`, `horizon`, `event_log` | the runs' records in the catalog, when tombstones go, and the log of changes |
-//! | `witness`, `witness_state`, `kept`, `enrolment` | the copies of those records on this worker's disk |
+//! | `registry`, `event_log` | the runs' records in the catalog, and the log of changes |
+//! | `witness`, `witness_state`, `kept` | the copies of those records on this worker's disk |
+//! | `attest` | when a change is on two witnesses |
+//! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `watermarks` | how far readers may see each run |
-//! | `recovery` | bringing a restarted catalog up to date from the witnesses |
+//! | `recovery`, `late_orders` | bringing a restarted catalog up to date from the witnesses |
 //! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
+mod attest;
 mod crash_log;
 mod drains;
 mod enrolment;
 mod event_log;
 mod fleet;
-mod horizon;
 mod identity;
 mod kept;
+mod late_orders;
 mod message;
 pub mod partial_partitions;
 mod read_back;
 mod recovery;
 mod registry;
 mod repair;
+mod retirement;
 mod revocations;
 pub mod rpc;
 pub mod run_errors;
 mod spares;
+mod standings;
 mod submissions;
 mod watermarks;
 mod witness;
@@ -85,7 +90,7 @@ impl Cluster {
         let local_store = Arc::new(LocalStore::new(host.clone(), me.machine.clone()));
         let fleet = Arc::new(Fleet::new(me, host.clone(), peers, catalog.clone()));
         let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
-        let registry = Arc::new(Registry::new(host.clone(), catalog.clone(), fleet.clone()));
+        let registry = Registry::new(host.clone(), catalog.clone(), fleet.clone());
         let submissions = Arc::new(SubmissionStore::new(catalog, store.clone(), fleet.clone()));
         Arc::new(Self { fleet, registry, submissions, local_store, store, bootstrap_expect })
     }
@@ -96,6 +101,7 @@ impl Cluster {
         host.spawn(async move { fleet.join().await });
         host.spawn(enrolment::run(self.registry.clone()));
         host.spawn(repair::watch_disk(self.clone()));
+        host.spawn(retirement::run(self.registry.clone()));
         host.spawn(repair::run(self.clone()));
         host.spawn(spares::run(self.clone()));
         host.spawn(async move { witness.read_disk().await });

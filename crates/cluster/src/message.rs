@@ -7,12 +7,13 @@ use baton_protocol::{
     copies::Member,
     record::RunRecord,
     recovery::{Revocations, Term, TermNumber, WitnessState},
+    standing::{Standing, Standings},
     watermark::HighWatermark,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, enrolment, partial_partitions, revocations, rpc::Rpc};
+use crate::{Cluster, partial_partitions, revocations, rpc::Rpc, standings};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
@@ -30,9 +31,11 @@ pub enum Request {
     Refresh,
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
     Witness(Box<RunRecord>),
-    /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness, and
-    /// [`Reply::Yes`] from another worker.
-    Enrol(Member),
+    /// Keep these members and standings in mind, in case the catalog forgets them. Gets [`Reply::Fsynced`] from a
+    /// witness, and [`Reply::Yes`] from another worker.
+    Note(Vec<Member>, Standings),
+    /// Gets [`Reply::Yes`] from a worker that reaches the catalog and can use its disk, as a witness must.
+    CanWitness,
     /// Keep these revoked tokens in mind. Gets [`Reply::Fsynced`] from a witness.
     Revoke(Revocations),
     /// Call the witnesses, as the catalog needs a recovery. Gets [`Reply::Awaited`].
@@ -81,8 +84,8 @@ pub enum Reply {
         /// The term that the worker has promised.
         promised: TermNumber,
     },
-    /// It is on the disk of the machine with this label.
-    Fsynced(String),
+    /// It is on the disk of the machine with this label, whose worker has enrolled under this standing.
+    Fsynced(String, Standing),
     /// The witness has promised a later term.
     Outdated,
     /// What the recovery is waiting for. If nothing, the term is worth reading again.
@@ -95,13 +98,15 @@ pub enum Reply {
         state: Box<WitnessState>,
         /// See [`Cluster::new`].
         bootstrap_expect: Option<usize>,
+        /// See [`baton_protocol::quorum`].
+        has_caught_up: bool,
     },
     /// The witness refuses earlier terms from now on.
     Promised {
         /// Its name.
         name: String,
-        /// Whether the promise is on its disk.
-        is_durable: bool,
+        /// Whether it has caught up, and has given the catalog all that it knows.
+        has_caught_up: bool,
     },
     /// What its local store has answered.
     LocalStore(baton_store::Reply),
@@ -150,16 +155,18 @@ impl Cluster {
             }
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Witness(record) => witness.acknowledge(*record).await,
-            Request::Enrol(member) => enrolment::sponsor(registry, member).await,
+            Request::Note(members, list) => standings::acknowledge(registry, &members, &list).await,
+            Request::CanWitness => yes_or_no(witness.has_sound_disk().await && fleet.refresh().await.is_ok()),
             Request::Revoke(list) => revocations::acknowledge(registry, &list).await,
             Request::Recover => registry.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
-            Request::Inquire => Reply::State {
-                name: name(),
-                state: Box::new(witness.state.get().await),
-                bootstrap_expect: self.bootstrap_expect,
-            },
+            Request::Inquire => {
+                witness.until_read().await;
+                let has_caught_up = witness.has_caught_up() && registry.lists_all_records();
+                let state = Box::new(witness.state.get().await);
+                Reply::State { name: name(), state, bootstrap_expect: self.bootstrap_expect, has_caught_up }
+            }
             Request::Promise(term) => match registry.promise(&term).await {
-                Ok(is_durable) => Reply::Promised { name: name(), is_durable },
+                Ok(has_caught_up) => Reply::Promised { name: name(), has_caught_up },
                 Err(error) => Reply::Failed(error.to_string()),
             },
             Request::Canvass(_, members) if !witness.has_seen_all() || fleet.known().len() > members => Reply::No,

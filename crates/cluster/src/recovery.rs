@@ -4,19 +4,23 @@
 //! rounds. The first finds out who they are, and which terms they have seen. In the second each promises to refuse
 //! earlier terms, and writes to the catalog whatever it lacks. Timers only decide when a call is made again.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::{Host, Shared};
-use baton_protocol::{
-    copies::Member,
-    recovery::{Quorum, Term},
+use baton_protocol::{copies::Member, quorum::Quorum, recovery::Term};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Fleet, Reply, Request, Witness, registry::parse};
+use crate::{Fleet, Reply, Request, Witness, registry::parse, standings};
 
 const KEY: &str = "term";
 /// How often those that have not answered are called again.
@@ -27,6 +31,9 @@ const FIRST_RETRY: Duration = Duration::from_millis(2);
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// The log says so too, after this long and then ever more seldom.
 const FIRST_WARNING: Duration = Duration::from_secs(5);
+/// A worker that was asked to make the calls is passed over after this long.
+const DELEGATE_TIMEOUT: Duration = Duration::from_secs(5);
+const LISTED_AT_ONCE: usize = 16;
 const NAMES_SHOWN: usize = 20;
 
 /// Says whether the catalog can be believed, and has it recovered if not.
@@ -81,7 +88,7 @@ impl Recovery {
     }
 
     /// Lets a recovery that is under way do without a worker. Gives whether one is under way.
-    pub async fn excuse(&self, name: &str) -> Result<bool, Unavailable> {
+    pub(crate) async fn excuse(&self, name: &str) -> Result<bool, Unavailable> {
         loop {
             let (mut term, revision, _) = self.current_term().await?;
             if term.is_recovered || !term.excused.insert(name.into()) || self.write(revision, &term).await? {
@@ -116,7 +123,8 @@ impl Recovery {
         let members = self.fleet.known();
         for member in members.iter().take_while(|member| member.name != self.fleet.me.name) {
             if !member.gone
-                && let Ok(Reply::Awaited(reason)) = self.fleet.call(member, &Request::Recover).await
+                && let Ok(Ok(Reply::Awaited(reason))) =
+                    timeout(DELEGATE_TIMEOUT, self.fleet.call(member, &Request::Recover)).await
             {
                 return refuse_for(reason);
             }
@@ -135,6 +143,7 @@ impl Recovery {
         if !self.round(&mut term, &mut quorum, promise).await? {
             return Ok(());
         }
+        self.write_members(&quorum).await?;
         let recovered = Term { founders: quorum.founders(), ..term.recovered(self.host.runtime.random()) };
         loop {
             let (found, revision, _) = self.current_term().await?;
@@ -148,6 +157,24 @@ impl Recovery {
         }
     }
 
+    /// Gives the catalog the members that it has lost, and takes away those that it has got back though they are gone.
+    async fn write_members(&self, quorum: &Quorum) -> Result<(), Unavailable> {
+        let ((members, standings), listed) = (quorum.findings(), self.fleet.listed().await?);
+        let listed = BTreeMap::from_iter(listed.iter().map(|member| (&member.name, member)));
+        let write = async |member: &Member| match listed.get(&member.name) {
+            None => self.fleet.list_failures(member).await,
+            Some(listed) if member.gone && !listed.gone && listed.life == member.life => {
+                self.fleet.forget(listed).await
+            }
+            Some(_) => Ok(()),
+        };
+        stream::iter(Vec::from_iter(members.iter().map(write)))
+            .buffer_unordered(LISTED_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
+        standings::raise(&*self.catalog, &standings).await.map(drop)
+    }
+
     /// Makes a request of every witness until enough have answered. Gives `false` if the term needs that no more.
     async fn round(&self, term: &mut Term, quorum: &mut Quorum, request: Request) -> Result<bool, Unavailable> {
         let call = async |member: Member| (self.fleet.call(&member, &request).await, member.name);
@@ -158,7 +185,8 @@ impl Recovery {
             if found.number != term.number || found.is_recovered {
                 return Ok(false);
             }
-            quorum.list(&self.fleet.refresh().await?, &found);
+            let standings = standings::read(&*self.catalog).await?;
+            quorum.list(&self.fleet.refresh().await?, &standings, &found);
             failed.drain(..).for_each(|name: String| _ = called.remove(&name));
             let gap = if term.origins.is_empty() { (began.elapsed() / 16).clamp(FIRST_RETRY, RETRY) } else { RETRY };
             let retry_at = Instant::now() + gap;
@@ -171,21 +199,17 @@ impl Recovery {
                 let Ok(Some((reply, asked))) = timeout_at(retry_at, next).await else { break };
                 match reply {
                     // Another worker may have taken over the address.
-                    Ok(Reply::State { name, state, bootstrap_expect }) if name == asked => {
+                    Ok(Reply::State { name, state, bootstrap_expect, has_caught_up }) if name == asked => {
                         quorum.expect(bootstrap_expect);
                         self.witness.state.raise_promise(state.promised);
                         quorum.recall(&name, &state);
-                        quorum.hear(&name, true);
+                        quorum.hear(&name, has_caught_up);
                         term.origins.extend(state.origins);
-                        term.horizon_ms = term.horizon_ms.max(state.horizon_ms);
                         if state.promised > term.number {
                             return Ok(false);
                         }
                     }
-                    Ok(Reply::Promised { name, is_durable }) if name == asked => {
-                        quorum.hear(&name, is_durable);
-                        failed.extend((!is_durable).then_some(asked));
-                    }
+                    Ok(Reply::Promised { name, has_caught_up }) if name == asked => quorum.hear(&name, has_caught_up),
                     _ => failed.push(asked),
                 }
             }
@@ -200,6 +224,8 @@ impl Recovery {
 
     /// Reads the term, and begins another if it is not current.
     async fn current_term(&self) -> Result<(Term, Option<Revision>, Era), Unavailable> {
+        let unread = |_| Unavailable(format!("{} has not been able to read its disk yet", self.fleet.me.name));
+        timeout(TIMEOUT, self.witness.until_read()).await.map_err(unread)?;
         loop {
             // Only what was known before the read began proves anything about the catalog.
             let (own, era) = (self.witness.state.get().await, self.catalog.era());
@@ -224,8 +250,8 @@ impl Recovery {
 }
 
 fn reason_to_wait(quorum: &Quorum) -> Option<String> {
-    let awaited = Vec::from_iter(quorum.absent().map(|member| member.name.as_str()));
-    if awaited.is_empty() {
+    let names = name_some(quorum.absent());
+    if names.is_empty() {
         let remedy = match quorum.unnamed() {
             Some(0) => return None,
             Some(more) => format!("Start at least {more} more, or give the workers a lower --bootstrap-expect"),
@@ -236,12 +262,17 @@ fn reason_to_wait(quorum: &Quorum) -> Option<String> {
              have its data. {remedy}"
         ));
     }
-    let mut names = awaited[..awaited.len().min(NAMES_SHOWN)].join(", ");
-    if awaited.len() > NAMES_SHOWN {
-        names += &format!(" and {} more", awaited.len() - NAMES_SHOWN);
-    }
     Some(format!(
         "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {names}. \
          Start them, or run `baton forget WORKER` for each that is gone for good"
     ))
+}
+
+/// The names of the first few of these members.
+pub(crate) fn name_some<'a>(members: impl Iterator<Item = &'a Member>) -> String {
+    let names = Vec::from_iter(members.map(|member| member.name.as_str()));
+    match names.split_at(names.len().min(NAMES_SHOWN)) {
+        (all, []) => all.join(", "),
+        (first, rest) => format!("{} and {} more", first.join(", "), rest.len()),
+    }
 }

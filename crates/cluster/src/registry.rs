@@ -2,30 +2,30 @@
 //!
 //! Nothing is handed on from a catalog that awaits its [`Recovery`], and nothing is written to it but what a
 //! [`Witness`] remembers. Afterwards each record is written again, in the new term, before it is used. It then
-//! supersedes whatever a witness that was absent may have. A run that the catalog lacks, and that its [`Horizon`] has
-//! passed, was deleted.
+//! supersedes whatever a witness that was absent may have.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::Host;
 use baton_protocol::{
-    horizon::Horizon,
     record::RunRecord,
     recovery::{Term, TermNumber},
     view::Phase,
     watermark::HighWatermark,
 };
-use futures::{StreamExt, TryStreamExt, future::join, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::{Fleet, Recovery, Witness, event_log::EventLog, horizon::StoredHorizon, witness::Shortfall};
+use crate::{Fleet, Recovery, Witness, attest::Shortfall, event_log::EventLog};
 
 const PREFIX: &str = "runs/";
-/// So that a reconciler is not kept from its other work for long.
-const MAX_SWEPT: usize = 256;
 const RESTORED_AT_ONCE: usize = 16;
 /// In a larger fleet, a recovery would take long if every worker read every record.
 const MAX_LISTING_MEMBERS: usize = 64;
@@ -60,6 +60,7 @@ impl Entry {
 pub struct Registry {
     /// What this worker's writes have done to runs.
     pub event_log: EventLog,
+    this: Weak<Self>,
     host: Host,
     pub(crate) catalog: Arc<dyn Catalog>,
     pub(crate) fleet: Arc<Fleet>,
@@ -67,18 +68,25 @@ pub struct Registry {
     pub witness: Arc<Witness>,
     /// Whether the catalog can be believed.
     pub recovery: Arc<Recovery>,
-    /// The moment before which a run that the catalog lacks counts as deleted.
-    pub horizon: StoredHorizon,
     /// For each run whose last write the catalog has refused, the revision that it was to replace, and why.
     refusals: Mutex<BTreeMap<String, (Revision, Unavailable)>>,
 }
 
 impl Registry {
-    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>) -> Self {
+    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>) -> Arc<Self> {
         let witness = Arc::new(Witness::new(host.clone(), fleet.clone(), catalog.clone()));
         let recovery = Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone());
-        let (event_log, horizon) = (EventLog::default(), StoredHorizon::new(catalog.clone()));
-        Self { event_log, host, catalog, fleet, witness, recovery, horizon, refusals: Mutex::default() }
+        let (event_log, refusals) = Default::default();
+        Arc::new_cyclic(|this| Self {
+            event_log,
+            this: this.clone(),
+            host,
+            catalog,
+            fleet,
+            witness,
+            recovery,
+            refusals,
+        })
     }
 
     /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
@@ -107,7 +115,7 @@ impl Registry {
         if self.witness.is_alone() {
             self.fleet.refresh().await?;
         }
-        self.witness.replicate(record).await.map_err(|shortfall| self.refuse(shortfall))?;
+        self.replicate(record).await?;
         self.witness.watermarks.raise(record).await
     }
 
@@ -115,13 +123,13 @@ impl Registry {
     /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
     pub async fn visible(&self, record: &RunRecord) -> Result<HighWatermark, Unavailable> {
         let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
-        let obstacle = match timeout(time_limit, self.witness.replicate(record)).await {
+        let obstacle = match timeout(time_limit, self.replicate(record)).await {
             Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
                 Ok(()) => return Ok(HighWatermark::at(record)),
                 Err(error) if error.is_refusal() => error,
                 Err(error) => return Err(error),
             },
-            Ok(Err(Shortfall::Outdated)) => return Err(self.refuse(Shortfall::Outdated)),
+            Ok(Err(Shortfall::Outdated)) => return Err(restarted()),
             _ => Unavailable("too few workers: two machines must have a version on disk before it is shown".into()),
         };
         let watermark = self.witness.watermarks.read(&record.run.id).await?;
@@ -136,39 +144,27 @@ impl Registry {
         self.witness.watermarks.known(&record.run.id).is_some_and(|known| known.has_all_of(record))
     }
 
-    fn refuse(&self, shortfall: Shortfall) -> Unavailable {
-        match shortfall {
-            Shortfall::TooFewMachines => {
-                Unavailable("too few workers: two machines must have a change on disk before it is acknowledged".into())
-            }
-            Shortfall::Outdated => {
-                self.recovery.doubt();
-                restarted()
-            }
-        }
+    /// Whether the fleet is so small that each worker may read every record when it starts, and in a recovery.
+    pub(crate) fn lists_all_records(&self) -> bool {
+        self.fleet.known().len() <= MAX_LISTING_MEMBERS
     }
 
     /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
-    /// lacks. Gives whether the promise is on disk.
+    /// lacks. Gives whether it has caught up, and has written more than what its disk has.
     pub(crate) async fn promise(&self, term: &Term) -> Result<bool, Unavailable> {
         let state = &self.witness.state;
         if state.peek(|state| state.promised).await > term.number {
             return Err(restarted());
         }
         state.raise_promise(term.number);
-        let restore_all = async {
-            if state.peek(|state| !state.revoked.is_empty()).await {
-                crate::revocations::exchange(&*self.catalog, state).await?;
-            }
-            let ids = match self.fleet.known().len() <= MAX_LISTING_MEMBERS {
-                true => self.compare().await?.1,
-                false => self.witness.kept_ids().await,
-            };
-            let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
-            stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await
-        };
-        let (written, restored) = join(state.update(|_| {}), restore_all).await;
-        restored.map(|()| written.is_ok())
+        let (has_caught_up, lists_all) = (self.witness.has_caught_up(), self.lists_all_records());
+        if state.peek(|state| !state.revoked.is_empty()).await {
+            crate::revocations::exchange(&*self.catalog, state).await?;
+        }
+        let ids = if lists_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
+        let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
+        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
+        Ok(has_caught_up && lists_all)
     }
 
     /// Reads a record, having first put this worker's in its place if that supersedes it.
@@ -181,17 +177,12 @@ impl Registry {
             let record = found.as_ref().map(parse).transpose()?;
             let entry = Entry { record, revision: found.map(|found| found.revision), term: term.number };
             let Some(seen) = seen.filter(|seen| seen.supersedes(entry.record.as_ref())) else { return Ok(entry) };
-            let is_long_gone = entry.record.is_none()
-                && (self.horizon.read().await?.has_passed(&seen.run)
-                    || self.witness.state.peek(|state| state.is_too_old_for(&seen.run, term)).await);
             if self.catalog.era() != era {
                 continue;
             } else if era.incarnation != term.incarnation {
                 return Ok(entry);
-            } else if is_long_gone {
-                self.witness.forget(&seen.run).await;
-                return Ok(entry);
             }
+            entry.record.iter().for_each(|found| self.witness.late_orders.compare(found, &seen));
             tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
             // Its coordinator may have saved more than this, and must not build on that.
             self.write(entry.revision, &RunRecord { coordinator: None, ..seen }).await?;
@@ -219,21 +210,11 @@ impl Registry {
 
     /// The catalog's records, and the ids of which this worker has seen something that supersedes them.
     async fn compare(&self) -> Result<(BTreeMap<String, RunRecord>, Vec<String>), Unavailable> {
-        let (mut seen, era) = (self.witness.recall_all().await, self.catalog.era());
+        let mut seen = self.witness.recall_all().await;
         let found = self.catalog.list(PREFIX).await?;
         let records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
         seen.retain(|id, seen| seen.supersedes(records.get(id)));
-        // A turn lets many tombstones go, and one read settles them all.
-        let is_listed = |id: &str| found.binary_search_by_key(&id, |found| &found.key[PREFIX.len()..]).is_ok();
-        let horizon = if seen.is_empty() { Horizon::default() } else { self.horizon.read().await? };
-        let mut behind = Vec::new();
-        for (id, seen) in seen {
-            if !is_listed(&id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
-                self.witness.forget(&seen.run).await;
-            } else {
-                behind.push(id);
-            }
-        }
+        let mut behind = Vec::from_iter(seen.into_keys());
         // After a loss of the catalog every worker is here. Each begins elsewhere, so that they share the writes.
         if !behind.is_empty() {
             let first = self.host.runtime.random() as usize % behind.len();
@@ -249,6 +230,9 @@ impl Registry {
             return Ok(None);
         }
         (record.term, record.sequence) = (entry.term, record.sequence + 1);
+        if record.orders != entry.orders() {
+            record.ordered_in = entry.term;
+        }
         let Some(revision) = self.write(entry.revision, &record).await? else { return Ok(None) };
         if self.catalog.era() != trust.era {
             return Err(restarted());
@@ -258,10 +242,12 @@ impl Registry {
         // So that the witnesses have it by the time that a client asks, or if none does. What a coordinator is about to
         // save waits for them too.
         if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
-            let (witness, record) = (self.witness.clone(), record.clone());
+            let (this, record) = (self.this.clone(), record.clone());
             self.host.spawn(async move {
-                if witness.replicate(&record).await.is_ok() {
-                    let _ = witness.watermarks.raise(&record).await;
+                if let Some(this) = this.upgrade()
+                    && this.replicate(&record).await.is_ok()
+                {
+                    let _ = this.witness.watermarks.raise(&record).await;
                 }
             });
         }
@@ -293,38 +279,16 @@ impl Registry {
         record
     }
 
-    /// Moves the horizon if that is due, and removes some of the tombstones that it has passed. These are all the
-    /// tombstones, as just listed.
-    pub async fn sweep(&self, tombstones: &[RunRecord]) -> Result<(), Unavailable> {
-        let era = self.recovery.trust().await?.era;
-        let horizon = self.horizon.turn(self.host.now_ms()).await?;
-        self.note_deletes(tombstones, horizon);
-        for tombstone in tombstones.iter().filter(|record| horizon.replaces(record)).take(MAX_SWEPT) {
-            let key = format!("{PREFIX}{}", tombstone.run.id);
-            // The id may have been used again since it was listed.
-            if let Some(found) = self.catalog.get(&key).await?
-                && horizon.replaces(&parse(&found)?)
-                && self.catalog.era() == era
-            {
-                self.witness.watermarks.remove(tombstone).await?;
-                self.catalog.remove_at(&key, found.revision).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A witness that was away for a delete still has the run on its disk, and could bring it back after the tombstone.
-    fn note_deletes(&self, tombstones: &[RunRecord], horizon: Horizon) {
+    /// A witness that was away for a delete still has the live run on its disk. These are all the tombstones, as just listed.
+    pub fn note_deletes(&self, tombstones: &[RunRecord]) {
         let missed = Vec::from_iter(tombstones.iter().filter(|record| self.witness.keeps_older(record)).cloned());
         let witness = self.witness.clone();
         self.host.spawn(async move {
             for tombstone in missed {
-                if !witness.keep(tombstone.clone()).await {
-                    return;
+                if witness.keep(tombstone.clone()).await {
+                    witness.keep_twice(tombstone).await;
                 }
-                witness.keep_twice(tombstone).await;
             }
-            witness.state.note_horizon(&horizon).await;
         });
     }
 
@@ -343,7 +307,7 @@ fn by_id(record: RunRecord) -> (String, RunRecord) {
     (record.run.id.clone(), record)
 }
 
-fn restarted() -> Unavailable {
+pub(crate) fn restarted() -> Unavailable {
     Unavailable("the catalog has just restarted; ask again".into())
 }
 

@@ -20,7 +20,7 @@ use baton_store::{LocalStores, Purpose, Request};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Cluster, enrolment};
+use crate::{Cluster, retirement};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
@@ -78,7 +78,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
             inquired_at = Instant::now();
         }
         if inventory.is_empty() && cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
-            let _ = enrolment::hand_over(&cluster.registry).await;
+            let _ = retirement::hand_over(&cluster.registry).await;
         }
         let (began, has_quorum) = (Instant::now(), AtomicBool::new(true));
         let mut rounds = Vec::new();
@@ -178,11 +178,7 @@ async fn remove_garbage(
     newest: &mut Option<KnownHead>,
 ) -> Vec<FileName> {
     let Some(record) = cluster.registry.witness.recall(&run.id).await.filter(|record| record.run >= *run) else {
-        if !is_long_gone(cluster, run).await.unwrap_or(false) {
-            return files;
-        }
-        remove(cluster, run, &files).await;
-        return Vec::new();
+        return files;
     };
     // Witnesses come and go with the files.
     cluster.registry.witness.keep_twice(record.clone()).await;
@@ -214,21 +210,6 @@ async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
     for file in files {
         cluster.local_store.remove(run, file).await;
     }
-    // If a power cut brought them back, there might be no tombstone to say that they are garbage.
-    if !files.is_empty() && cluster.registry.horizon.may_have_passed(run) {
-        let _ = cluster.fleet.host.disk.sync_removals().await;
-    }
-}
-
-/// Whether the run was deleted so long ago that it has no tombstone, or was never accepted.
-async fn is_long_gone(cluster: &Cluster, run: &RunKey) -> Result<bool, Unavailable> {
-    let (registry, era) = (&cluster.registry, cluster.registry.era());
-    // An emptied catalog has no horizon, but its witnesses remember one, and by that they have dropped the run's record.
-    let is_behind_witnesses = registry.recovery.trusted().is_some_and(|trust| run.generation < trust.term.horizon_ms);
-    Ok((is_behind_witnesses || registry.horizon.may_have_passed(run))
-        && registry.get(&run.id).await?.record.is_none()
-        && (is_behind_witnesses || registry.horizon.read().await?.has_passed(run))
-        && registry.era() == era)
 }
 
 /// Whether a file that the committed head does not name must stay all the same.

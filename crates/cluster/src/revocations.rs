@@ -34,14 +34,16 @@ impl Registry {
 
     /// Revokes the tokens that were made for `name` up to that moment.
     pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Unavailable> {
-        let (witness, list) = (&self.witness, Revocations::from([(name.to_owned(), up_to_ms)]));
-        witness.state.note_revocations(&list).await;
+        self.witness.state.note_revocations(&Revocations::from([(name.to_owned(), up_to_ms)])).await;
         self.fleet.refresh().await?;
-        let witnessed = witness.ask_two_machines(name, &Request::Revoke(list), usize::MAX).await;
-        // Only now: a recovery that has missed the witnesses' copies began before this write.
+        self.share_revocations().await
+    }
+
+    /// Returns once the catalog and two machines have all revocations that this worker or the catalog has.
+    pub(crate) async fn share_revocations(&self) -> Result<(), Unavailable> {
+        let term = self.recovery.trust().await?.term.number;
         self.refresh_revocations().await?;
-        let too_few = "too few workers: two machines must have a revocation on disk before it is acknowledged";
-        witnessed.map_err(|_| Unavailable(too_few.into()))
+        Ok(self.attest(term, KEY, &Request::Revoke(self.known_revocations().await), usize::MAX).await?)
     }
 }
 
@@ -49,8 +51,8 @@ impl Registry {
 pub(crate) async fn acknowledge(registry: &Registry, list: &Revocations) -> Reply {
     let state = &registry.witness.state;
     state.note_revocations(list).await;
-    let is_kept = state.peek(|state| state.is_enrolled).await && state.update(|_| {}).await.is_ok();
-    if is_kept && !registry.fleet.is_draining() { Reply::Fsynced(registry.fleet.me.machine.clone()) } else { Reply::No }
+    let is_kept = state.update(|_| {}).await.is_ok() && !registry.fleet.is_draining();
+    registry.witness.fsynced().filter(|_| is_kept).unwrap_or(Reply::No)
 }
 
 /// Gives the catalog and this worker what the other has.

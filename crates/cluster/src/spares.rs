@@ -37,7 +37,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         let mut are_available = BTreeMap::new();
         for record in cluster.registry.witness.recall_all().await.into_values().filter(lacks_spare) {
             let is_due = is_due_to_keep(&cluster, &record, &mut are_available).await;
-            if is_due && record.is_deleted() && !cluster.registry.horizon.may_have_replaced(&record) {
+            if is_due && record.is_deleted() {
                 cluster.registry.witness.keep(record).await;
             } else if is_due
                 && !record.is_deleted()

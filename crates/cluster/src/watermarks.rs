@@ -57,22 +57,6 @@ impl Watermarks {
         Ok(())
     }
 
-    /// Removes a deleted run's watermark, unless its id has been used again.
-    pub async fn remove(&self, tombstone: &RunRecord) -> Result<(), Unavailable> {
-        let id = &tombstone.run.id;
-        match self.read_entry(id).await? {
-            Some((watermark, revision)) if watermark.age <= tombstone.age() => {
-                self.catalog.remove_at(&key(id), revision).await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Drops what is known of an id whose run was deleted long ago.
-    pub fn forget(&self, id: &str) {
-        self.known.lock().remove(id);
-    }
-
     async fn read_entry(&self, id: &str) -> Result<Option<(HighWatermark, Revision)>, Unavailable> {
         let Some(entry) = self.catalog.get(&key(id)).await? else { return Ok(None) };
         let watermark = parse(&entry)?;

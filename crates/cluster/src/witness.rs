@@ -19,40 +19,39 @@ use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
     record::RunRecord,
+    standing::Standing,
     watermark::HighWatermark,
 };
 use baton_store::LocalStores;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    Fleet, Reply, Request, kept::KeptRecords, machines, read_back::ReadBack, watermarks::Watermarks,
-    witness_state::StoredState,
+    Fleet, Reply, Request, attest::Shortfall, kept::KeptRecords, late_orders::LateOrders, machines,
+    read_back::ReadBack, watermarks::Watermarks, witness_state::StoredState,
 };
 
 pub(crate) const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A witness that has not answered after this long is given up on.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// A worker whose disk is slower than this may be declared gone, though it answers.
+const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A larger fleet is not called in full for one client.
 const MAX_CANVASSED: usize = 64;
-
-/// Why fewer than two machines have answered that they have fsynced something.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Shortfall {
-    TooFewMachines,
-    /// A recovery has begun since the record was read.
-    Outdated,
-}
 
 /// The records that this worker has seen, and those that it keeps on disk.
 pub struct Witness {
     pub(crate) state: StoredState,
     pub(crate) watermarks: Watermarks,
+    pub(crate) late_orders: LateOrders,
     fleet: Arc<Fleet>,
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
     has_seen_all: AtomicBool,
+    has_caught_up: AtomicBool,
+    /// Why this worker cannot enrol.
+    obstacle: Mutex<Option<String>>,
     kept: KeptRecords,
     pub(crate) read_back: ReadBack,
     /// The newest record of each id that two machines are known to have.
@@ -67,6 +66,9 @@ impl Witness {
             seen,
             has_read_disk,
             has_seen_all,
+            late_orders: LateOrders::default(),
+            has_caught_up: false.into(),
+            obstacle: Mutex::default(),
             state: StoredState::new(host.disk.clone()),
             watermarks: Watermarks::new(catalog),
             read_back: ReadBack::default(),
@@ -82,6 +84,7 @@ impl Witness {
 
     /// Notes a record that was read from the catalog or written to it.
     pub fn see(&self, record: RunRecord) {
+        self.seen.peek(|seen| seen.get(&record.run.id).map(|known| self.late_orders.compare(known, &record)));
         if self.seen.peek(|seen| is_behind(seen.get(&record.run.id), &record)) {
             self.seen.update(|seen| keep_newer(seen, record));
         }
@@ -89,13 +92,13 @@ impl Witness {
 
     /// The newest record that this worker has seen. It may be out of date.
     pub async fn recall(&self, id: &str) -> Option<RunRecord> {
-        self.has_read_disk.until(|has| *has).await;
+        self.until_read().await;
         self.seen.peek(|seen| seen.get(id).cloned())
     }
 
     /// The same, of every id.
     pub async fn recall_all(&self) -> BTreeMap<String, RunRecord> {
-        self.has_read_disk.until(|has| *has).await;
+        self.until_read().await;
         self.seen.peek(Clone::clone)
     }
 
@@ -165,41 +168,64 @@ impl Witness {
         self.has_seen_all.load(Relaxed)
     }
 
-    /// Returns once two machines have fsynced `record`, or a later one of its term.
-    pub(crate) async fn replicate(&self, record: &RunRecord) -> Result<(), Shortfall> {
-        let replicated = self.replicated.lock().get(&record.run.id).cloned();
-        if replicated.as_ref().is_some_and(|replicated| replicated.term > record.term) {
-            return Err(Shortfall::Outdated);
-        } else if is_news(replicated.as_ref(), record) {
-            self.ask_two_machines(&record.run.id, &Request::Witness(Box::new(record.clone())), usize::MAX).await?;
-            keep_newer(&mut self.replicated.lock(), record.clone());
+    /// Whether this process knows all that this worker has ever witnessed, whatever has become of its disk.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Relaxed)
+    }
+
+    pub(crate) fn note_caught_up(&self) {
+        self.has_caught_up.store(true, Relaxed);
+    }
+
+    pub(crate) fn note_obstacle(&self, obstacle: Option<String>) {
+        *self.obstacle.lock() = obstacle;
+    }
+
+    /// Whether two machines are known to have `record`, or a later one of its term.
+    pub(crate) fn is_replicated(&self, record: &RunRecord) -> Result<bool, Shortfall> {
+        match self.replicated.lock().get(&record.run.id) {
+            Some(replicated) if replicated.term > record.term => Err(Shortfall::Outdated),
+            replicated => Ok(!is_news(replicated, record)),
         }
-        Ok(())
+    }
+
+    pub(crate) fn note_replicated(&self, record: &RunRecord) {
+        keep_newer(&mut self.replicated.lock(), record.clone());
     }
 
     /// Asks the witnesses of `id` to fsync something, and others in place of those that fail or are slow, but no more
-    /// than `most` in all. In a cluster of one machine, one will do.
-    pub(crate) async fn ask_two_machines(&self, id: &str, request: &Request, most: usize) -> Result<(), Shortfall> {
+    /// than `most` in all. Gives those that have done so, on as many machines as are `needed`, and as what they have enrolled.
+    pub(crate) async fn ask_machines(
+        &self,
+        needed: usize,
+        id: &str,
+        request: &Request,
+        most: usize,
+    ) -> Result<Vec<(String, Standing)>, Shortfall> {
         let members = self.fleet.known();
-        let needed = machines(members.iter().filter(|member| !member.gone)).clamp(1, DURABLE_COPIES);
         let mut copies = Copies::new(self.in_order(&members, id).into_iter().take(most).collect());
         let ask = async |member| (member, timeout(GIVE_UP_AFTER, self.fleet.call(member, request)).await);
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, mut witnesses) = (FuturesUnordered::new(), Vec::new());
         let mut widen_at = Instant::now() + WITNESS_TIMEOUT;
         while copies.machines() < needed {
             calls.extend(std::iter::from_fn(|| copies.poll()).map(ask));
             match timeout_at(widen_at, calls.next()).await {
-                Ok(Some((member, Ok(Ok(Reply::Fsynced(machine)))))) => copies.answered(member, Some(machine)),
+                Ok(Some((member, Ok(Ok(Reply::Fsynced(machine, enrolled_as))))))
+                    if self.state.try_peek(|state| state.standings.counts(&member.name, enrolled_as)) =>
+                {
+                    copies.answered(member, Some(machine));
+                    witnesses.push((member.name.clone(), enrolled_as));
+                }
                 Ok(Some((_, Ok(Ok(Reply::Outdated))))) => return Err(Shortfall::Outdated),
                 Ok(Some((member, _))) => copies.answered(member, None),
-                Ok(None) => return Err(Shortfall::TooFewMachines),
+                Ok(None) => return Err(Shortfall::TooFewMachines(self.obstacle.lock().clone())),
                 Err(_) => {
                     copies.give_up_waiting();
                     widen_at = Instant::now() + WITNESS_TIMEOUT;
                 }
             }
         }
-        Ok(())
+        Ok(witnesses)
     }
 
     /// Whether fewer than two machines have answered their last call.
@@ -212,19 +238,34 @@ impl Witness {
     pub async fn acknowledge(&self, record: RunRecord) -> Reply {
         let term = record.term;
         let is_kept = timeout(WITNESS_TIMEOUT, self.state.until_enrolled()).await.is_ok() && self.keep(record).await;
-        // Only now: a recovery or a drain that begins after this will find the record.
         if term < self.state.promised() {
-            Reply::Outdated
-        } else if is_kept && !self.fleet.is_draining() {
-            Reply::Fsynced(self.fleet.me.machine.clone())
-        } else {
-            Reply::No
+            return Reply::Outdated;
         }
+        // The next recovery must begin a later term, though the disk may not have taken this one's promise.
+        self.state.raise_promise(term);
+        self.fsynced().filter(|_| is_kept && !self.fleet.is_draining()).unwrap_or(Reply::No)
+    }
+
+    /// What this worker says of something that it has fsynced, if it is a witness.
+    pub(crate) fn fsynced(&self) -> Option<Reply> {
+        let enrolled_as = self.state.try_peek(|state| state.is_enrolled.then_some(state.enrolled_as))?;
+        Some(Reply::Fsynced(self.fleet.me.machine.clone(), enrolled_as))
+    }
+
+    /// Waits until this worker has recalled what an earlier process kept.
+    pub(crate) async fn until_read(&self) {
+        self.has_read_disk.until(|has| *has).await;
+    }
+
+    /// Whether its disk has been read, and soon takes what it has still to write.
+    pub(crate) async fn has_sound_disk(&self) -> bool {
+        let probe = self.until_read().then(|()| self.state.update(|_| {}));
+        !self.read_back.is_failing() && matches!(timeout(DISK_TIMEOUT, probe).await, Ok(Ok(())))
     }
 
     /// The ids whose records are on this worker's disk.
     pub async fn kept_ids(&self) -> Vec<String> {
-        self.has_read_disk.until(|has| *has).await;
+        self.until_read().await;
         self.kept.ids()
     }
 
@@ -254,33 +295,20 @@ impl Witness {
             return false;
         }
         self.see(record.clone());
-        self.has_read_disk.until(|has| *has).await;
-        let newest = || {
-            // It may have been forgotten meanwhile, and only what is remembered is ever removed from the disk again.
-            self.see(record.clone());
-            self.seen.peek(|seen| seen.get(&id).cloned())
-        };
-        let written = self.kept.write(record.clone(), wants_both, newest).await;
+        self.until_read().await;
+        let newest = || self.seen.peek(|seen| seen.get(&id).cloned());
+        let written = self.kept.write(record, wants_both, newest).await;
         written.inspect_err(|error| tracing::warn!(run = id, %error, "cannot keep a copy of the run's record")).is_ok()
-    }
-
-    /// Forgets a run that was deleted long ago, unless its id has been used again.
-    pub async fn forget(&self, run: &RunKey) {
-        let id = &run.id;
-        let forget = |records: &mut BTreeMap<String, RunRecord>| {
-            records.get(id).is_some_and(|record| record.run <= *run) && records.remove(id).is_some()
-        };
-        forget(&mut self.replicated.lock());
-        self.kept.remove(id, || self.seen.update(forget)).await;
-        if !self.seen.peek(|seen| seen.contains_key(id)) {
-            self.watermarks.forget(id);
-        }
     }
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.
     pub async fn read_disk(&self) {
         self.fleet.remember(&self.state.read_disk(&self.read_back).await.members);
-        self.kept.read(&self.read_back, |record| self.see(record)).await;
+        let recall = |record: RunRecord| {
+            self.state.raise_promise(record.term);
+            self.see(record);
+        };
+        self.kept.read(&self.read_back, recall).await;
         self.has_read_disk.update(|has| *has = true);
     }
 

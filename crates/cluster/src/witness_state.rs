@@ -6,7 +6,6 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use baton_host::{Disk, Shared};
 use baton_protocol::{
     codec,
-    horizon::Horizon,
     recovery::{Revocations, TermNumber, WitnessState},
 };
 
@@ -55,13 +54,18 @@ impl StoredState {
         self.newest.wait(|(is_read, state)| is_read.then(|| look(state))).await
     }
 
+    /// Looks at an empty state if the disk has not been read.
+    pub fn try_peek<R>(&self, look: impl FnOnce(&WitnessState) -> R) -> R {
+        self.newest.peek(|(_, state)| look(state))
+    }
+
     pub async fn until_enrolled(&self) {
         self.is_enrolled.until(|is_enrolled| *is_enrolled).await;
     }
 
     /// See [`WitnessState::promised`]. It is 0 until the disk has been read.
     pub fn promised(&self) -> TermNumber {
-        self.newest.peek(|(_, state)| state.promised)
+        self.try_peek(|state| state.promised)
     }
 
     /// See [`WitnessState::origins`]. There are none until the disk has been read.
@@ -86,20 +90,15 @@ impl StoredState {
         })
     }
 
-    /// Notes a horizon, now that the disk has every delete that the catalog had at the same time.
-    pub async fn note_horizon(&self, horizon: &Horizon) {
-        let noted = |state: &WitnessState| {
-            (state.horizon_ms.max(horizon.moment_ms()), state.checked_ms.max(horizon.last_turn_ms()))
-        };
-        if self.peek(|state| noted(state) != (state.horizon_ms, state.checked_ms)).await {
-            let _ = self.update(|state| (state.horizon_ms, state.checked_ms) = noted(state)).await;
-        }
+    /// Changes the state, in memory alone until the next update.
+    pub async fn edit(&self, change: impl FnOnce(&mut WitnessState)) {
+        self.peek(|_| ()).await;
+        self.newest.update(|(_, state)| change(state));
     }
 
     /// Changes the state, and returns once it is fsynced. One write serves all that have been waiting.
     pub async fn update(&self, change: impl FnOnce(&mut WitnessState)) -> io::Result<()> {
-        self.peek(|_| ()).await;
-        self.newest.update(|(_, state)| change(state));
+        self.edit(change).await;
         let mut written = self.written.lock().await;
         let next = (written.0 + 1, self.get().await);
         if next.1 == written.1 && !self.is_spoilt(&written).await {
@@ -109,6 +108,12 @@ impl StoredState {
         let outcome = self.disk.write_durably(&path, codec::seal(&next)).await;
         self.is_enrolled.update(|is_enrolled| *is_enrolled = next.1.is_enrolled);
         outcome.map(|()| *written = next)
+    }
+
+    /// Whether the last write that succeeded can still be read, and is such.
+    pub async fn is_on_disk(&self, is_such: impl Fn(&WitnessState) -> bool) -> bool {
+        let written = self.written.lock().await;
+        is_such(&written.1) && self.disk.read(&path(written.0)).await.is_ok_and(|bytes| bytes == codec::seal(&*written))
     }
 
     /// Whether the disk has lost or damaged the last write.

@@ -1,4 +1,4 @@
-//! Looks for runs that no one coordinates, and for tombstones that may go.
+//! Looks for runs that no one coordinates.
 //!
 //! A worker group notices at once when its coordinator dies, and the scheduler soon after a whole worker group has.
 //! This is for the rest: a run that paused for lack of machines, one whose coordinator has lost the catalog, and every
@@ -90,7 +90,7 @@ async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailab
         }
         sleep(GLANCE_GAP).await;
     }
-    service.registry.sweep(&tombstones).await?;
+    service.registry.note_deletes(&tombstones);
     Ok(entries)
 }
 

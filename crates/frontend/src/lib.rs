@@ -90,6 +90,11 @@ impl Worker {
         self.parts.registry.witness.until_enrolled().await;
     }
 
+    /// Whether its word in a recovery of the catalog excuses the absence of another machine.
+    pub fn has_caught_up(&self) -> bool {
+        self.parts.registry.witness.has_caught_up()
+    }
+
     /// See [`CoordinatorService::on_behalf_of`].
     pub async fn on_behalf_of<T>(&self, id: &str, uid: &str, work: impl Future<Output = T>) -> Result<T, String> {
         self.parts.coordinator.on_behalf_of(id, uid, work).await

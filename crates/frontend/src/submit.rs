@@ -12,7 +12,7 @@ use baton_protocol::{
     view::{Refusal, RunStatus, Submit},
 };
 use baton_submission::Submission;
-use futures::future::{maybe_done, try_join};
+use futures::future::maybe_done;
 
 use crate::{Parts, Worker, deliveries, unavailable};
 
@@ -45,14 +45,14 @@ impl Worker {
             .await;
             checked.inspect(|(submission, ..)| plan_ahead(&parts.coordinator, &request, &submission.definition))
         }));
-        let mut found = pin!(try_join(parts.registry.get(id), parts.registry.horizon.read()));
+        let mut found = pin!(parts.registry.get(id));
         // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
         let found = tokio::select! {
             biased;
             found = &mut found => found,
             () = &mut checked => found.await,
         };
-        let (entry, horizon) = found.map_err(unavailable)?;
+        let entry = found.map_err(unavailable)?;
         if let Some(record) = entry.live() {
             return self.show_as_asked(record, &request).await;
         }
@@ -75,7 +75,7 @@ impl Worker {
             .destinations
             .iter()
             .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
-        let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
+        let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref());
         record.note_command(quote.command);
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
 

@@ -65,17 +65,13 @@ impl Worker {
         let fleet = &self.parts.fleet;
         let members = fleet.refresh().await.map_err(unavailable)?;
         let member = members.iter().find(|member| member.name == name);
-        if let Some(member) = member {
-            // One that is cut off from the catalog can take no part in a recovery, though it answers.
-            if matches!(fleet.call(member, &Request::Refresh).await, Ok(Reply::Yes)) {
-                return Err(Refusal::Invalid(format!(
-                    "{name} answers, so it is not gone; `baton drain` takes it away"
-                )));
-            }
-            fleet.forget(member).await.map_err(unavailable)?;
+        // One that is cut off from the catalog, or cannot use its disk, can be in the way although it answers.
+        if let Some(member) = member
+            && matches!(fleet.call(member, &Request::CanWitness).await, Ok(Reply::Yes))
+        {
+            return Err(Refusal::Invalid(format!("{name} answers, so it is not gone; `baton drain` takes it away")));
         }
-        // During a recovery, only other workers may remember it.
-        if !self.parts.registry.recovery.excuse(name).await.map_err(unavailable)? && member.is_none() {
+        if !self.parts.registry.forget(name, member).await.map_err(unavailable)? && member.is_none() {
             return Err(Refusal::NotFound(format!("there is no worker {name}")));
         }
         Ok(())

@@ -154,7 +154,7 @@ pub trait Runtime: Send + Sync {
     }
     /// A random number.
     fn random(&self) -> u64;
-    /// The time of day. It is shown to people, and decides only when tombstones go.
+    /// The time of day. It is shown to people, and no promise rests on it.
     fn wall_clock(&self) -> SystemTime;
 }
 

@@ -95,6 +95,7 @@ mod tests {
             sequence: MOST,
             orders: MOST,
             commands: vec![Some(MOST); 1 + crate::orders::RECENT_COMMANDS],
+            ordered_in: MOST,
             phase: Phase::Cancelled,
             reason: Some(full()),
             error_file: Some(file),

@@ -60,7 +60,7 @@ pub fn pack<T>(items: Vec<T>, file_bytes: usize, bytes_of: impl Fn(&T) -> usize)
 pub struct RunKey {
     /// The run's id.
     pub id: String,
-    /// Above that of every earlier run with that id. See [`crate::horizon::Horizon::generation`].
+    /// Above that of every earlier run with that id.
     pub generation: u64,
 }
 

@@ -15,7 +15,6 @@ use crate::{
     crashes::Suspicion,
     delivery::Destination,
     halt::Halt,
-    horizon::Horizon,
     layout::Layout,
     ledger::Ending,
     orders::CommandId,
@@ -29,6 +28,7 @@ use crate::{
 
 /// More memory than any fleet has. See [`RunRecord::halt`].
 pub const HALTED: u64 = u64::MAX;
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,9 @@ pub struct RunRecord {
     /// The commands of the first of those and of the newest, if they named one. See [`crate::orders`].
     #[serde(default)]
     pub commands: Vec<Option<CommandId>>,
+    /// The term in which the last order was carried out.
+    #[serde(default)]
+    pub ordered_in: TermNumber,
     /// Where the run is in its life.
     pub phase: Phase,
     /// Why it is waiting, paused or failed. It never quotes the run's data.
@@ -104,7 +107,7 @@ pub struct RunRecord {
     /// How it has been planned again, from counted rows.
     pub replans: Replans,
     /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
-    /// were away that the files may go, until the [`Horizon`] has passed it.
+    /// were away that the files may go. It stays for good, as a disk of any age may come back with the live record.
     pub deleted_at_ms: Option<u64>,
 }
 
@@ -151,14 +154,17 @@ pub struct Saved {
 
 impl RunRecord {
     /// A new run, in place of the deleted one that had its id, if any.
-    pub fn new(id: String, facts: Facts, deleted: Option<&RunRecord>, horizon: &Horizon) -> Self {
+    pub fn new(id: String, facts: Facts, deleted: Option<&RunRecord>) -> Self {
+        // It counts on from the start of the day, so that copies of one submission agree on it.
+        let today_ms = facts.submitted_at_ms / DAY_MS * DAY_MS;
         Self {
-            run: RunKey { id, generation: horizon.generation(facts.submitted_at_ms, deleted.map(|old| &old.run)) },
+            run: RunKey { id, generation: deleted.map_or(today_ms, |old| today_ms.max(old.run.generation + 1)) },
             facts,
             term: 0,
-            sequence: deleted.map_or(horizon.first_sequence(), |old| old.sequence),
+            sequence: deleted.map_or(0, |old| old.sequence),
             orders: deleted.map_or(1, |old| old.orders + 1),
             commands: deleted.map_or_else(Vec::new, |old| old.commands.clone()),
+            ordered_in: 0,
             phase: Phase::Queued,
             reason: None,
             error_file: None,
@@ -367,6 +373,27 @@ impl RunRecord {
         found.is_none_or(|found| found.age() < self.age() || (found.age() == self.age() && !found.has_gist_of(self)))
     }
 
+    /// This record with the last order of a superseded one, if it has missed that. Not if it has had an order in a later
+    /// term, as nothing that was asked earlier may take effect after that.
+    pub fn with_order_of(&self, late: &Self) -> Option<Self> {
+        if late.orders <= self.orders || late.ordered_in < self.ordered_in {
+            return None;
+        }
+        let whole = || Self { sequence: self.sequence, coordinator: None, ..late.clone() };
+        if late.facts.submission != self.facts.submission {
+            return (late.run > self.run).then(whole);
+        } else if late.is_deleted() || self.is_deleted() {
+            return late.is_deleted().then(whole);
+        }
+        let control = match late.phase {
+            Phase::Cancelled => Control::Cancel,
+            _ if late.held => Control::Pause,
+            _ => Control::Resume,
+        };
+        let mut ordered = Self { orders: late.orders, commands: late.commands.clone(), ..self.clone() };
+        ordered.control(control).is_ok().then_some(ordered)
+    }
+
     /// The run as clients see it.
     pub fn status(&self) -> RunStatus {
         RunStatus {
@@ -411,7 +438,7 @@ mod tests {
             destinations,
             sources,
         };
-        let mut record = RunRecord::new("run".into(), facts, None, &Horizon::default());
+        let mut record = RunRecord::new("run".into(), facts, None);
         record.claim(Coordinator { name: "a".into(), address: String::new(), fence }, vec![]);
         record
     }
@@ -447,7 +474,7 @@ mod tests {
         let seen = Quote { orders: Some(record.orders), command: None };
         record.take_order(seen).unwrap();
         assert!(record.take_order(seen).is_err());
-        let mut next = RunRecord::new("run".into(), record.facts.clone(), Some(&record), &Horizon::default());
+        let mut next = RunRecord::new("run".into(), record.facts.clone(), Some(&record));
         assert!(next.take_order(seen).is_err());
     }
 
@@ -478,6 +505,19 @@ mod tests {
         assert!(cancelled.supersedes(Some(&committed)) && !cancelled.supersedes(Some(&cancelled)));
         (cancelled.sequence, committed.term) = (9, 1);
         assert!(!cancelled.supersedes(Some(&committed)));
+    }
+
+    #[test]
+    fn a_missed_order_is_carried_out_unless_another_was_given_in_a_later_term() {
+        let (mut current, mut late) = (led_under(7), led_under(7));
+        late.take_order(Quote::default()).and_then(|()| late.control(Control::Pause)).unwrap();
+        let paused = current.with_order_of(&late).unwrap();
+        assert!(paused.held && paused.with_order_of(&late).is_none());
+        late.take_order(Quote::default()).unwrap();
+        late.delete(1);
+        assert!(paused.with_order_of(&late).unwrap().is_deleted());
+        (current.orders, current.ordered_in) = (current.orders + 1, 1);
+        assert_eq!(current.with_order_of(&late), None);
     }
 
     #[test]

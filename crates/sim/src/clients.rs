@@ -84,6 +84,11 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
     });
 }
 
+/// Declares a worker gone that is down.
+pub async fn forget(cluster: &Cluster, node: NodeId) {
+    insist(cluster, |worker| async move { worker.forget(&name(node)).await }).await.expect("the worker is down");
+}
+
 /// What an operator does when a recovery or a new worker waits: declare gone the workers that have lost their
 /// disks for good. Any other is declared gone only where the rule itself cannot be met, so a recovery that hangs by
 /// mistake is not hidden.
@@ -108,14 +113,14 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
     }
 }
 
-/// Whether this node is away for as long as the runs last, while another machine has an empty disk. A recovery can do
-/// without one machine, but not without two.
+/// Whether this node is away for as long as the runs last, while another machine has not caught up. Its disk may be an
+/// old one, for all that a recovery can tell.
 fn is_second_loss(cluster: &Cluster, node: NodeId) -> bool {
     let Some((fault, victim)) = *cluster.lasting_fault.lock() else { return false };
     let machine = cluster.machine(node);
     // Either end of a broken path may be the one that is not heard.
     let is_away = machine == victim || fault == Fault::BrokenPath;
-    is_away && cluster.machines_with_new_disks().iter().any(|&other| other != machine)
+    is_away && cluster.machines_that_lag().iter().any(|&other| other != machine)
 }
 
 /// Whether this node is away for as long as the runs last, while every other machine has an empty disk. None of those

@@ -192,6 +192,11 @@ impl Cluster {
         self.machines_of(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))
     }
 
+    /// The machines with a worker that has not read the catalog since it started.
+    pub fn machines_that_lag(&self) -> Vec<MachineId> {
+        self.machines_of(|node| self.nodes.lock()[node].worker.as_ref().is_some_and(|worker| !worker.has_caught_up()))
+    }
+
     pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|&node| self.machine(node) == machine).collect()
     }

@@ -6,8 +6,10 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    backup::Backup,
     cluster::{Cluster, Role},
-    world::{CATALOG, CatalogHealth, Drive, DriveHealth, Entries, Files, MachineId, Moment, NodeId, Owner, Wires},
+    long_after::lose_catalog,
+    world::{CATALOG, CatalogHealth, DriveHealth, Files, MachineId, Moment, NodeId, Owner, Wires},
 };
 
 /// The longest that a fault of a storm lasts.
@@ -78,8 +80,7 @@ pub type Remedy = Box<dyn FnOnce(&Cluster) + Send>;
 /// Deals out faults.
 pub struct Saboteur {
     cluster: Arc<Cluster>,
-    /// The catalog and the disks, as they were at earlier times.
-    backups: Vec<(Entries, Vec<Files>)>,
+    backups: Vec<Backup>,
 }
 
 impl Saboteur {
@@ -160,10 +161,12 @@ impl Saboteur {
                 true => self.strike_catalog(CatalogDown, node),
                 false => strike_nodes(&self.cluster, Blackout, node),
             };
-            let backup = &self.backups[world.chance.below(self.backups.len())].0;
-            let is_emptied = world.chance.one_in(3);
-            world.catalog.lock().go_back_to(if is_emptied { Entries::new() } else { backup.clone() });
-            world.auditor.lock().catalog_went_back();
+            let backup = &self.backups[world.chance.below(self.backups.len())];
+            if world.chance.one_in(3) {
+                lose_catalog(world)
+            } else {
+                backup.restore_catalog(world)
+            }
             return remedy;
         }
         world.catalog.lock().health = match fault {
@@ -189,11 +192,11 @@ impl Saboteur {
             }
             _ => {
                 let remedy = strike_nodes(&self.cluster, Crash, node);
-                let backup = self.backups[world.chance.below(self.backups.len())].1.get(node);
-                let drive: &mut Drive = &mut world.drives.lock()[node];
+                let backup = &self.backups[world.chance.below(self.backups.len())];
                 match fault {
-                    DamagedDisk => drive.damage(1 + world.chance.below(4), &world.chance),
-                    _ => drive.replace(backup.filter(|_| fault == OldDisk).cloned().unwrap_or_default()),
+                    DamagedDisk => world.drives.lock()[node].damage(1 + world.chance.below(4), &world.chance),
+                    OldDisk => backup.restore_disk(world, node),
+                    _ => world.drives.lock()[node].replace(Files::new()),
                 }
                 return remedy;
             }
@@ -203,9 +206,7 @@ impl Saboteur {
     }
 
     fn back_up(&mut self) {
-        let world = &self.cluster.world;
-        let disks = world.drives.lock().iter().map(|drive| drive.files().clone()).collect();
-        self.backups.push((world.catalog.lock().entries.clone(), disks));
+        self.backups.push(Backup::take(&self.cluster.world));
     }
 }
 

@@ -11,6 +11,7 @@
 
 #![cfg(feature = "paused-clock")]
 
+mod backup;
 mod checks;
 mod clients;
 mod cluster;

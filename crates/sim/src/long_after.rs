@@ -1,35 +1,37 @@
-//! Months pass after a run is deleted. Its tombstone goes, and then a disk comes back that still has the run.
+//! Months pass after a run is deleted, and then a disk comes back that still has the run.
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::horizon::TURN_MS;
 use tokio::time::sleep;
 
 use crate::{
+    backup::Backup,
     cluster::Cluster,
     faults::{SLOWEST_START, start_one_by_one},
     run::Run,
     world::{Entries, World},
 };
 
-/// Longer than a turn by more than the clocks disagree.
-const LEAP: Duration = Duration::from_millis(TURN_MS + TURN_MS / 10);
+const LEAP: Duration = Duration::from_secs(17 * 24 * 60 * 60);
+/// Long enough for every worker to have read the records.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 
-/// Deletes `run`, and returns once no trace of it is left, for the second time.
+/// Deletes `run`, and returns once only its tombstone is left, for the second time.
 pub async fn outlive(cluster: &Arc<Cluster>, run: &Run) {
     let (world, id) = (&cluster.world, &run.submit.id);
-    let node = world.chance.pick(&cluster.nodes());
-    let old_disk = world.drives.lock()[node].files().clone();
+    let (node, backup) = (world.chance.pick(&cluster.nodes()), Backup::take(world));
     run.delete().await;
-    let_tombstone_go(cluster, id).await;
+    until_files_are_gone(cluster, id).await;
+    let_months_pass(world).await;
 
     cluster.kill(node);
-    world.drives.lock()[node].replace(old_disk);
+    backup.restore_disk(world, node);
     cluster.start(node);
-    until(|| !has_trace(cluster, id)).await;
+    until_files_are_gone(cluster, id).await;
     run.check_is_gone().await;
+    world.count("deletes that outlived an old disk by months");
 
-    // The other runs are behind the horizon too, and must not be taken for deleted ones.
+    // The other runs are as old, and must not be taken for deleted ones.
     if world.chance.one_in(2) {
         cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
         lose_catalog(world);
@@ -38,18 +40,12 @@ pub async fn outlive(cluster: &Arc<Cluster>, run: &Run) {
     }
 }
 
-/// Lets months pass, until no trace of a deleted run is left.
-pub async fn let_tombstone_go(cluster: &Cluster, id: &str) {
-    let world = &cluster.world;
-    for _ in 0..3 {
-        let horizon = || world.catalog.lock().entries.get("horizon").cloned();
-        until(|| horizon().is_some()).await;
-        let before = horizon();
+pub async fn let_months_pass(world: &World) {
+    for _ in 0..4 {
+        sleep(SETTLING_TIME).await;
         *world.leapt.lock() += LEAP;
-        until(|| horizon() != before).await;
     }
-    until(|| !has_trace(cluster, id)).await;
-    world.count("tombstones that were let go");
+    sleep(SETTLING_TIME).await;
 }
 
 pub fn lose_catalog(world: &World) {
@@ -57,15 +53,11 @@ pub fn lose_catalog(world: &World) {
     world.auditor.lock().catalog_went_back();
 }
 
-fn has_trace(cluster: &Cluster, id: &str) -> bool {
-    let (world, in_path) = (&cluster.world, format!("/{id}@"));
-    let is_on = |node: usize| world.drives.lock()[node].paths().any(|path| path.contains(&in_path));
-    let is_in_catalog = |prefix| world.catalog.lock().entries.contains_key(&format!("{prefix}/{id}"));
-    is_in_catalog("runs") || is_in_catalog("watermarks") || cluster.nodes().into_iter().any(is_on)
-}
-
-async fn until(condition: impl Fn() -> bool) {
-    while !condition() {
+/// Waits until no disk has a checkpoint file of the deleted run.
+pub async fn until_files_are_gone(cluster: &Cluster, id: &str) {
+    let in_path = format!("/{id}@");
+    let is_its = |path: &String| path.starts_with("checkpoints-") && path.contains(&in_path);
+    while cluster.nodes().into_iter().any(|node| cluster.world.drives.lock()[node].files().keys().any(is_its)) {
         sleep(Duration::from_millis(200)).await;
     }
 }

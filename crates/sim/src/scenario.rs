@@ -227,7 +227,7 @@ async fn aftermath(office: &Office, is_catalog_failing: bool) {
     let Some(old) = runs.first() else { return };
     if is_catalog_failing || world.chance.one_in(12) {
         sleep(TIME_TO_NOTICE).await;
-        in_time(cluster, "a tombstone to go", long_after::outlive(cluster, old)).await;
+        in_time(cluster, "a deleted run's files to go", long_after::outlive(cluster, old)).await;
         read_again(cluster, &runs).await;
     }
     if world.chance.one_in(8) {

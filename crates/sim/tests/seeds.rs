@@ -16,7 +16,7 @@ fn three_hundred_seeds_keep_every_promise() {
         ("batches of sinks that were fetched from their files", 10_000),
         ("places in the queue that a client saw", 20),
         ("late copies of a submission that were refused", 10),
-        ("tombstones that were let go", 5),
+        ("deletes that outlived an old disk by months", 5),
     ] {
         assert!(summary.counts.get(what).is_some_and(|&count| count >= least), "too few {what}:\n{summary}");
     }

@@ -40,6 +40,36 @@ fn a_run_waits_for_its_witnesses_however_late_they_are() {
 }
 
 #[test]
+fn a_witness_with_an_old_disk_does_not_outvote_a_sound_one() {
+    check("old_witness", 20, ("old disks that waited for a sound one", 20));
+}
+
+#[test]
+fn orders_outlive_old_disks_and_old_catalogs_while_witnesses_retire_and_return() {
+    check("shifting_witnesses", 20, ("orders among shifting witnesses", 40));
+}
+
+#[test]
+fn no_recovery_waits_for_machines_that_have_left() {
+    check("long_dead", 15, ("fleets that did not wait for machines that had left", 15));
+}
+
+#[test]
+fn one_full_disk_keeps_no_new_machines_out() {
+    check("full_witness", 10, ("runs that did without a full disk", 10));
+}
+
+#[test]
+fn a_merge_undoes_no_order() {
+    check("forgotten_witness", 20, ("orders that came back with a forgotten witness", 20));
+}
+
+#[test]
+fn no_clock_erases_a_run() {
+    check("leaping_clock", 10, ("runs that outlived a leap of the clocks", 10));
+}
+
+#[test]
 fn a_second_copy_of_a_submission_does_not_replace_the_first() {
     check("twin_submissions", 20, ("twins that were about to write", 10));
 }

@@ -9,8 +9,8 @@ use tokio::time::sleep;
 use super::start_machines;
 use crate::{
     checks::pauses,
-    clients::{ask, insist},
-    cluster::{Cluster, Role, name},
+    clients::{ask, forget},
+    cluster::{Cluster, Role},
     data,
     long_after::lose_catalog,
     run::Run,
@@ -53,7 +53,7 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
             cluster.start(0);
         } else {
             cluster.set_role(0, Role::Gone);
-            insist(&cluster, async |worker| worker.forget(&name(0)).await).await.expect("the worker is down");
+            forget(&cluster, 0).await;
         }
     };
     in_time(&cluster, "the submission", join(watch, run.submit())).await;

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::start_machines;
 use crate::{
     checks::pauses,
-    clients::{ask, insist},
+    clients::{ask, forget},
     cluster::{Cluster, Role, name},
     data::{Arriving, DAYS},
     run::Run,
@@ -61,7 +61,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
                 _ => world.violate(pauses::RULE, format!("without the witnesses, the status is {answer:?}")),
             }
         }
-        // One machine may stay away by itself. For a second an operator must vouch.
+        // For machines that stay away an operator must vouch.
         if chance.one_in(2) {
             let gone = Vec::from_iter(late.pop().into_iter().chain(early.get(1).copied()));
             for &node in &gone {
@@ -69,8 +69,8 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
                 cluster.set_role(node, Role::Gone);
             }
             late.iter().for_each(|&node| cluster.start(node));
-            if let [_, second] = gone[..] {
-                let _ = insist(&cluster, |worker| async move { worker.forget(&name(second)).await }).await;
+            for node in gone {
+                forget(&cluster, node).await;
             }
         }
         late.iter().for_each(|&node| cluster.start(node));

@@ -1,5 +1,5 @@
 //! All machines but the coordinator's lose power as it commits, and clients read from that one, perhaps after a
-//! cancel that has failed. Then it dies too, the catalog is emptied, and the others come back.
+//! cancel that has failed. Then it dies too and is forgotten, the catalog is emptied, and the others come back.
 //! Nothing that a client was shown may be taken back.
 
 use std::{sync::Arc, time::Duration};
@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::start_machines;
 use crate::{
     checks::pauses,
+    clients::forget,
     cluster::Cluster,
     data::{Arriving, DAYS},
     long_after::lose_catalog,
@@ -60,5 +61,6 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     world.auditor.lock().may_have_forgotten = true;
     lose_catalog(world);
     others.iter().for_each(|&node| cluster.start(node));
+    in_time(&cluster, "the operator's command", forget(&cluster, lone)).await;
     in_time(&cluster, "the output", join(run.watch(), run.follow())).await;
 }

@@ -7,7 +7,9 @@ use futures::future::join;
 use tokio::time::sleep;
 
 use super::start_machines;
-use crate::{cluster::Cluster, data, long_after::lose_catalog, run::Run, scenario::in_time, workflows};
+use crate::{
+    clients::forget, cluster::Cluster, data, long_after::lose_catalog, run::Run, scenario::in_time, workflows,
+};
 
 pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
@@ -30,5 +32,9 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     cluster.cut_power(cluster.machine(lone));
     world.auditor.lock().may_have_forgotten = true;
     lose_catalog(world);
+    // One that has only just started may have an old disk, for all that a recovery can tell.
+    if !cluster.machines_that_lag().is_empty() {
+        in_time(&cluster, "the operator's command", forget(&cluster, lone)).await;
+    }
     in_time(&cluster, "the output", join(run.follow(), run.watch())).await;
 }

@@ -11,6 +11,8 @@ mod congestion;
 mod drained_coordinator;
 mod failed_fsync;
 mod flaky_witnesses;
+mod forgotten_witness;
+mod full_witness;
 mod half_cut_off;
 mod hasty_takeover;
 mod inherited_files;
@@ -18,14 +20,18 @@ mod kept_work;
 mod lagging_copies;
 mod last_witness;
 mod late_witnesses;
+mod leaping_clock;
 mod lone_reader;
 mod lone_submission;
+mod long_dead;
 mod old_records;
+mod old_witness;
 mod replaced_witnesses;
 mod restarted_gateway;
 mod restored_backup;
 mod reused_addresses;
 mod runaway_run;
+mod shifting_witnesses;
 mod silent_fleet;
 mod twin_drains;
 mod twin_submissions;
@@ -82,6 +88,12 @@ const STORIES: &[(&str, Story)] = &[
     ("bad_disk", |cluster, seed| bad_disk::story(cluster, seed).boxed()),
     ("twin_drains", |cluster, seed| twin_drains::story(cluster, seed).boxed()),
     ("lagging_copies", |cluster, seed| lagging_copies::story(cluster, seed).boxed()),
+    ("old_witness", |cluster, seed| old_witness::story(cluster, seed).boxed()),
+    ("shifting_witnesses", |cluster, seed| shifting_witnesses::story(cluster, seed).boxed()),
+    ("long_dead", |cluster, seed| long_dead::story(cluster, seed).boxed()),
+    ("full_witness", |cluster, seed| full_witness::story(cluster, seed).boxed()),
+    ("leaping_clock", |cluster, seed| leaping_clock::story(cluster, seed).boxed()),
+    ("forgotten_witness", |cluster, seed| forgotten_witness::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -1,0 +1,216 @@
+//! Who must be heard in a [recovery](crate::recovery).
+//!
+//! Of the two machines that have fsynced a change, one may since have gone back to an old disk, which nothing on that disk
+//! shows. So the word of a worker that has started from its disk does not excuse the absence of any other. That of a worker
+//! which has **caught up** does: its process has read everything from a catalog that could be believed, and has been
+//! running since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    copies::{DURABLE_COPIES, Member},
+    recovery::{Term, WitnessState},
+    standing::{Stage, Standings},
+};
+
+/// Who must be heard, and who has been.
+#[derive(Debug, Default)]
+pub struct Quorum {
+    /// By name. Of several listings the catalog's counts, as it has the newest address.
+    members: BTreeMap<String, Listing>,
+    /// All that the catalog and the witnesses have said.
+    standings: Standings,
+    /// See [`Term::excused`].
+    excused: BTreeSet<String>,
+    /// By name, whether it has caught up.
+    heard: BTreeMap<String, bool>,
+    /// Whether any witness has remembered who the others are.
+    has_recalled: bool,
+    /// The most workers that any has been told to expect.
+    expected: Option<usize>,
+    /// Those that have shown an empty disk, or have been declared gone.
+    without_data: BTreeSet<String>,
+}
+
+#[derive(Debug)]
+struct Listing {
+    member: Member,
+    is_recalled: bool,
+    has_empty_disk: bool,
+}
+
+impl Quorum {
+    /// Notes the members that the catalog lists, and what it says of them.
+    pub fn list(&mut self, members: &[Member], standings: &Standings, term: &Term) {
+        term.overlooked.iter().for_each(|member| self.listing(member).is_recalled = true);
+        members.iter().for_each(|member| self.listing(member).member = member.clone());
+        self.standings.merge(standings);
+        self.excused.clone_from(&term.excused);
+        self.without_data.extend(term.excused.iter().cloned());
+    }
+
+    /// Notes how many workers one of them has been told to expect.
+    pub fn expect(&mut self, workers: Option<usize>) {
+        self.expected = self.expected.max(workers);
+    }
+
+    /// Notes what a witness has on its disk.
+    pub fn recall(&mut self, name: &str, state: &WitnessState) {
+        state.members.iter().for_each(|member| self.listing(member).is_recalled = true);
+        self.standings.merge(&state.standings);
+        self.has_recalled |= state.is_enrolled;
+        self.without_data.extend((!state.is_enrolled).then(|| name.into()));
+        self.members.get_mut(name).into_iter().for_each(|listing| listing.has_empty_disk = !state.is_enrolled);
+    }
+
+    /// Notes an answer.
+    pub fn hear(&mut self, name: &str, has_caught_up: bool) {
+        self.heard.insert(name.into(), has_caught_up);
+    }
+
+    /// Begins another round, with the same members.
+    pub fn ask_again(&mut self) {
+        self.heard.clear();
+    }
+
+    /// Those that are to be asked in this round. A worker that has left may be back, and be the only one with a disk.
+    pub fn unheard(&self) -> impl Iterator<Item = &Member> {
+        let members = self.members.values().map(|listing| &listing.member);
+        members.filter(|member| (!member.gone || self.is_needed(member)) && !self.heard.contains_key(&member.name))
+    }
+
+    /// See [`Term::founders`].
+    pub fn founders(&self) -> BTreeSet<String> {
+        self.heard.keys().filter(|_| !self.has_recalled).cloned().collect()
+    }
+
+    /// The witnesses that have not answered in this round.
+    pub fn absent(&self) -> impl Iterator<Item = &Member> {
+        self.unheard().filter(|member| self.is_needed(member))
+    }
+
+    /// How many more workers must answer, though no one knows their names. Any of them may have the cluster's data. It is
+    /// `None` if no one has been told the number either.
+    pub fn unnamed(&self) -> Option<usize> {
+        if self.has_recalled { Some(0) } else { Some(self.expected?.saturating_sub(self.without_data.len())) }
+    }
+
+    /// Whether all witnesses have been heard, or all but one machine's if the others have caught up. One machine alone is
+    /// too few for that, as it may have missed a [new worker](is_known_enough).
+    pub fn is_reached(&self) -> bool {
+        let absent = BTreeSet::from_iter(self.absent().map(|member| &member.machine));
+        let may_have_witnessed = |listing: &&Listing| {
+            let is_new = listing.has_empty_disk && self.has_recalled && !listing.is_recalled;
+            self.is_needed(&listing.member) && !is_new
+        };
+        let others = self.members.values().filter(may_have_witnessed).map(|listing| &listing.member);
+        let others = Vec::from_iter(others.filter(|member| !absent.contains(&member.machine)));
+        let can_spare_one = others.iter().all(|member| self.heard.get(&member.name) == Some(&true))
+            && BTreeSet::from_iter(others.iter().map(|member| &member.machine)).len() >= DURABLE_COPIES;
+        self.unnamed() == Some(0) && absent.len() <= usize::from(can_spare_one)
+    }
+
+    /// What the catalog must have once it has recovered: every member, as gone if it is, and where each stands.
+    pub fn findings(&self) -> (Vec<Member>, Standings) {
+        let mut standings = self.standings.clone();
+        self.excused.iter().for_each(|name| standings.advance(name, Stage::Gone));
+        let is_gone = |name| standings.of(name).stage == Stage::Gone && !self.heard.contains_key(name);
+        let members = self.members.iter().map(|(name, it)| Member { gone: is_gone(name), ..it.member.clone() });
+        (members.collect(), standings)
+    }
+
+    fn is_needed(&self, member: &Member) -> bool {
+        self.standings.is_needed(&member.name) && !self.excused.contains(&member.name)
+    }
+
+    fn listing(&mut self, member: &Member) -> &mut Listing {
+        let new = || Listing { member: member.clone(), is_recalled: false, has_empty_disk: false };
+        self.members.entry(member.name.clone()).or_insert_with(new)
+    }
+}
+
+/// Whether every recovery will learn of a new worker, though fewer than two witnesses have it on their disks. These are
+/// all the other members that a recovery needs, with whether each is a witness, or `None` if it has not noted the new worker.
+///
+/// A recovery hears two machines or all, so one machine need not know, provided that a witness does.
+pub fn is_known_enough<'a>(answers: impl IntoIterator<Item = (&'a Member, Option<bool>)>) -> bool {
+    let (mut unaware, mut has_witness) = (BTreeSet::new(), false);
+    for (member, answer) in answers {
+        unaware.extend(answer.is_none().then_some(&member.machine));
+        has_witness |= answer == Some(true);
+    }
+    unaware.len() <= usize::from(has_witness)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{copies::tests::members, standing::Standing};
+
+    /// Each worker is on the machine with its letter. It has `c`aught up, has started from its `d`isk or from an `e`mpty
+    /// one, or is `-`.
+    fn quorum(machines: &str, answers: &str) -> Quorum {
+        let (members, mut quorum) = (members(machines), Quorum::default());
+        quorum.list(&members, &Standings::default(), &Term::default());
+        quorum.expect(Some(1));
+        for (member, answer) in members.iter().zip(answers.chars()).filter(|(_, answer)| *answer != '-') {
+            let state = WitnessState { is_enrolled: true, members: members.clone(), ..WitnessState::default() };
+            quorum.recall(&member.name, &if answer == 'e' { WitnessState::default() } else { state });
+            quorum.hear(&member.name, answer == 'c');
+        }
+        quorum
+    }
+
+    fn excuse(quorum: &mut Quorum, name: &str) {
+        quorum.list(&[], &Standings::default(), &Term { excused: [name.into()].into(), ..Term::default() });
+    }
+
+    #[test]
+    fn one_machine_may_be_absent_only_if_all_others_have_caught_up() {
+        for (machines, answers) in [("abc", "cc-"), ("abcc", "ccd-"), ("ab", "dd"), ("abc", "eed"), ("a", "e")] {
+            assert!(quorum(machines, answers).is_reached(), "{machines} {answers}");
+        }
+        for (machines, answers) in
+            [("abcd", "cc--"), ("abc", "ce-"), ("abcd", "ccd-"), ("ab", "c-"), ("ab", "e-"), ("aa", "c-")]
+        {
+            assert!(!quorum(machines, answers).is_reached(), "{machines} {answers}");
+        }
+    }
+
+    #[test]
+    fn empty_disks_found_a_cluster_only_if_they_are_all_that_is_expected() {
+        for (machines, answers, is_reached) in [("ab", "ee", false), ("abc", "eee", true), ("ab", "ed", true)] {
+            let mut quorum = quorum(machines, answers);
+            [Some(3), Some(2), None].into_iter().for_each(|workers| quorum.expect(workers));
+            assert_eq!(quorum.is_reached(), is_reached, "{answers}");
+            excuse(&mut quorum, "lost");
+            assert!(quorum.is_reached());
+        }
+    }
+
+    #[test]
+    fn a_witness_names_those_whom_the_catalog_has_forgotten() {
+        let (members, mut quorum) = (members("abc"), Quorum::default());
+        quorum.list(&members[..1], &Standings::default(), &Term::default());
+        quorum.recall("0", &WitnessState { is_enrolled: true, members: members.clone(), ..WitnessState::default() });
+        quorum.hear("0", false);
+        assert!(!quorum.is_reached());
+        excuse(&mut quorum, "1");
+        assert!(!quorum.is_reached());
+        quorum.hear("2", false);
+        assert!(quorum.is_reached());
+        assert_eq!(Vec::from_iter(quorum.findings().0.iter().map(|member| member.gone)), [false, true, false]);
+    }
+
+    #[test]
+    fn a_worker_is_needed_until_it_has_retired_and_again_once_it_has_returned() {
+        let (mut quorum, at) = (quorum("abcd", "ddd-"), |stage| Standing::default().at(stage));
+        let returned = at(Stage::Gone).as_witness();
+        for (standing, is_reached) in
+            [(at(Stage::Leaving), false), (at(Stage::Retired), true), (returned, false), (at(Stage::Gone), false)]
+        {
+            quorum.list(&[], &Standings::only("3", standing), &Term::default());
+            assert_eq!(quorum.is_reached(), is_reached, "{standing:?}");
+        }
+    }
+}

@@ -1,0 +1,104 @@
+# The catalog is believed only on evidence
+
+**Problem.** [The earlier rule](a-catalog-that-forgets.md#the-rule) believed a restarted catalog once all machines but one had
+been heard. That was too little, because one of them may have come back with an old disk (L11). It was also too much, because
+machines that had died long ago counted for ever (H13), or counted again after a restore (H15). And it let a clock decide that a
+run had been deleted (L16).
+
+## The rule
+
+> A change is acknowledged once two *witnesses* on different machines have fsynced it. A catalog that has started from its disks
+> is believed once, of any two witnesses, both have been heard, or one that cannot have lost anything.
+
+Three kinds of evidence go into it. Timers only decide when something is tried.
+
+**A running process is not an old disk** (`protocol/src/quorum.rs`). A worker has *caught up* once its process has read every
+record, revocation and member from a catalog that was believed. Whatever it witnessed in an earlier life was in that catalog, and
+whatever it has witnessed since is in its memory. So one machine may be absent if all the others have caught up. If any of them
+has only started from its disk, everyone must be heard.
+
+**A witness is struck off once its records have been copied** (`protocol/src/standing.rs`, `cluster/src/retirement.rs`). Each
+worker has a *standing*, which only ever rises: witness, leaving, retired or gone, and then witness in the next turn. The
+standings are in the catalog and on the witnesses' disks, and any two lists are merged by taking the greater. To retire a worker:
+
+1. It is marked as leaving, and that is acknowledged like any change. Its fsyncs no longer count.
+2. The members, the revocations and every record are read from the catalog, and each is put on two witnesses that do count.
+3. It is marked as retired. From then on no recovery waits for it.
+
+A drain takes the same steps. A worker is retired when it has been silent for 30 s, provided that three other machines answer.
+`baton forget` goes straight to the last step, on the operator's word. A worker that returns enrols as a new one does.
+
+**An acknowledgement ends with a read of the catalog** (`cluster/src/attest.rs`). The change is in the catalog first, then two
+witnesses fsync it, and then the standings are read. It counts only if the catalog has not restarted meanwhile, and both
+witnesses still have the standing under which they enrolled.
+
+## Why it is safe
+
+Assume that, of the two machines that have a change, at least one keeps it, and that no operator forgets that one.
+
+1. *Every acknowledged change is on two machines that are witnesses or are leaving.* That is so when it is acknowledged. Suppose
+   that one of them is retired later. The mark of step 1 came after the acknowledgement's last read, and so after the change was
+   in the catalog. Step 2 came later still, and so copied the change or a newer one.
+2. *A recovery never misses the mark of step 1,* if step 3 was ever reached, because that mark was acknowledged. So a worker does
+   not count again in that turn, and its retirement may turn up on any disk at any later time without harm.
+3. *A recovery knows every witness.* An enrolment is a change like any other. Take the earliest that the recovery does not know
+   of. It is on two machines whose enrolments it does know of. If it takes one of them for retired, then whoever said so has also
+   given it the members of that time, as standings never travel without them. Otherwise it hears them, by the next point.
+4. *A recovery finds every acknowledged change.* It hears both machines, and one has the change. Or it hears one that has caught
+   up, and that one has it. A change that is under way is not acknowledged after a restart, because of the last read. So no
+   promise has to survive on a disk, where an old disk could take it back.
+
+## What cannot be had
+
+**A power cut with one machine dead must wait.** A catalog and a worker that were restored from one backup look, to the last
+bit, like those of a fleet that lost power at the moment of the backup. Only the absent machine can tell the two apart.
+
+**Retiring a machine costs the fleet one of its pairs.** If a recovery may do without a machine, then that machine and one other
+cannot be allowed to acknowledge anything before a second witness knows of its return. That is why no one is retired unless three
+witnesses remain: the one that returns still finds two after a further failure. So a fleet of three retires no one, and a machine
+that it has lost should be replaced or forgotten.
+
+**A machine that joins a lone survivor of two is known to one disk.** A fleet of two goes on when a new machine takes the place
+of a dead one, as it always has. Until the dead one is back or a third has joined, only the survivor has the newcomer's name. If
+the survivor's disk and the catalog then both go back to before the join, and the dead machine returns while the newcomer is
+away, the recovery does not know whom to wait for. Closing that would make every such replacement wait for an operator.
+
+## When the assumption has failed
+
+A forgotten witness may return with an order that the catalog had lost. Its record is superseded, but the order is then carried
+out on the newer record, unless the run has had another order in a later term (`cluster/src/late_orders.rs`).
+
+## Tombstones stay
+
+Tombstones used to go behind a horizon, after 30 to 45 days. A run that was older, and that the catalog lacked, counted as deleted.
+But then a disk with a live record and a catalog without it look the same whether the run was deleted or lost, and any rule must
+either erase a live run or bring back a deleted one. The horizon did both. It is gone, and a tombstone stays for good.
+
+## What it costs
+
+- After a power cut, a machine that was up before it and does not come back must be forgotten by an operator. So must one that
+  died in the 30 s before. In a fleet of over 64 workers none counts as caught up, as each would have to read every record in a
+  recovery, so there that holds for any restart of the catalog.
+- A retired machine that returns to find only one of three or more witnesses up does not count until a second is back.
+- One more read of the catalog for each acknowledged change, and one a second for each worker, or 50 a second for a large fleet.
+  A commit does not wait for it, but its readers do. We have not timed that.
+- Each deleted run keeps its record and its watermark in the catalog, and its record on the witnesses' disks. Workers read them
+  whenever they list the runs, as they do those of finished runs. The spare copies of a submission that was never accepted stay too.
+- The witnesses' files and the messages between workers have changed.
+
+## How it is tested
+
+These stories are in `crates/sim/tests/stories.rs`. We ran ten seeds of each with the code from before this rule too.
+
+| story | what it does | failed before |
+| --- | --- | --- |
+| `old_witness` | an old disk and an old catalog, against a pause, a cancel, a delete and a revocation | 10 of 10 |
+| `shifting_witnesses` | the same at random, while machines retire and return | none |
+| `long_dead` | machines die, are forgotten or are drained, and then the catalog restarts or is restored | 8 of 10 |
+| `full_witness` | two machines are replaced, and the third disk is full | 10 of 10 |
+| `leaping_clock` | months pass while a run's witnesses are away | 10 of 10 |
+| `old_records` | an old disk or an old catalog, months after a delete | 6 of 10 |
+
+The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
+(`late_witnesses`, `lone_reader` and `lone_submission`). An operator now forgets that machine in them, so their recoveries hear
+just the machines that they heard before, and all their checks are the same.
