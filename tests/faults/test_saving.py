@@ -61,6 +61,7 @@ def test_a_saved_version_outlives_any_one_machine(lost, tmp_path):
         kill(fleet.nodes)
         forget_batches(run, 7)
         start(fleet.others(fleet.machine(lost)))
+        fleet.command("forget", *(worker.name for worker in fleet.machine(lost)))
         run.finish()
 
 

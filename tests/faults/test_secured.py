@@ -62,5 +62,6 @@ def test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it(claims, t
         kill(fleet.nodes)
         member.wipe()
         start([member, *others])
+        assert command(admin, others, "forget", taker.name).returncode == 0
         submitted = command(eve, others, "submit", HERE / "witness.yaml", "--data", claims)
         assert "revoked" in submitted.stderr, submitted

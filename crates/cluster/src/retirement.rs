@@ -20,6 +20,8 @@ use crate::{Registry, Reply, Request};
 const PAUSE: Duration = Duration::from_secs(2);
 /// A worker that is only being restarted is back sooner.
 const LONG_SILENCE: Duration = Duration::from_secs(30);
+/// A longer row of silent workers is retired in several steps.
+const MAX_WATCHED: usize = 32;
 const COPIED_AT_ONCE: usize = 16;
 
 pub(crate) async fn run(registry: Arc<Registry>) {
@@ -48,7 +50,7 @@ async fn silent_successors(registry: &Registry) -> Vec<String> {
     let standings = registry.witness.state.peek(|state| state.standings.clone()).await;
     let (before, after) = members.split_at(members.partition_point(|member| member.name <= fleet.me.name));
     let mut silent = Vec::new();
-    for member in after.iter().chain(before).filter(|member| standings.is_needed(&member.name)) {
+    for member in after.iter().chain(before).filter(|member| standings.is_needed(&member.name)).take(MAX_WATCHED) {
         if member.name == fleet.me.name || matches!(fleet.call(member, &Request::Ping).await, Ok(Reply::Alive { .. })) {
             break;
         }
