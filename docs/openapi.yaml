@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Baton
-  version: "3"
+  version: "4"
   description: |
     Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
     again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this

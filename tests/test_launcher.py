@@ -124,6 +124,12 @@ def test_a_fleet_started_by_hand(tmp_path):
     assert [json.loads(line) for line in (tmp_path / "own/trace.jsonl").read_text().splitlines()]
 
 
+def heed_signals():
+    """As in a terminal. A child inherits the signals that are ignored, as under `nohup` or in a script's background."""
+    for number in (signal.SIGHUP, signal.SIGINT):
+        signal.signal(number, signal.SIG_DFL)
+
+
 class HeldRun:
     """`baton run` on workers of its own, held at version 4 until `go_on`."""
 
@@ -135,7 +141,7 @@ class HeldRun:
         (self.data / "days/5/_SUCCESS").unlink()
         self.processes = Processes(TMPDIR=str(self.scratch))
         command = [BATON, "run", workflow, "--data", self.data, "--out", self.got, "--workers", str(workers)]
-        self.parent = subprocess.Popen(command, env=self.processes.env, start_new_session=True)
+        self.parent = subprocess.Popen(command, env=self.processes.env, start_new_session=True, preexec_fn=heed_signals)
         wait_for("version 4", lambda: self.parent.poll() is not None or any(self.got.glob("[!.]*/*/*04.parquet")))
 
     def go_on(self):

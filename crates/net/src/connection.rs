@@ -49,8 +49,6 @@ struct Owed {
     calls_made: u64,
     /// Whether a socket is being dialled.
     welcome: bool,
-    /// Whether the peer's machine has closed the last socket.
-    was_closed: bool,
     read_bytes: u64,
     is_watched: bool,
     /// Whether something that was owed has come since the last tick.
@@ -123,17 +121,13 @@ impl Connection {
     }
 
     /// A socket is about to be dialled.
-    pub fn await_welcome(&self, was_closed: bool) {
-        let mut owed = self.owed.lock();
-        (owed.welcome, owed.was_closed) = (true, was_closed);
-        drop(owed);
+    pub fn await_welcome(&self) {
+        self.owed.lock().welcome = true;
         self.begin_waiting();
     }
 
     pub fn take_welcome(&self, offset: u64) -> Result<(), Cause> {
-        let mut owed = self.owed.lock();
-        (owed.welcome, owed.was_closed) = (false, false);
-        drop(owed);
+        self.owed.lock().welcome = false;
         self.take_ack(offset)
     }
 
@@ -201,10 +195,9 @@ impl Connection {
         self.redial.notified().await;
     }
 
-    /// The peer has failed. If its sockets were closed first, its process has died, and another holds its port open.
+    /// The peer has failed. A socket that was closed first does not show that it has died: a firewall may have done that.
     pub fn give_up(&self) {
-        let was_closed = self.owed.lock().was_closed;
-        self.fail(if was_closed { Cause::Gone } else { Cause::Silent });
+        self.fail(Cause::Silent);
     }
 
     /// Breaks the connection. The first cause is the one that is kept.

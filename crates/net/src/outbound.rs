@@ -54,9 +54,9 @@ pub(crate) async fn carry(node: &Node, connection: &Connection) -> Cause {
     let (to, from) = (connection.peer.to_string(), node.identity.id.to_string());
     let mut hello =
         Hello { to, from, cluster: Vec::new(), connection: node.host.runtime.random(), attempt: 0, resumes_at: None };
-    let (mut reader, mut was_closed, mut short_lives) = (Reader::default(), false, 0);
+    let (mut reader, mut short_lives) = (Reader::default(), 0);
     loop {
-        connection.await_welcome(was_closed);
+        connection.await_welcome();
         if short_lives >= PROMPT_ATTEMPTS {
             sleep(TICK).await;
         }
@@ -66,13 +66,10 @@ pub(crate) async fn carry(node: &Node, connection: &Connection) -> Cause {
             Err(end) = carry_on_one_socket(node, connection, &mut hello, &mut reader) => end,
             () = connection.told_to_redial() => End::Stuck,
         };
-        was_closed = match end {
+        match end {
             End::Fatal(cause) => return cause,
-            End::Closed => true,
-            End::Stuck => false,
-        };
-        if !was_closed {
-            tracing::info!(peer = hello.to, "a connection is stuck, and is dialled again");
+            End::Closed => {}
+            End::Stuck => tracing::info!(peer = hello.to, "a connection is stuck, and is dialled again"),
         }
         short_lives = if dialled_at.elapsed() < SHORT_LIFE { short_lives + 1 } else { 0 };
         hello.attempt += 1;

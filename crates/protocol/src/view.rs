@@ -18,7 +18,7 @@ pub const API_HEADER: &str = "baton-api";
 
 /// Goes up with any change to a [`Page`] or to the wire form of rows, whose encodings have no room for either side to
 /// be newer, and when a path or a field is renamed.
-pub const API_VERSION: &str = "3";
+pub const API_VERSION: &str = "4";
 
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,20 @@ async fn a_peer_that_answers_only_probes_is_given_up_at_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_peer_that_freezes_as_its_socket_breaks_is_not_called_dead() {
+    let (wires, a, _b) = pair();
+    let link = a.peers.link("b");
+    sleep(MINUTE).await;
+    wires.conditions.lock().close_every = Some(1);
+    wires.conditions.lock().packet_time = Duration::from_millis(10);
+    link.send(0, &["first".into()]);
+    sleep(Duration::from_millis(5)).await;
+    wires.conditions.lock().hold_forward = true;
+    assert_eq!(link.broken().await.cause, Cause::Silent);
+    assert!(wires.conditions.lock().sockets > 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_process_at_the_address_is_not_sent_the_old_ones_requests() {
     let (wires, a, b) = pair();
     let restart = async {
