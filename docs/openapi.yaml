@@ -293,11 +293,12 @@ components:
         version: {type: string, description: Baton's release.}
     Caller:
       type: object
-      required: [name, admin, groups]
+      required: [name, admin, groups, now_ms]
       properties:
         name: {type: [string, "null"], description: Null if the cluster is not secured.}
         admin: {type: boolean}
         groups: {type: array, items: {type: string}}
+        now_ms: {type: integer, description: "The worker's time of day, in milliseconds since 1970."}
     Revoke:
       type: object
       required: [name, up_to_ms]

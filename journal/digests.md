@@ -30,6 +30,7 @@ input of 1 TiB, and blocks begin to grow at 16 GiB and not at 32.
 | --- | --- | --- |
 | `net`: frames and the hello; `columns/wire` | XXH3 | They are checksums against accidents. Only the fleet writes these bytes, and TLS keeps others out. |
 | `catalog`: entries in etcd, and etcd's own files | CRC-32C, FNV | Likewise. etcd has chosen those of its files. |
+| `client`: the notes in an output folder | CRC-32C | It finds damage. Whoever can forge a note could compute any digest of it too. |
 | `columns/hash.rs`, `row_hash.rs`, `operators/keys/bytes.rs` | XXH3, and mixing of integers | They choose a slot or a shard, and keys are then compared. |
 | `columns/eval/dag.rs` | SipHash with a fixed key | The expression is compared too. |
 | `inputs/digests.rs` | XXH3 | It chooses which worker reads a file. |

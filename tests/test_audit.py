@@ -51,6 +51,17 @@ def test_a_submission_is_audited_before_it_is_even_checked(secured):
     assert "Claimant" not in secured.logs() and secured.logs().replace("\n", "").isprintable()
 
 
+def test_no_spelling_hides_what_was_asked_for(secured):
+    eve = secured.token("eve")
+    secured.request("GET", "/v1/runs/%78/page?fr%6Fm=%31&sink%73=true&%6Bey=987654321", eve)
+    assert audited(secured, message="read", path="/v1/runs/x/page", query="from=1&sinks=true")
+    assert "987654321" not in secured.logs()
+    padded = secured.request("GET", f"/v1/runs/x/page?from={'0' * 300}1&sinks=true", eve)
+    assert padded.json == {"invalid": "the query is too long"}
+    secured.request("POST", "/v1/runs", eve, {"id": "x", "workflow": "", "data": f"{secured.data}{'/.' * 300}/siu"})
+    assert audited(secured, message="change", data=f"{secured.data}/siu")
+
+
 def test_reads_orders_and_failed_sign_ins(secured):
     ann, bob = secured.analyst("ann"), secured.analyst("bob")
     run = FedRun(ann, secured.data / "run")

@@ -17,6 +17,8 @@ MAY_USE_A_WEAK_HASH = {
     "columns/src/wire/encode.rs",
     "net/src/frame.rs",
     "net/src/hello.rs",
+    # A checksum against accidents in an output folder, which is not trusted any further for it.
+    "client/src/output/notes.rs",
     # Hash tables and shards, where the values are then compared.
     "columns/src/eval/dag.rs",
     "columns/src/hash.rs",

@@ -107,8 +107,6 @@ def test_no_route_shows_an_outsider_anything_of_the_run(fleet):
                 answer = fleet.request(method, path, token, worker=worker)
                 if "{id}" not in template:
                     assert run.id.encode() not in answer.content, path
-                elif path.endswith("/role"):
-                    assert answer.json == "none"
                 else:
                     assert answer.status == 403 and "restricted" in answer.json["forbidden"], path
             if method == "GET":
@@ -165,6 +163,38 @@ def test_old_runs_follow_new_restrictions_and_revoked_groups(tmp_path):
         # A restriction that has gone missing opens no run that was submitted under it.
         restart(f"{cluster.data}/siu2=siu")
         assert readers("after") == [False, False] and cluster.status("after")["owner"] == "ann"
+
+
+def test_old_runs_follow_a_restriction_of_where_their_links_led(tmp_path):
+    """The links are gone by then, so only what was noted when they were read can tell."""
+    with make_cluster(tmp_path) as cluster:
+        bob, links = cluster.token("bob"), cluster.data / "links"
+        (links / "mixed").mkdir(parents=True)
+        targets = {"root": "../siu", "folder": "../siu/t", "mixed/a.csv": "../../siu/t/a.csv", "open": "../siu2/t"}
+        # The folder of this file holds the restricted one.
+        shutil.copy(cluster.data / "open/t/a.csv", cluster.data)
+        for name, target in (targets | {"a.csv": "../a.csv"}).items():
+            (links / name).symlink_to(target)
+        inputs = {"root": "root/t/", "folder": "folder/", "file": "mixed/", "open": "open/", "beside": "a.csv"}
+        for run, path in inputs.items():
+            assert submit(cluster, bob, links, path, id=run).status == 200
+            cluster.wait_for_phase(run, "finished")
+        stream = FedRun(cluster, cluster.data / "stream")
+        batch = stream.folder / "held-back/3"
+        batch.symlink_to(shutil.move(batch, cluster.data / "siu/batch"))
+        stream.finish()
+        baton("down", "--dir", cluster.folder)
+        shutil.rmtree(links)
+        (stream.batches / "3").unlink()
+        restriction = f"{cluster.data}/siu=siu"
+        baton("up", "--dir", cluster.folder, "--restrict-data", restriction, env=cluster.processes.env)
+
+        def readable(token):
+            runs = [*inputs, stream.id]
+            return [run for run in runs if cluster.request("GET", f"/v1/runs/{run}/state", token).status != 403]
+
+        assert readable(bob) == ["open", "beside"]
+        assert readable(cluster.token("ann", "--groups", "siu")) == [*inputs, stream.id]
 
 
 def test_a_prefix_in_s3(tmp_path):

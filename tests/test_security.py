@@ -8,6 +8,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,6 +16,8 @@ import pytest
 
 from harness import BATON, Cluster, Processes, baton, wait_for
 from harness.feed import FedRun
+from harness.other_host import on_host
+from harness.s3 import S3, Proxy
 from harness.secured import SecuredCluster, request
 
 
@@ -66,7 +69,8 @@ def test_only_an_admin_drains_and_revokes(secured):
     assert "only an admin may drain" in refusal(ann.command("drain", "worker-0", check=False))
     assert "only an admin may declare" in refusal(ann.command("forget", "worker-0", check=False))
     assert "only an admin may revoke" in refusal(ann.command("revoke", "admin", check=False))
-    assert secured.request("GET", "/v1/whoami", ann.token).json == {"name": "ann", "admin": False, "groups": []}
+    caller = secured.request("GET", "/v1/whoami", ann.token).json
+    assert caller == {"name": "ann", "admin": False, "groups": [], "now_ms": caller["now_ms"]}
 
 
 def test_bad_tokens(secured, stranger):
@@ -106,6 +110,43 @@ def test_a_revoked_token_stays_so_though_the_catalog_loses_its_disk(tmp_path):
         wait_for("the news", lambda: cluster.request("GET", "/v1/runs", ann.token, worker=1).status == 401, timeout=30)
         bob.command("status")
         cluster.analyst("ann").command("status")
+
+
+def test_a_submission_that_waits_is_neither_carried_out_nor_answered_after_a_revocation(tmp_path):
+    """The submissions are held while their input is listed. The second has an error, which would name a column."""
+    (tmp_path / "t").mkdir()
+    (tmp_path / "t/a.csv").write_text("amount\n1\n")
+    held, is_revoked = set(), threading.Event()
+
+    def hold(_, path):
+        held.update(name for name in ("sound", "faulty") if name in path)
+        is_revoked.wait()
+
+    with S3() as s3, Proxy(s3) as proxy, ThreadPoolExecutor() as pool:
+        bucket = s3.new_bucket()
+        with SecuredCluster(tmp_path, 2, more_roots=[f"s3://{bucket}"], threads=4, **proxy.environment) as cluster:
+            eve, answers, proxy.fault = cluster.token("eve"), [], hold
+            for name, column in ("sound", "amount"), ("faulty", "amont"):
+                s3.upload(tmp_path / "t", bucket, name)
+                workflow = f"inputs: {{t: {name}/}}\nloop: {{iterations: 1}}\nsteps: {{s: SELECT {column} FROM t}}"
+                body = {"id": name, "workflow": workflow, "data": f"s3://{bucket}"}
+                answers.append(pool.submit(cluster.request, "POST", "/v1/runs", eve, body))
+            try:
+                wait_for("both listings", lambda: len(held) == 2)
+                cluster.command("revoke", "eve")
+                time.sleep(1)
+            finally:
+                is_revoked.set()
+            assert [answer.result().status for answer in answers] == [401, 401]
+            assert cluster.request("GET", "/v1/runs", cluster.token("ann")).json == []
+
+
+def test_an_admin_whose_clock_is_slow_revokes_the_newest_token_too(secured, cache):
+    admin, token = secured.analyst("root", "--admin"), secured.token("sly")
+    admin.env |= on_host(cache, "laptop", -120)
+    admin.command("revoke", "sly")
+    assert secured.request("DELETE", "/v1/runs/x", token).status == 401
+    assert secured.request("GET", "/v1/runs", secured.token("sly")).status == 200
 
 
 def test_a_follower_is_cut_off_when_its_token_is_revoked(secured, folder):

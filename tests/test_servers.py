@@ -1,10 +1,14 @@
 """Floods and web pages get nowhere at any port, and a node's files are its user's alone. See docs/security.md."""
 
+import contextlib
+import http.client
 import os
+import ssl
 import stat
 
 import pytest
 
+from faults.fleet import Fleet
 from harness import Cluster, wait_for
 from harness.feed import FedRun
 from harness.flood import flood, open_files, resident_mib
@@ -89,15 +93,41 @@ def test_a_web_page_neither_writes_nor_reads_the_embedded_catalog(tmp_path):
         run.finish()
 
 
+def test_a_head_has_at_most_32_kib(tmp_path):
+    with Cluster(tmp_path, 2) as cluster:
+        address = cluster.nodes("worker")[0]["address"]
+        answers = [request(address, "GET", "/health", headers={"X": "x" * size}) for size in (32_000, 32_768)]
+        assert [answer.status for answer in answers] == [200, 431]
+
+
 def test_a_web_page_does_not_read_an_open_etcd(tmp_path):
-    with Cluster(tmp_path, 2, "--etcd", 1) as cluster:
-        address = cluster.nodes("catalog")[0]["address"]
+    """It is started by hand, without --refuse-browsers."""
+    with Fleet(tmp_path, 2, members=1) as fleet:
 
         def ask(**headers):
-            return request(address, "POST", "/v3/kv/range", body={"key": "AA=="}, headers=headers)
+            return request(fleet.members[0].address, "POST", "/v3/kv/range", body={"key": "AA=="}, headers=headers)
 
         assert (ask().status, ask(Host="rebound.example").status) == (200, 421)
         assert "Access-Control-Allow-Origin" not in ask(Origin="http://other.example").headers
+
+
+def test_a_web_page_gets_nowhere_at_the_etcd_of_a_local_cluster(tmp_path):
+    with Cluster(tmp_path, 2, "--etcd", 3) as cluster:
+        run = FedRun(cluster, tmp_path / "run")
+        for member in cluster.nodes("catalog"):
+            host, port = member["address"].split(":")
+            for name in (host, "localhost", "rebound.example"):
+                headers = {"Host": f"{name}:{port}", "Origin": "http://other.example", "Content-Type": "text/plain"}
+                for call in ("kv/range", "kv/put", "kv/deleterange", "cluster/member/add", "maintenance/alarm"):
+                    body = b'{"key": "AA==", "range_end": "AA=="}'
+                    assert request(member["address"], "POST", f"/v3/{call}", body=body, headers=headers).status == 421
+            # With this a page would learn the ids that Raft's messages need.
+            peers = f"{host}:{int(port) + 1}"
+            with contextlib.suppress(ConnectionError, http.client.BadStatusLine):
+                assert request(peers, "GET", "/members").status == 400
+            with pytest.raises(ssl.SSLCertVerificationError):
+                http.client.HTTPSConnection(peers).connect()
+        run.finish()
 
 
 @pytest.mark.parametrize("kind", ["secured", "insecure"])

@@ -6,8 +6,10 @@ log still has every value that was ever written, so searching its disk finds a l
 
 import json
 import re
+import struct
 import urllib.request
 
+import duckdb
 import pytest
 import yaml
 
@@ -186,10 +188,28 @@ def test_a_long_name_is_cut_and_a_long_owner_refused(fleet, tmp_path):
     assert refused.returncode and "at most 128 bytes" in refused.stderr
 
 
+def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fleet, tmp_path):
+    def varint(number):
+        return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+    least, greatest = 555_444_333_222, 987_654_321_123
+    rows = f"VALUES (1, {least}, 0), (2, {greatest}, {greatest})"
+    duckdb.sql(f"COPY (FROM ({rows}) AS t(id, ssn, from_zero)) TO '{tmp_path}/t.parquet'")
+    workflow = write(tmp_path, inputs={"claims": "t.parquet"}, **query("SELECT count(id) AS n FROM claims"))
+    fleet.wait_for_phase(fleet.submit(workflow, tmp_path), "finished")
+    disk = catalog_disk(fleet)
+    assert b"from_zero" in disk
+    for value in (least, greatest, greatest + 1):
+        for spelling in (varint(value), varint(2 * value), struct.pack("<q", value), b"%d" % value):
+            assert spelling not in disk, value
+
+
 def test_a_full_catalog_pauses_a_run_with_the_reason(tmp_path):
     def etcd(method, **request):
         url = f"http://{own.nodes('catalog')[0]['address']}/v3/maintenance/{method}"
-        return json.load(urllib.request.urlopen(url, json.dumps(request).encode()))
+        return json.load(urllib.request.urlopen(urllib.request.Request(url, json.dumps(request).encode(), host)))
+
+    host = {"Host": "[baton]"}
 
     with Cluster(tmp_path / "cluster", 3, "--etcd", 1) as own:
         run = FedRun(own, tmp_path)

@@ -7,8 +7,6 @@ folder of its own, where `mount` is a symbolic link that the test can point else
 import mmap
 import os
 import shutil
-import subprocess
-from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -17,8 +15,8 @@ import pytest
 import oracle
 from harness import Case, wait_for
 from harness.client import Client
-from harness.data import made_once
 from harness.feed import FedRun
+from harness.other_host import on_host
 
 from . import trace
 from .fleet import Fleet, kill, start
@@ -142,16 +140,6 @@ def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
                 worker.start()
                 trial.outlast()
                 mount(worker, claims)
-
-
-def on_host(cache, name, clock_ahead_s=0):
-    def compile_into(folder):
-        folder.mkdir()
-        source = Path(__file__).with_name("other_host.c")
-        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "other_host.so"], check=True)
-
-    library = made_once(cache / "other-host", compile_into) / "other_host.so"
-    return {"LD_PRELOAD": str(library), "FAKE_HOST_NAME": name, "FAKE_CLOCK_AHEAD_S": str(clock_ahead_s)}
 
 
 @pytest.mark.parametrize("how", ["swapped_folder", "fast_clock", "kept_time", "removed"])

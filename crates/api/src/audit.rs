@@ -157,6 +157,14 @@ impl Audit {
 }
 
 impl Event {
+    /// Refuses a request whose line does not show all of its query, as zeros before a number could hide what follows.
+    pub fn must_be_shown_whole(&self) -> Result<(), Refusal> {
+        match &self.details.query {
+            Some(query) if query.len() > MAX_FIELD_BYTES => Err(Refusal::Invalid("the query is too long".into())),
+            _ => Ok(()),
+        }
+    }
+
     /// Writes a second line for a request that has had its first.
     pub fn record_outcome(&self, status: u16) {
         self.write(Some(status));

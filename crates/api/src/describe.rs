@@ -1,12 +1,16 @@
 //! What the audit log is told of a request.
 
-use std::net::SocketAddr;
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use axum::{
-    extract::MatchedPath,
-    http::{Method, request::Parts},
+    extract::{MatchedPath, Query},
+    http::{Method, Uri, request::Parts},
 };
 use baton_protocol::{Digest, view::Submit};
+use percent_encoding::percent_decode_str;
 
 use crate::audit::{Details, Event, Kind};
 
@@ -32,10 +36,17 @@ pub(crate) fn event(head: &Parts, from: SocketAddr) -> Event {
         Method::GET | Method::HEAD => Kind::Read,
         _ => Kind::Change,
     };
-    let is_shown = |pair: &&str| pair.split_once('=').is_some_and(|(name, _)| SHOWN.contains(&name));
-    let query = Vec::from_iter(head.uri.query().unwrap_or_default().split('&').filter(is_shown)).join("&");
-    let details = Details { query: Some(query).filter(|query| !query.is_empty()), ..Details::default() };
-    Event { kind, by: None, from, method: head.method.to_string(), path: head.uri.path().into(), details }
+    let details = Details { query: shown_query(&head.uri), ..Details::default() };
+    let path = percent_decode_str(head.uri.path()).decode_utf8_lossy().into();
+    Event { kind, by: None, from, method: head.method.to_string(), path, details }
+}
+
+/// Decoded by the very code that decodes it for the routes, so that no spelling is served and not shown.
+fn shown_query(uri: &Uri) -> Option<String> {
+    let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri).ok()?;
+    let shown = pairs.iter().filter(|(name, _)| SHOWN.contains(&name.as_str()));
+    let query = Vec::from_iter(shown.map(|(name, value)| format!("{name}={value}"))).join("&");
+    Some(query).filter(|query| !query.is_empty())
 }
 
 /// Adds what a submission's body tells. The workflow's text may quote claims, so only its digest is given.
@@ -45,10 +56,16 @@ pub(crate) fn add_body(details: &mut Details, head: &Parts, body: &[u8]) {
         && let Ok(Submit { id, data, workflow, .. }) = serde_json::from_slice(body)
     {
         details.workflow = Some(format!("{} bytes, {}", workflow.len(), Digest::of(workflow.as_bytes())));
-        (details.run, details.data) = (Some(id), Some(data));
+        (details.run, details.data) = (Some(id), Some(without_padding(data)));
     }
 }
 
-fn route(head: &Parts) -> &str {
+/// A field is cut short, so `/./././` must not push the name of a folder out of it.
+fn without_padding(data: String) -> String {
+    if data.starts_with('/') { PathBuf::from_iter(Path::new(&data)).to_string_lossy().into() } else { data }
+}
+
+/// The pattern that the request has matched.
+pub(crate) fn route(head: &Parts) -> &str {
     head.extensions.get().map_or("", MatchedPath::as_str)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::{
     body::to_bytes,
     extract::{Request, State},
-    http::{HeaderMap, header},
+    http::{HeaderMap, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -18,7 +18,8 @@ use baton_protocol::{
     access::{Clearance, Restrictions},
     view::Refusal,
 };
-use baton_security::{Bearer, Credentials};
+use baton_security::{Bearer, Credentials, now_ms};
+use futures::FutureExt;
 
 use crate::{
     answer::{Answer, Refused},
@@ -27,6 +28,9 @@ use crate::{
     in_progress::InProgress,
     revoked::Revoked,
 };
+
+const FORGET: &str = "/v1/workers/{name}/forget";
+const REVOKE: &str = "/v1/tokens/revoke";
 
 /// What a secured worker needs to judge tokens.
 pub struct Guard {
@@ -86,21 +90,42 @@ impl Guard {
         self.credentials.verify(token.trim()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))
     }
 
+    /// Refuses a change unless the token still counts, by every revocation that has been acknowledged.
+    async fn allow_change(&self, bearer: &Bearer, route: &str) -> Result<(), Refusal> {
+        let refreshed = self.revoked.refresh().await;
+        self.revoked.check(bearer)?;
+        bearer.check_expiry(now_ms()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))?;
+        if needs_fresh_list(route) { refreshed } else { Ok(()) }
+    }
+
     /// Serves a request, unless the newest list of revocations has its token.
-    async fn serve(&self, bearer: &Bearer, kind: Kind, request: Request, next: Next) -> Result<Response, Refusal> {
+    async fn serve(
+        &self,
+        bearer: &Bearer,
+        (kind, route): (Kind, &str),
+        request: Request,
+        next: Next,
+    ) -> Result<Response, Refusal> {
         if kind == Kind::Change {
-            let refreshed = self.revoked.refresh().await;
-            // The list is not certain until the catalog has recovered, and that may be waiting for this very request.
-            if !request.uri().path().ends_with("/forget") {
-                refreshed?;
+            self.allow_change(bearer, route).await?;
+            let response = next.run(request).await;
+            // These answers tell nothing of any run, and admins may revoke their own tokens.
+            if response.status() != StatusCode::SERVICE_UNAVAILABLE && ![FORGET, REVOKE].contains(&route) {
+                // A change that has been made is not refused for want of a fresh list.
+                let _ = self.revoked.refresh_if_stale().await;
+                self.revoked.check(bearer)?;
             }
-            self.revoked.check(bearer)?;
-            return Ok(next.run(request).await);
+            return Ok(response);
         }
         let answer = with_fresh_list(next.run(request), || self.revoked.refresh_if_stale()).await;
         self.revoked.check(bearer)?;
         answer
     }
+}
+
+/// The list is not certain until the catalog has recovered, and that may be waiting for a worker to be forgotten.
+fn needs_fresh_list(route: &str) -> bool {
+    route != FORGET
 }
 
 /// Marks a response that took nothing from the catalog, and has no rows or state.
@@ -138,10 +163,15 @@ impl Gate {
         Ok(Caller(Some(bearer)))
     }
 
-    fn worker_for(&self, caller: &Caller) -> Worker {
-        let restrictions = self.guard.as_ref().map(|guard| guard.restrictions.clone()).unwrap_or_default();
+    fn worker_for(&self, caller: &Caller, route: &Arc<str>) -> Worker {
+        let Some((guard, bearer)) = self.guard.clone().zip(caller.0.clone()) else { return self.worker.clone() };
         let groups = caller.confined_to().map(|_| caller.groups().into());
-        self.worker.with_clearance(Clearance { restrictions, groups })
+        let (clearance, route) = (Clearance { restrictions: guard.restrictions.clone(), groups }, route.clone());
+        let permission = move || {
+            let (guard, bearer, route) = (guard.clone(), bearer.clone(), route.clone());
+            async move { guard.allow_change(&bearer, &route).await }.boxed()
+        };
+        self.worker.for_client(clearance, Arc::new(permission))
     }
 }
 
@@ -164,13 +194,15 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     describe::add_body(&mut event.details, &head, &body);
     let has_line = gate.audit.record(&event)?;
 
-    head.extensions.insert(gate.worker_for(&caller));
+    let route = Arc::from(describe::route(&head));
+    head.extensions.insert(gate.worker_for(&caller, &route));
     head.extensions.insert(caller.clone());
     let outcome = async {
+        event.must_be_shown_whole()?;
         let _permit = gate.in_progress.begin(caller.name(), body.len())?;
         let request = Request::from_parts(head, body.into());
         match gate.guard.as_ref().zip(caller.0.as_ref()) {
-            Some((guard, bearer)) => guard.serve(bearer, event.kind, request, next).await,
+            Some((guard, bearer)) => guard.serve(bearer, (event.kind, &route), request, next).await,
             None => Ok(next.run(request).await),
         }
     };
@@ -184,6 +216,11 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_forgetting_a_worker_does_without_a_fresh_list() {
+        assert!(!needs_fresh_list(FORGET) && needs_fresh_list("/v1/runs/forget") && needs_fresh_list(REVOKE));
+    }
 
     #[tokio::test]
     async fn a_read_that_meets_the_end_of_a_recovery_waits_for_the_revocations() {

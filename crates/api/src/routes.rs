@@ -23,6 +23,7 @@ use baton_protocol::{
     orders::{CommandId, Quote},
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
+use baton_security::now_ms;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -103,8 +104,8 @@ async fn status(
     Ok((status.unconfirmed.then_some(Extension(WithoutCatalog)), Json(status)))
 }
 
-async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Json<Role> {
-    Json(worker.role(&id).await)
+async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<Role>> {
+    Ok(Json(worker.role(&id).await?))
 }
 
 /// See [`Terms`].
@@ -184,7 +185,8 @@ async fn forget(
 }
 
 async fn whoami(Extension(caller): Extension<Caller>) -> Json<Value> {
-    Json(json!({ "name": caller.name(), "admin": caller.confined_to().is_none(), "groups": caller.groups() }))
+    let admin = caller.confined_to().is_none();
+    Json(json!({ "name": caller.name(), "admin": admin, "groups": caller.groups(), "now_ms": now_ms() }))
 }
 
 async fn revoke(

@@ -148,6 +148,15 @@ impl Client {
         self.call(Request::new(Method::POST, &["v1", "workers", worker, "forget"])).await
     }
 
+    /// A worker's time of day, in milliseconds since 1970.
+    pub async fn now_ms(&self) -> Result<u64, Error> {
+        #[derive(serde::Deserialize)]
+        struct Caller {
+            now_ms: u64,
+        }
+        self.call(Request::new(Method::GET, &["v1", "whoami"])).await.map(|Caller { now_ms }| now_ms)
+    }
+
     /// Revokes the tokens that were made for `name` up to a moment.
     pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Error> {
         let json = Some(serde_json::json!(Revoke { name: name.into(), up_to_ms }));

@@ -137,6 +137,11 @@ impl Batch {
         self.map(self.rows, Column::compact)
     }
 
+    /// See [`Column::scrubbed`].
+    pub fn scrubbed(&self) -> Self {
+        self.map(self.rows, Column::scrubbed)
+    }
+
     fn map(&self, rows: usize, f: impl Fn(&Column) -> Column) -> Self {
         Self { columns: self.columns.iter().map(f).collect(), rows }
     }

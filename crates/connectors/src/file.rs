@@ -10,7 +10,7 @@ use crate::store::folder::Digests;
 /// A smaller file is read whole in the time that it takes to make sense of its footer.
 const LEAST_BYTES_TO_OMIT: u64 = 1 << 20;
 
-/// A file as it was listed or pinned. Two pins of files with the same path and contents are equal.
+/// A file as it was listed or pinned. Two pins of files with the same path, place and contents are equal.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct File {
     /// Its path in the data root.
@@ -19,9 +19,16 @@ pub struct File {
     pub bytes: u64,
     pub(crate) revision: Revision,
     pub(crate) layout: Layout,
+    pub(crate) real_place: Option<String>,
 }
 
 impl File {
+    /// If a symbolic link led to it: where it really was when it was listed, or where its folder was. Copies on other
+    /// machines may be elsewhere, so no digest has this.
+    pub fn real_place(&self) -> Option<&str> {
+        self.real_place.as_deref()
+    }
+
     /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before
     /// it.
     pub(crate) fn is_object(&self) -> bool {

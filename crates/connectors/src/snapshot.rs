@@ -22,7 +22,7 @@ pub(crate) const ITERATION: &str = "{iteration}";
 const MOST_PREVIEWED_FILES: usize = 256;
 const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 
-/// A fixed input as it was at submission, or a stream's first batch.
+/// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, so it has no value of a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Its files, by name.
@@ -33,9 +33,6 @@ pub struct Snapshot {
     pub variety: Vec<Option<u64>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
-    /// For each column of integers, decimals, dates or times, about its least and its greatest value as they are stored.
-    /// It may be empty.
-    pub ranges: Vec<Option<(i64, i64)>>,
     /// Tells these files from any others by their paths and contents, but for what is in `column_fingerprints`.
     pub fingerprint: u128,
     /// For each column, a digest of its own bytes. It is the same whichever other columns are pinned. The list is empty
@@ -128,7 +125,7 @@ pub fn digest_again(
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints } =
+    let Survey { schema, rows, variety, sorted_columns, fingerprints } =
         source::open(root)?.survey(path, &mut files)?;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
@@ -137,11 +134,14 @@ pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, 
         field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let whole = || Fingerprints { rows: fingerprint(&files), columns: Vec::new() };
+    let whole = || Fingerprints {
+        rows: fingerprint(Vec::from_iter(files.iter().map(|file| &file.revision))),
+        columns: Vec::new(),
+    };
     let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
     let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout)));
     let fingerprint = fingerprint((root, path.contains(ITERATION).then_some(path), outlines, contents));
-    Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, schema })
+    Ok(Snapshot { files, rows, variety, sorted_columns, fingerprint, column_fingerprints, schema })
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

@@ -77,7 +77,8 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
         Layout::Records { .. } => Layout::Records { cuts: Vec::new() },
         other => other.clone(),
     };
-    let file = File { path: file.path.clone(), bytes: file.bytes, revision: file.revision.clone(), layout };
+    let file =
+        File { path: file.path.clone(), bytes: file.bytes, revision: file.revision.clone(), layout, real_place: None };
     let ends = starts.iter().skip(1).chain([&file.bytes]);
     starts
         .iter()

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_cluster::Entry;
-use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord, view::Phase};
+use baton_protocol::{Epoch, Fence, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord, view::Phase};
 use baton_scheduler::Reservation;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -28,6 +28,8 @@ pub(crate) struct Lease {
     record: Mutex<RunRecord>,
     /// When that write began. The run's time has been counted up to then.
     counted_to: Mutex<Instant>,
+    /// Those of the batches that this epoch has opened. They go with every write, so before any version or error.
+    pub real_places: Mutex<RealPlaces>,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
     entry: tokio::sync::Mutex<Entry>,
 }
@@ -45,6 +47,7 @@ impl Lease {
             reservation,
             record: Mutex::new(record),
             counted_to: Mutex::new(Instant::now()),
+            real_places: Mutex::default(),
             entry: entry.into(),
         }
     }
@@ -68,6 +71,7 @@ impl Lease {
                 let counted = self.record.lock().usage.time;
                 record.usage.time = counted + (now - *self.counted_to.lock());
             }
+            record.real_places.add(self.real_places.lock().iter());
             change(&mut record);
             record.enforce(&self.service.quota);
             if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
+use baton_connectors::File;
 use baton_host::Shared;
 use baton_inputs::{Doubt, Verdict, inquire};
 use baton_plan::StageId;
@@ -224,6 +225,7 @@ impl LoopEnd {
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
         let batches = await_batches(executor, lease, submission, &self.batches, version, &self.awaited).await?;
+        lease.real_places.lock().add(batches.iter().flatten().filter_map(File::real_place));
         self.ledger.update(|ledger| {
             ledger.open(version, last);
             ledger.count_state(version, state.iter().map(Bytes::len).sum());

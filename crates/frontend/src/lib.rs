@@ -34,6 +34,7 @@ use baton_protocol::{access::Clearance, record::RunRecord, view::Refusal};
 use baton_runtime::Executors;
 use baton_store::{LocalStore, Store};
 use baton_submission::{Plans, Submissions};
+use futures::future::BoxFuture;
 
 use crate::pages::Misses;
 
@@ -48,8 +49,12 @@ pub use crate::{metrics::WorkerMetrics, runs::Terms};
 pub struct Worker {
     parts: Arc<Parts>,
     clearance: Clearance,
+    permission: Option<Arc<Permission>>,
     misses: Arc<Misses>,
 }
+
+/// Finds out whether a client may still make changes.
+pub type Permission = dyn Fn() -> BoxFuture<'static, Result<(), Refusal>> + Send + Sync;
 
 /// What a [`Worker`] answers from.
 pub struct Parts {
@@ -80,7 +85,7 @@ pub struct Parts {
 impl Worker {
     /// With the default clearance.
     pub fn new(parts: Parts) -> Self {
-        Self { parts: Arc::new(parts), clearance: Clearance::default(), misses: Arc::default() }
+        Self { parts: Arc::new(parts), clearance: Clearance::default(), permission: None, misses: Arc::default() }
     }
 
     /// Waits until the worker is listed in the catalog, and is a witness. With a new disk, that takes a catalog
@@ -101,8 +106,16 @@ impl Worker {
     }
 
     /// The same worker, showing only the runs that `clearance` lets a client read, and accepting only such runs.
-    pub fn with_clearance(&self, clearance: Clearance) -> Self {
-        Self { clearance, ..self.clone() }
+    pub fn for_client(&self, clearance: Clearance, permission: Arc<Permission>) -> Self {
+        Self { clearance, permission: Some(permission), ..self.clone() }
+    }
+
+    /// Comes right before the write that makes a change, as a request may have waited long since it was let in.
+    pub(crate) async fn check_permission(&self) -> Result<(), Refusal> {
+        match &self.permission {
+            Some(permission) => permission().await,
+            None => Ok(()),
+        }
     }
 
     /// The run's record, if the client may read the run. Every answer about one run starts from here. A client may take
@@ -116,7 +129,7 @@ impl Worker {
     }
 
     fn may_read(&self, record: &RunRecord) -> bool {
-        self.clearance.may_read(&record.facts.sources)
+        self.clearance.may_read(&record.facts.sources, &record.real_places)
     }
 
     /// The refusal tells only that the id is taken, which a submission would show too.

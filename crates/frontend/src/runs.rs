@@ -60,28 +60,33 @@ impl Worker {
         }
     }
 
-    /// What this worker has to do with a run. It calls no one, so it answers at once even if it is cut off.
-    pub async fn role(&self, id: &str) -> Role {
+    /// What this worker has to do with a run. It answers from memory, so at once even if it is cut off. Only if it
+    /// does not know the run, and the client is kept out of some data, must it ask the catalog.
+    pub async fn role(&self, id: &str) -> Result<Role, Refusal> {
         let parts = &self.parts;
         let has_head =
             |record: RunRecord| record.saved.is_some_and(|saved| parts.local_store.lists(&record.run, &saved.head));
         let record = parts.registry.witness.recall(id).await;
-        if record.as_ref().is_some_and(|record| !self.may_read(record)) {
-            return Role::None;
+        match &record {
+            Some(record) if !record.is_deleted() => self.check_access(record)?,
+            _ if self.clearance.is_limited() => {
+                let entry = parts.registry.get(id).await.map_err(unavailable)?;
+                entry.live().map_or(Ok(()), |record| self.check_access(record))?;
+            }
+            _ => {}
         }
         // Between two of its epochs, as when a run is planned again, a coordinator has no executor.
         let coordinator = record.as_ref().and_then(|record| record.coordinator.as_ref());
         if parts.coordinator.tasks.is_coordinating(id)
             && coordinator.is_some_and(|coordinator| coordinator.name == parts.fleet.me.name)
         {
-            return Role::Coordinator;
+            return Ok(Role::Coordinator);
         }
         let at_rest = if record.is_some_and(has_head) { Role::Replica } else { Role::None };
         let executors = parts.executors.all();
         let own = executors.iter().filter(|executor| executor.start.run.id == id && !executor.doubts_coordinator());
-        own.map(|executor| if executor.loop_end.is_some() { Role::Coordinator } else { Role::Worker })
-            .max()
-            .unwrap_or(at_rest)
+        let roles = own.map(|executor| if executor.loop_end.is_some() { Role::Coordinator } else { Role::Worker });
+        Ok(roles.max().unwrap_or(at_rest))
     }
 
     /// Every run that the client may read, by id. A failed one has only the summary of its error.
@@ -208,6 +213,7 @@ impl Worker {
                 self.parts.registry.confirm(before).await.map_err(unavailable)?;
                 return Err(refusal);
             }
+            self.check_permission().await?;
             // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
             if let Some(written) = self.parts.registry.swap(&entry, record).await.map_err(unavailable)? {
                 let written = written.record.expect("a record was written");

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Entry, run_errors};
+use baton_connectors::File;
 use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
 use baton_protocol::{
     Digest, codec,
@@ -77,7 +78,13 @@ impl Worker {
             .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
         let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref());
         record.note_command(quote.command);
+        record.real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
+        self.check_access(&record)?;
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
+        if let Err(refusal) = self.check_permission().await {
+            let _ = parts.submissions.remove(record.facts.submission).await;
+            return Err(refusal);
+        }
 
         let quote = Quote { orders: Some(entry.orders()), ..quote };
         let entry = create(parts, entry, &record).await.map_err(unavailable)?;

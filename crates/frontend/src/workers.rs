@@ -50,6 +50,7 @@ impl Worker {
         let members = fleet.refresh().await.map_err(unavailable)?;
         let member = members.iter().find(|member| member.name == name);
         let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
+        self.check_permission().await?;
         if !self.parts.registry.drain(member).await.map_err(unavailable)? {
             return Err(Refusal::Invalid(format!(
                 "without {name} there would be fewer than two machines; add one first"
@@ -71,6 +72,7 @@ impl Worker {
         {
             return Err(Refusal::Invalid(format!("{name} answers, so it is not gone; `baton drain` takes it away")));
         }
+        self.check_permission().await?;
         if !self.parts.registry.forget(name, member).await.map_err(unavailable)? && member.is_none() {
             return Err(Refusal::NotFound(format!("there is no worker {name}")));
         }

@@ -74,6 +74,7 @@ impl Server {
             .timer(TokioTimer::new())
             .header_read_timeout(TIMEOUT)
             .max_buf_size(MAX_HEAD_BYTES)
+            .max_header_size(MAX_HEAD_BYTES)
             .serve_connection(TokioIo::new(Box::pin(socket)), service);
         tokio::select! {
             biased;

@@ -103,7 +103,6 @@ impl<'a> Printer<'a> {
                         rows: _,
                         variety: _,
                         sorted_columns: _,
-                        ranges: _,
                         checked_columns: _,
                     } = &graph.inputs[*input];
                     hash((fingerprint, is_stream))

@@ -55,9 +55,6 @@ pub struct Input {
     pub variety: Vec<Option<u64>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
-    /// For each column of integers, decimals, dates or times, about its least and its greatest value as they are stored.
-    /// It may be empty.
-    pub ranges: Vec<Option<(i64, i64)>>,
     /// The columns that a scan decodes even if no operator reads them, because damage in them must fail the run.
     pub checked_columns: Vec<usize>,
     /// Tells these files from any others, so that what is prepared from them can be shared between runs.

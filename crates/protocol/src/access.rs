@@ -4,8 +4,8 @@
 //! groups. A run's record names its [`Sources`], and each request is judged by the restrictions that hold at that
 //! moment. So a change of them applies to old runs too.
 //!
-//! Everything here goes by names. `baton-connectors` sees to it that no symbolic link gives a restricted file a name
-//! that is not restricted.
+//! A submission is judged by names, and `baton-connectors` sees to it that no symbolic link gives a restricted file a name
+//! that is not restricted. A link that was read before the restriction shows in the run's [`RealPlaces`].
 
 use std::{path::Path, sync::Arc};
 
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     bounds::{MAX_RESTRICTED_BY_BYTES, MAX_SOURCE_BYTES},
+    real_places::RealPlaces,
     view::Refusal,
 };
 
@@ -73,14 +74,20 @@ impl Clearance {
     }
 
     /// Whether the client may read a run with these sources.
-    pub fn may_read(&self, sources: &Sources) -> bool {
+    pub fn may_read(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
         let data = &self.restrictions.data;
         let is_known_and_met = |name: &String| {
             data.iter().find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
         };
+        let applies = |it: &Restriction| it.applies_to(sources) || real_places.iter().any(|place| it.overlaps(place));
         self.groups.is_none()
             || (sources.restricted_by.iter().all(is_known_and_met)
-                && data.iter().all(|it| self.meets(it) || !it.applies_to(sources)))
+                && data.iter().all(|it| self.meets(it) || !applies(it)))
+    }
+
+    /// Whether there is data that the client may not read.
+    pub fn is_limited(&self) -> bool {
+        !self.restrictions.data.iter().all(|it| self.meets(it))
     }
 
     /// Refuses a database connection that the client may not deliver to.
@@ -122,11 +129,13 @@ impl Sources {
 }
 
 impl Restriction {
-    /// It does so if it lies above an input, or within one.
     fn applies_to(&self, sources: &Sources) -> bool {
-        let overlaps = |input: &Path, name: &String| input.starts_with(name) || Path::new(name).starts_with(input);
-        let mut inputs = sources.paths.iter().map(|path| Path::new(&sources.root).join(path));
-        inputs.any(|input| overlaps(&input, &self.name) || overlaps(&input, &self.real_name))
+        sources.paths.iter().any(|path| self.overlaps(&Path::new(&sources.root).join(path)))
+    }
+
+    /// Whether it lies above `place`, or within it.
+    fn overlaps(&self, place: &Path) -> bool {
+        [&self.name, &self.real_name].iter().any(|name| place.starts_with(name) || Path::new(name).starts_with(place))
     }
 }
 
@@ -179,10 +188,14 @@ mod tests {
     fn an_old_run_follows_new_restrictions_and_is_not_opened_by_a_missing_one() {
         let submit = |data| clearance(data, &["a"]).sources("/srv", &["t".into()]).unwrap();
         let (open, restricted) = (submit(&[]), submit(&[("/srv", "a")]));
+        let none = RealPlaces::default();
         for sources in [&open, &restricted] {
-            assert!(!clearance(&[("/srv", "b")], &["a"]).may_read(sources));
-            assert!(clearance(&[("/srv", "b")], &["b"]).may_read(sources) && Clearance::default().may_read(sources));
+            assert!(!clearance(&[("/srv", "b")], &["a"]).may_read(sources, &none));
+            assert!(
+                clearance(&[("/srv", "b")], &["b"]).may_read(sources, &none)
+                    && Clearance::default().may_read(sources, &none)
+            );
         }
-        assert!(clearance(&[], &["a"]).may_read(&open) && !clearance(&[], &["a"]).may_read(&restricted));
+        assert!(clearance(&[], &["a"]).may_read(&open, &none) && !clearance(&[], &["a"]).may_read(&restricted, &none));
     }
 }

@@ -24,7 +24,8 @@ pub const MAX_LABEL_BYTES: usize = 80;
 pub const MAX_ADDRESS_BYTES: usize = 260;
 /// The longest data root.
 pub const MAX_PATH_BYTES: usize = 4096;
-/// If the paths of a run's inputs take more than this as JSON, the run counts as reading all of its data root.
+/// If the paths of a run's inputs take more than this as JSON, the run counts as reading all of its data root. The
+/// places that links have led to take no more either.
 pub const MAX_SOURCE_BYTES: usize = 2048;
 /// The most that the names of the restrictions on one run's inputs take as JSON.
 pub const MAX_RESTRICTED_BY_BYTES: usize = 16 << 10;
@@ -44,6 +45,7 @@ mod tests {
         halt::Halt,
         layout::Layout,
         quota::{Resource, Usage},
+        real_places::RealPlaces,
         record::{Coordinator, Facts, RunRecord, Saved},
         replans::Replans,
         retry_status::RetryStatus,
@@ -91,6 +93,7 @@ mod tests {
                     restricted_by: vec![long(MAX_RESTRICTED_BY_BYTES)],
                 },
             },
+            real_places: RealPlaces([long(MAX_SOURCE_BYTES).into()].into()),
             term: MOST,
             sequence: MOST,
             orders: MOST,

@@ -34,6 +34,7 @@ pub mod partial_partitions;
 pub mod quorum;
 pub mod quota;
 pub mod ranges;
+pub mod real_places;
 pub mod record;
 pub mod recovery;
 pub mod relay;

@@ -19,6 +19,7 @@ use crate::{
     ledger::Ending,
     orders::CommandId,
     quota::Usage,
+    real_places::RealPlaces,
     recovery::TermNumber,
     replans::Replans,
     retry_status::RetryStatus,
@@ -37,6 +38,9 @@ pub struct RunRecord {
     pub run: RunKey,
     /// What never changes.
     pub facts: Facts,
+    /// Where links have led to its files, those of later batches too.
+    #[serde(default)]
+    pub real_places: RealPlaces,
     /// The [term](crate::recovery) in which this was written.
     #[serde(default)]
     pub term: TermNumber,
@@ -160,6 +164,7 @@ impl RunRecord {
         Self {
             run: RunKey { id, generation: deleted.map_or(today_ms, |old| today_ms.max(old.run.generation + 1)) },
             facts,
+            real_places: RealPlaces::default(),
             term: 0,
             sequence: deleted.map_or(0, |old| old.sequence),
             orders: deleted.map_or(1, |old| old.orders + 1),
@@ -349,6 +354,7 @@ impl RunRecord {
         self.workers.clear();
         self.layout = Layout::default();
         self.replans = Replans::default();
+        self.real_places = RealPlaces::default();
     }
 
     /// Orders the records that one id has had.

@@ -53,7 +53,12 @@ impl Bearer {
             serde_json::from_slice::<Self>(&BASE64.decode(signed.strip_prefix(PREFIX)?).ok()?).ok()
         };
         let bearer = read().ok_or(BadToken::Foreign)?;
-        if now_ms < bearer.expires_at_ms { Ok(bearer) } else { Err(BadToken::Expired) }
+        bearer.check_expiry(now_ms).map(|()| bearer)
+    }
+
+    /// Refuses a token that has stopped working by that moment.
+    pub fn check_expiry(&self, now_ms: u64) -> Result<(), BadToken> {
+        if now_ms < self.expires_at_ms { Ok(()) } else { Err(BadToken::Expired) }
     }
 }
 

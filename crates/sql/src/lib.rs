@@ -69,9 +69,6 @@ pub struct InputFacts {
     pub variety: Vec<Option<u64>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
-    /// For each column of integers, decimals, dates or times, about its least and its greatest value as they are stored.
-    /// It may be empty.
-    pub ranges: Vec<Option<(i64, i64)>>,
     /// Tells these files from any others.
     pub fingerprint: u128,
     /// For each column, tells its contents from any others, as far as `fingerprint` does not. It may be empty.

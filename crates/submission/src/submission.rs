@@ -143,7 +143,6 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         rows: input.rows,
         variety: input.variety.clone(),
         sorted_columns: input.sorted_columns.clone(),
-        ranges: input.ranges.clone(),
         fingerprint: input.fingerprint,
         column_fingerprints: input.column_fingerprints.clone(),
     }

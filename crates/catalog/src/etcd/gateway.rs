@@ -1,11 +1,14 @@
 //! One etcd member's JSON gateway, which needs neither gRPC nor `protoc`.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use reqwest::header;
 use serde_json::{Value, json};
 
 use super::record::NAMESPACE;
 use crate::http::{self, Address, Http};
 
+/// The `Host` of every request. No browser can send it, as only an IPv6 address may stand in brackets in a URL.
+pub(crate) const HOST: &str = "[baton]";
 /// What etcd says to a write once it has reached its quota.
 pub(super) const FULL: &str = "database space exceeded";
 
@@ -37,7 +40,7 @@ impl Gateway {
     pub async fn call(&self, method: &str, request: &Value) -> Result<Value, Failure> {
         let exchange = async {
             let url = self.http.url(&self.address, &format!("/v3/{method}"));
-            let response = self.http.client.post(url).json(request).send().await?;
+            let response = self.http.client.post(url).header(header::HOST, HOST).json(request).send().await?;
             Ok((response.status(), response.json::<Value>().await?))
         };
         let failure = |cause: &str, in_doubt| Failure { reason: format!("{}: {cause}", self.address), in_doubt };

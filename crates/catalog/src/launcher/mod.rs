@@ -4,6 +4,7 @@
 //! this file carries the step out. Whenever etcd stops, for whatever reason, it all begins again with a look at the
 //! disk.
 
+mod browsers;
 mod crashes;
 mod decide;
 mod disk;

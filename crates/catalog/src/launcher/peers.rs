@@ -1,6 +1,6 @@
 //! The members, their ports, and requests for their launchers' reports.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
@@ -32,6 +32,8 @@ pub(super) struct Peers {
     pub me: usize,
     pub http: Http,
     pub credentials: Option<Arc<Credentials>>,
+    /// Whether etcd must be told to. With credentials it lets in no browser anyway.
+    pub refuses_browsers: bool,
 }
 
 impl Peers {
@@ -49,7 +51,8 @@ impl Peers {
         let own = parse(&options.listen)?;
         let me = members.binary_search(&own).ok().with_context(|| format!("{own} must be one of the members"))?;
         let credentials = options.credentials.clone();
-        Ok(Peers { members, me, http: Http::new(credentials.as_deref()), credentials })
+        let refuses_browsers = options.refuses_browsers && credentials.is_none();
+        Ok(Peers { members, me, http: Http::new(credentials.as_deref()), credentials, refuses_browsers })
     }
 
     pub fn len(&self) -> usize {
@@ -66,7 +69,15 @@ impl Peers {
 
     /// What etcd knows a member by.
     pub fn peer_url(&self, member: usize) -> String {
-        self.http.url(self.address(member, Port::Peers), "")
+        self.url(Port::Peers, self.address(member, Port::Peers))
+    }
+
+    /// Of an address that is such a port.
+    pub fn url(&self, port: Port, address: impl Display) -> String {
+        match port {
+            Port::Peers if self.refuses_browsers => format!("https://{address}"),
+            _ => self.http.url(address, ""),
+        }
     }
 
     pub fn gateway(&self, member: usize) -> Gateway {

@@ -11,7 +11,11 @@ use anyhow::{Context, ensure};
 use baton_security::Files;
 use tokio::process::{Child, Command};
 
-use super::peers::{Peers, Port};
+use super::{
+    browsers,
+    peers::{Peers, Port},
+};
+use crate::etcd::gateway::HOST;
 
 /// The releases of etcd that the catalog's tests have passed with. `disk` reads and appends to files whose format etcd
 /// does not promise to keep, so any other release is refused. To add one, list it here and run the tests with it.
@@ -80,7 +84,7 @@ fn etcd() -> Command {
 impl Etcd {
     /// `bound` is the launcher's own socket. etcd listens on the same interface, which it takes only as a number.
     pub fn start(peers: &Peers, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
-        let listen = |port| peers.http.url(SocketAddr::new(bound.ip(), peers.address(peers.me, port).port), "");
+        let listen = |port| peers.url(port, SocketAddr::new(bound.ip(), peers.address(peers.me, port).port));
         let (state, members) = match &start {
             Start::New => ("new", (0..peers.len()).collect()),
             Start::Trial => ("new", vec![peers.me]),
@@ -102,9 +106,13 @@ impl Etcd {
             format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         ]);
         command.args(peers.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
-        // Against DNS rebinding. Beyond loopback, workers may know this machine by names that it does not know itself.
-        let own_names = format!("localhost,{},{}", bound.ip(), peers.address(peers.me, Port::Clients).host);
-        command.args(bound.ip().is_loopback().then(|| format!("--host-whitelist={own_names}")));
+        if peers.refuses_browsers {
+            command.args(browsers::keep_out(data));
+        } else if bound.ip().is_loopback() {
+            // Against DNS rebinding. Beyond loopback, clients may know this machine by names that it does not know itself.
+            let name = peers.address(peers.me, Port::Clients).host;
+            command.arg(format!("--host-whitelist={HOST},localhost,{},{name}", bound.ip()));
+        }
         watchdog::die_with_launcher(&mut command);
         let child = command.stdin(Stdio::null()).kill_on_drop(true).spawn()?;
         Ok(Etcd { _watchdog: watchdog::Watchdog::start(child.id().unwrap_or_default())?, child })

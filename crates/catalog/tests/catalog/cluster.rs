@@ -26,7 +26,8 @@ fn node() {
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
     // As in `baton catalog`, a log that cannot be written must not stop the node.
     tracing_subscriber::fmt().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).init();
-    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None }).unwrap();
+    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None, refuses_browsers: false })
+        .unwrap();
 }
 
 /// What a node finds on its disk when it returns.

@@ -76,8 +76,10 @@ pub fn token(args: TokenArgs, format: Format) -> Result<()> {
 pub async fn revoke(args: RevokeArgs, format: Format) -> Result<()> {
     let name = args.name;
     anyhow::ensure!(is_valid_name(&name), "give the name that the token was made for, not the token");
-    // By this machine's clock, which is likely the one that dated the tokens.
-    args.cluster.client()?.revoke(&name, now_ms()).await?;
+    // Either clock may be behind the one that dated the tokens. The moment is fixed here, so that a late copy of the
+    // request revokes no newer token.
+    let client = args.cluster.client()?;
+    client.revoke(&name, client.now_ms().await?.max(now_ms())).await?;
     let text = format_args!("every token made for {name} until now is revoked; their runs go on");
     format.answer(json!({ "name": name, "revoked": true }), text);
     Ok(())

@@ -86,7 +86,9 @@ impl Node {
                 .args(settings.restrict.arguments()),
             Role::Catalog => {
                 let members = settings.catalog.strip_prefix("etcd://");
-                command.arg("catalog").args(members.into_iter().flat_map(|members| ["--members", members]))
+                command
+                    .arg("catalog")
+                    .args(members.into_iter().flat_map(|members| ["--members", members, "--refuse-browsers"]))
             }
         };
         command.args(["--listen", &self.address, "--dir"]).arg(&self.dir);

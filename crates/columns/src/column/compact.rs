@@ -56,7 +56,7 @@ impl Column {
 }
 
 /// Puts a value of the column under each NULL, so that what happened to be there does not widen the bounds.
-fn without_null_slots(ints: &Ints, nulls: Option<&NullBuffer>) -> Ints {
+pub(super) fn without_null_slots(ints: &Ints, nulls: Option<&NullBuffer>) -> Ints {
     let Some(nulls) = nulls else { return ints.clone() };
     let Some(first) = nulls.valid_indices().next() else { return Ints::repeat(0, ints.len()) };
     with_ints!(ints, |slots| {

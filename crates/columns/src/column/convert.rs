@@ -96,7 +96,7 @@ fn with_one_nan(array: &ArrayRef) -> ArrayRef {
     }
 }
 
-fn zero_nulls<T: Copy + Default>(slots: &[T], valid: &NullBuffer) -> Vec<T> {
+pub(super) fn zero_nulls<T: Copy + Default>(slots: &[T], valid: &NullBuffer) -> Vec<T> {
     simd::blend(valid.inner(), Side::Slots(slots), Side::Constant(T::default()))
 }
 

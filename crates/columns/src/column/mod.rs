@@ -11,6 +11,7 @@ pub(crate) mod gather;
 mod hits;
 mod ints;
 mod look_up;
+mod scrub;
 mod selection;
 mod serial;
 mod share;

@@ -36,6 +36,7 @@ fn rows_survive_every_change_of_storage() {
         let (column, array) = random.column(data_type, rows);
         assert_same(&column.materialise(), &array);
         assert_same(&column.compact(), &array);
+        assert_same(&column.scrubbed(), &array);
         assert_same(&column, &array);
         let batch = Batch::new(vec![column], rows);
         assert_same(Batch::decode(batch.encode()).unwrap().column(0), &array);

@@ -245,7 +245,8 @@ fn a_second_attempt_goes_on_where_the_first_ended() {
 
     let (format, text) = (super::csv::Csv, Bytes::from("n\n0\n1\n2\n3\n4\n"));
     let bytes = text.len() as u64;
-    let file = File { path: "t.csv".into(), bytes, revision: Revision::Synthetic, layout: format.layout() };
+    let file =
+        File { path: "t.csv".into(), bytes, revision: Revision::Synthetic, layout: format.layout(), real_place: None };
     let piece = encode(&Piece { file, start: 0, end: bytes, count: 1 });
     // All of the file is in its tail, so the parent is never asked.
     let open = Arc::new(OpenFile::new("t.csv".into(), bytes, text, Box::new(Parent)));

@@ -54,8 +54,6 @@ pub(crate) struct Survey {
     pub variety: Vec<Option<u64>>,
     /// See [`crate::Snapshot::sorted_columns`].
     pub sorted_columns: Vec<usize>,
-    /// See [`crate::Snapshot::ranges`].
-    pub ranges: Vec<Option<(i64, i64)>>,
     /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.
     pub fingerprints: Option<Fingerprints>,
 }

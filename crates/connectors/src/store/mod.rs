@@ -100,4 +100,6 @@ pub(crate) struct Entry {
 pub(crate) struct Stat {
     pub bytes: u64,
     pub revision: Revision,
+    /// See [`File::real_place`].
+    pub real_place: Option<String>,
 }

@@ -29,7 +29,6 @@ fn footers_show_about_how_many_values_a_column_has() {
     data.write("t/a.parquet", encode(&sample(5000), None));
     let variety = data.pin("t").unwrap().variety;
     assert!(matches!(variety[..], [Some(5000), Some(3..20), _, None]), "{variety:?}");
-    assert_eq!(data.pin("t").unwrap().ranges, [Some((0, 4999)), None, None, None]);
 }
 
 #[test]

@@ -138,12 +138,12 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
         if counted.is_some() {
             make_key_unique(graph, id, rows, &mut distinct);
         }
-        let mut statistics = statistics(graph, id, &all);
+        let statistics = statistics(graph, id, &all);
         if let (Relation::Filter(input, condition), Scope::Once, Outlook::Likely) =
             (&graph.nodes[id].relation, scoped.scopes[id], outlook)
         {
-            for (column, (values, narrowed)) in all[*input].narrowed_by(condition) {
-                (distinct[column], statistics[column]) = (values.min(rows), Some(narrowed));
+            for (column, values) in all[*input].narrowed_by(condition) {
+                distinct[column] = values.min(rows);
             }
         }
         let is_grouped = match &graph.nodes[id].relation {

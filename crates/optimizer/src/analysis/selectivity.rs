@@ -1,13 +1,12 @@
 //! Estimates from the statistics in the inputs' footers: the share of rows that pass a condition, and how many values
 //! the two sides of a join key are drawn from.
 //!
-//! Values are taken to be spread evenly over their range, and columns to be independent of each other.
+//! Values are taken to be equally common, and columns to be independent of each other.
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind, Input};
-use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use super::estimate::{Estimate, SELECTIVITY};
@@ -21,26 +20,22 @@ const LEAST_SHARE_OF_MANY: f64 = 0.01;
 /// What the files show of a column, besides its number of values.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Statistics {
-    /// Its least and its greatest value, as multiples of the [`step`] of its type.
-    range: Option<(f64, f64)>,
-    /// Whether the table has a row for every value in that range, or more.
+    /// How many values lie between its least and its greatest, if its type has steps.
+    span: Option<f64>,
+    /// Whether the table has a row for each of those, or more.
     is_dense: bool,
 }
 
 impl Statistics {
     pub fn of(input: &Input, column: usize) -> Option<Self> {
         let values = input.variety.get(column).copied().flatten()?;
-        let range = input.ranges.get(column).copied().flatten().map(|(low, high)| (low as f64, high as f64));
-        Some(Self { range, is_dense: range.is_some() && values <= input.rows })
-    }
-
-    fn span(self) -> Option<f64> {
-        self.range.map(|(low, high)| (high - low + 1.0).max(1.0))
+        let span = has_steps(input.schema.field(column).data_type()).then_some(values.max(1) as f64);
+        Some(Self { span, is_dense: span.is_some() && values <= input.rows })
     }
 }
 
 /// The columns that a condition has restricted so far, each with its number of values.
-type Narrowed = BTreeMap<usize, (f64, Statistics)>;
+type Narrowed = BTreeMap<usize, f64>;
 
 /// How many values one key of a join has.
 #[derive(Clone, Copy)]
@@ -58,7 +53,7 @@ impl KeyValues {
         // dense range, as generated keys are, each side may have kept any part of that.
         let drawn_from = || {
             let (left, right) = (left.statistics(of_left)?.1, right.statistics(of_right)?.1);
-            (left.is_dense || right.is_dense).then_some(left.span()?.min(right.span()?))
+            (left.is_dense || right.is_dense).then_some(left.span?.min(right.span?))
         };
         Self { sides, shared: sides[0].max(sides[1]).max(drawn_from().unwrap_or(1.0)) }
     }
@@ -102,41 +97,27 @@ impl Estimate {
             }
             ExprKind::IsNull(value) => self.statistics(value).map(|_| NULL_SHARE),
             ExprKind::InList(value, list) => self.among(value, list.len() as f64, narrowed),
-            ExprKind::Binary(operator, a, b) if is_constant(b) => self.compared(a, *operator, b, narrowed),
-            ExprKind::Binary(operator, a, b) if is_constant(a) => self.compared(b, operator.swap()?, a, narrowed),
+            ExprKind::Binary(operator, a, b) if is_constant(b) => self.compared(a, *operator, narrowed),
+            ExprKind::Binary(operator, a, b) if is_constant(a) => self.compared(b, *operator, narrowed),
             _ => None,
         }
     }
 
-    fn narrowing<'a>(&self, value: &Expr, narrowed: &'a mut Narrowed) -> Option<&'a mut (f64, Statistics)> {
-        let (column, statistics) = self.statistics(value)?;
-        Some(narrowed.entry(column).or_insert((self.distinct[column], statistics)))
-    }
-
     /// The share that has one of so many values.
     fn among(&self, value: &Expr, count: f64, narrowed: &mut Narrowed) -> Option<f64> {
-        let (values, _) = self.narrowing(value, narrowed)?;
+        let (column, _) = self.statistics(value)?;
+        let values = narrowed.entry(column).or_insert(self.distinct[column]);
         let before = std::mem::replace(values, values.min(count).max(1.0));
         Some(*values / before)
     }
 
-    fn compared(&self, value: &Expr, operator: Operator, constant: &Expr, narrowed: &mut Narrowed) -> Option<f64> {
-        let bound = || Some(number(constant)? / step(&uncast(value).data_type)?);
-        let (least, greatest) = match operator {
-            Operator::Eq => return self.among(value, 1.0, narrowed),
-            Operator::NotEq => return Some((1.0 - self.among(value, 1.0, &mut narrowed.clone())?).max(0.5)),
-            Operator::Lt => (f64::MIN, bound()?.ceil() - 1.0),
-            Operator::LtEq => (f64::MIN, bound()?.floor()),
-            Operator::Gt => (bound()?.floor() + 1.0, f64::MAX),
-            Operator::GtEq => (bound()?.ceil(), f64::MAX),
-            _ => return None,
-        };
-        let (values, statistics) = self.narrowing(value, narrowed)?;
-        let before = statistics.span()?;
-        statistics.range = statistics.range.map(|(low, high)| (low.max(least), high.min(greatest)));
-        let share = statistics.span()? / before;
-        *values = (*values * share).max(1.0);
-        Some(share)
+    /// No plan knows a column's least and greatest value, which are data. So nothing is known of `<` or `>`.
+    fn compared(&self, value: &Expr, operator: Operator, narrowed: &mut Narrowed) -> Option<f64> {
+        match operator {
+            Operator::Eq => self.among(value, 1.0, narrowed),
+            Operator::NotEq => Some((1.0 - self.among(value, 1.0, &mut narrowed.clone())?).max(0.5)),
+            _ => None,
+        }
     }
 }
 
@@ -152,39 +133,6 @@ fn is_constant(expr: &Expr) -> bool {
     !expr.any(&|part| part.as_column().is_some())
 }
 
-/// The difference between two neighbouring values of a type. Times are in days.
-fn step(data_type: &DataType) -> Option<f64> {
-    let in_a_day = |digits: f64| libm::pow(10.0, -digits) / 86_400.0;
-    match data_type {
-        DataType::Decimal128(_, scale) => Some(libm::pow(10.0, -f64::from(*scale))),
-        DataType::Timestamp(TimeUnit::Second, _) => Some(in_a_day(0.0)),
-        DataType::Timestamp(TimeUnit::Millisecond, _) => Some(in_a_day(3.0)),
-        DataType::Timestamp(TimeUnit::Microsecond, _) => Some(in_a_day(6.0)),
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => Some(in_a_day(9.0)),
-        other => (other.is_integer() || *other == DataType::Date32).then_some(1.0),
-    }
-}
-
-/// About the value of a constant number, date or time.
-fn number(constant: &Expr) -> Option<f64> {
-    use ScalarValue::*;
-    match &uncast(constant).kind {
-        ExprKind::Binary(Operator::Plus, a, b) => Some(number(a)? + number(b)?),
-        ExprKind::Binary(Operator::Minus, a, b) => Some(number(a)? - number(b)?),
-        ExprKind::Binary(Operator::Multiply, a, b) => Some(number(a)? * number(b)?),
-        ExprKind::Literal(Date32(days)) => days.map(f64::from),
-        ExprKind::Literal(IntervalMonthDayNano(span)) => span.map(|span| 30.4 * span.months as f64 + span.days as f64),
-        ExprKind::Literal(
-            time @ (TimestampSecond(ticks, _)
-            | TimestampMillisecond(ticks, _)
-            | TimestampMicrosecond(ticks, _)
-            | TimestampNanosecond(ticks, _)),
-        ) => Some((*ticks)? as f64 * step(&time.data_type())?),
-        ExprKind::Literal(value) if value.data_type().is_numeric() => match value.cast_to(&DataType::Float64).ok()? {
-            Float64(value) => value,
-            _ => None,
-        },
-        _ => None,
-    }
-    .filter(|number| number.is_finite())
+fn has_steps(data_type: &DataType) -> bool {
+    data_type.is_integer() || data_type.is_decimal() || data_type.is_temporal()
 }

@@ -148,6 +148,6 @@ fn to_arrow(parts: &Parts, schema: &SchemaRef) -> Result<Vec<RecordBatch>, Fault
     parts
         .iter()
         .flat_map(|part| &part.spill_buffers)
-        .map(|spill_buffer| Ok(spill_buffer.load()?.to_arrow(schema)?))
+        .map(|spill_buffer| Ok(spill_buffer.load()?.scrubbed().to_arrow(schema)?))
         .collect()
 }

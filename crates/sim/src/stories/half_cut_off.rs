@@ -58,7 +58,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 }
 
 async fn check_worker(cluster: &Cluster, node: NodeId) -> Role {
-    let role = cluster.request(node, |worker| async move { worker.role("run").await }.boxed()).await;
+    let role = cluster
+        .request(node, |worker| async move { worker.role("run").await.expect("nothing is restricted") }.boxed())
+        .await;
     let role = role.expect("no worker is killed");
     if role >= Role::Worker {
         let read = Read { from: Some(1), sinks: true, wait_ms: 0 };

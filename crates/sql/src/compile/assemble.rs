@@ -55,7 +55,6 @@ impl Compiler<'_> {
             rows: facts.rows,
             variety: facts.variety.clone(),
             sorted_columns: facts.sorted_columns.clone(),
-            ranges: facts.ranges.clone(),
             checked_columns: Vec::new(),
             fingerprint: facts.fingerprint,
             column_fingerprints: facts.column_fingerprints.clone(),

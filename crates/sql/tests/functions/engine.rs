@@ -60,7 +60,6 @@ impl Query {
                 schema,
                 rows: 1,
                 variety: vec![],
-                ranges: vec![],
                 sorted_columns: vec![],
                 column_fingerprints: vec![],
                 fingerprint: 0,

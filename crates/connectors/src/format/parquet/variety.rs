@@ -1,5 +1,5 @@
-//! Guesses from a footer how many different values each column has, what their range is, and which columns are
-//! sorted. Only the choice of plan depends on it.
+//! Guesses from a footer how many different values each column has, and which columns are sorted. Only the choice of
+//! plan depends on it.
 
 use parquet::file::{
     metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
@@ -25,12 +25,12 @@ pub(super) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> S
         groups.flat_map(|group| group.columns()).filter(named).collect::<Vec<_>>()
     };
     let variety = |chunks: &Vec<&ColumnChunkMetaData>| {
-        span(chunks).or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
+        span(chunks, survey.rows)
+            .or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
     };
     let columns: Vec<_> = survey.schema.fields().iter().map(|field| chunks_of(field.name())).collect();
     Survey {
         variety: columns.iter().map(variety).collect(),
-        ranges: columns.iter().map(|chunks| whole_range(chunks)).collect(),
         sorted_columns: (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect(),
         ..survey
     }
@@ -52,14 +52,12 @@ fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
     ranges.len() > 1 && ranges.is_sorted_by(|before, after| before.1 <= after.0 && before.0 < after.1)
 }
 
-fn whole_range(chunks: &[&ColumnChunkMetaData]) -> Option<(i64, i64)> {
-    chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
-}
-
-/// How many integers lie between the least and the greatest.
-fn span(chunks: &[&ColumnChunkMetaData]) -> Option<u64> {
-    let (least, greatest) = whole_range(chunks)?;
-    Some(greatest.abs_diff(least).saturating_add(1))
+/// How many integers lie between the least and the greatest. If that is more than there are `rows`, it counts nothing,
+/// and would only give the greatest away, so no more than its order of magnitude is told.
+fn span(chunks: &[&ColumnChunkMetaData], rows: u64) -> Option<u64> {
+    let (least, greatest) = chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+    let span = greatest.abs_diff(least).saturating_add(1);
+    Some(if span <= rows { span } else { span.checked_next_power_of_two().unwrap_or(u64::MAX) })
 }
 
 /// How many values a chunk's dictionary has.

@@ -81,8 +81,8 @@ impl<S: Store> Files<S> {
             }
         };
         assert_eq!(paths.len(), stats.len(), "a store describes every file");
-        let file = |(path, Stat { bytes, revision }): (String, Stat)| {
-            Ok(File { layout: names::format_of(&path)?.layout(), path, bytes, revision })
+        let file = |(path, Stat { bytes, revision, real_place }): (String, Stat)| {
+            Ok(File { layout: names::format_of(&path)?.layout(), path, bytes, revision, real_place })
         };
         paths.into_iter().zip(stats).map(file).collect()
     }

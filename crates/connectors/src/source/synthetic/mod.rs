@@ -48,7 +48,7 @@ impl Source for Synthetic {
         let contents = Contents::at(&path)?;
         let row_bytes = if contents.table == Table::Claims { 54 } else { 12 };
         let bytes = contents.rows(&self.0).max(1) * row_bytes;
-        Ok(vec![File { path, bytes, revision: Revision::Synthetic, layout: Layout::Rows }])
+        Ok(vec![File { path, bytes, revision: Revision::Synthetic, layout: Layout::Rows, real_place: None }])
     }
 
     /// Every day has arrived, and no batch ever comes after the last.
@@ -64,7 +64,6 @@ impl Source for Synthetic {
             rows: contents.rows(&self.0),
             variety: Vec::new(),
             sorted_columns: vec![0],
-            ranges: Vec::new(),
             fingerprints: None,
         })
     }

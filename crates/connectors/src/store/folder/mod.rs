@@ -60,7 +60,7 @@ impl Store for Folder {
         let groups = Vec::from_iter(files.chunks(FILES_PER_CALL));
         let stats = parallel::map(&groups, 256 / FILES_PER_CALL, |files| {
             let files = files.to_vec();
-            mount::call(&self.0, path, 0, move |root, _| files.iter().map(|file| stat(root, file)).collect())
+            mount::call(&self.0, path, 0, move |root, _| files.iter().map(|file| stat_in_folder(root, file)).collect())
         });
         Ok(stats.into_iter().collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
     }
@@ -176,8 +176,19 @@ fn has_entries(folder: PathBuf) -> io::Result<bool> {
 
 fn stat(root: &Path, path: &str) -> Result<Stat> {
     // Opening a file makes NFS ask its server, where `stat` may answer from a cache. Opening a pipe would block.
-    let look = |file: PathBuf| fs::metadata(&file)?.is_file().then(|| fs::File::open(file)?.metadata()).transpose();
-    let metadata = confine::with(root.join(path), look).map_err(|error| InputError::io(path, error))?;
-    let metadata = metadata.ok_or_else(|| InputError::path(path, "is not a regular file"))?;
-    Ok(Stat { bytes: metadata.len(), revision: Revision::Listed(Stamp::of(&metadata)) })
+    let open = |file: &Path| Ok((fs::File::open(file)?.metadata()?, fs::canonicalize(file)?));
+    let look = |file: PathBuf| fs::metadata(&file)?.is_file().then(|| open(&file)).transpose();
+    let found = confine::with(root.join(path), look).map_err(|error| InputError::io(path, error))?;
+    let (metadata, real) = found.ok_or_else(|| InputError::path(path, "is not a regular file"))?;
+    let real_place = (real != root.join(path)).then(|| real.to_string_lossy().into());
+    Ok(Stat { bytes: metadata.len(), revision: Revision::Listed(Stamp::of(&metadata)), real_place })
+}
+
+/// Of a file that is read with all of its folder. One real place then serves for all files that are not links themselves.
+fn stat_in_folder(root: &Path, path: &str) -> Result<Stat> {
+    let mut stat = stat(root, path)?;
+    if let Some(place) = stat.real_place.as_mut().filter(|_| !root.join(path).is_symlink()) {
+        place.truncate(place.rfind('/').unwrap_or(0).max(1));
+    }
+    Ok(stat)
 }

@@ -175,7 +175,7 @@ fn parse_key(path: &str, key: &str) -> Result<Path> {
 fn stat(path: &str, object: ObjectMeta) -> Result<Stat> {
     let tag = object.e_tag.ok_or_else(|| InputError::path(path, "has no ETag, so a change to it would not show"))?;
     let revision = Revision::Object { tag, version: object.version };
-    Ok(Stat { bytes: object.size, revision })
+    Ok(Stat { bytes: object.size, revision, real_place: None })
 }
 
 /// A failure that says nothing about the data, unless the store has answered with a key that cannot be read.

@@ -105,7 +105,7 @@ impl Sort {
         let mut result = Sorted::default();
         for batch in even.flat_map(|batch| batch.cut(READING_FACTOR * file_bytes, Batch::arrow_bytes)) {
             result.hash_sum += hash_rows(batch.columns(), batch.rows()).into_iter().map(u128::from).sum::<u128>();
-            let encoded = batch.encode_packed();
+            let encoded = batch.scrubbed().encode_packed();
             check_sendable("a row of a sink", encoded.len())?;
             claim.grow(repeated_bytes(&batch, &encoded))?;
             result.batches.push(SinkBatch { offset: 0, rows: batch.rows() as u64, place: Place::Inline(encoded) });
