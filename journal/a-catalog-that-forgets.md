@@ -59,8 +59,8 @@ That assumes that terms never go back, and `etcdctl snapshot restore` counts the
 is harmless, as a log of term 1 counts as empty. But once etcd has been started on it by hand, the launcher starts from it,
 and can arrive at the very term of the restored stamp. A restore also makes a new cluster, whose id etcd derives from the
 members' addresses and a token. So the launchers now found their cluster with a token of their own, and the stamp names the
-cluster in which it counts (`catalog/tests/catalog/restore.rs`). A restore that is given Baton's token can still go
-unnoticed, and so can one of a cluster that was founded before this change.
+cluster in which it counts (`catalog/tests/catalog/restore.rs`). A restore that was given Baton's token still went
+unnoticed, until [restored logs skipped terms](bugs/N-catalog-a-restore-with-batons-token.md).
 
 **The list of machines must outlive the catalog.** Each worker keeps it on disk. A new worker acknowledges nothing until two
 witnesses have it on theirs, and a drained one hands its records over before it is struck off (`cluster/enrolment.rs`).

@@ -33,7 +33,9 @@ def list_drained_workers(fleet, count):
         place = {"name": name, "machine": name, "host": name, "address": "127.0.0.1:1"}
         return put(f"members/{name}", json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True}))
 
-    puts = (listing(f"x{number}") for number in range(count))
+    # The cluster is founded first, or it would wait for them. The roster tells workers that the list has changed.
+    fleet.command("status")
+    puts = itertools.chain((listing(f"x{number}") for number in range(count)), [put("roster", "")])
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while batch := list(itertools.islice(puts, 100)):
         opener.open(f"http://{fleet.members[0].address}/v3/kv/txn", json.dumps({"success": batch}).encode()).close()

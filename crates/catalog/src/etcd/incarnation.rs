@@ -6,7 +6,8 @@
 //! launchers write a new stamp: with the same number if the cluster has been running throughout, and else with another.
 //!
 //! `etcdctl snapshot restore` counts terms from 1 again, so the term of a restored stamp can come round a second time.
-//! But it also gives the cluster a new id, and a stamp counts only in the cluster in which it was written.
+//! But it mostly gives the cluster a new id, and a stamp counts only in the cluster in which it was written. As the id can
+//! be the same, a launcher also lets a restored log skip a random number of terms.
 
 use std::time::Duration;
 

@@ -157,10 +157,12 @@ impl Launcher {
             }
             Step::Resume => {
                 self.enter(Stage::Seeking);
+                self.on_disk(Disk::adopt).await?;
                 Start::FromDisk
             }
             Step::Rebuild => {
                 self.enter(Stage::Seeking);
+                self.on_disk(Disk::adopt).await?;
                 self.on_disk(Disk::commit_all).await?;
                 Start::Alone
             }

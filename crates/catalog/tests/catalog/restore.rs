@@ -12,6 +12,15 @@ async fn etcdctl(arguments: &[&str]) -> bool {
 
 #[tokio::test]
 async fn a_restored_snapshot_is_a_new_incarnation_even_in_the_term_of_its_stamp() {
+    restore_with("etcd-cluster").await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_gets_the_same_cluster_id() {
+    restore_with("baton").await;
+}
+
+async fn restore_with(token: &str) {
     // A cluster of one has one election for each start. This one is in its second start when the snapshot is taken.
     let mut cluster = Cluster::etcd(1).await;
     cluster.kill(&[0]).await;
@@ -28,7 +37,10 @@ async fn a_restored_snapshot_is_a_new_incarnation_even_in_the_term_of_its_stamp(
     let peer_url = format!("http://{}:{}", address.split_once(':').unwrap().0, first_port(0) + 1);
     let member = ["--name=member-0", "--data-dir", &data];
     let peers = ["--initial-advertise-peer-urls", &peer_url, &format!("--initial-cluster=member-0={peer_url}")];
-    assert!(etcdctl(&[&["snapshot", "restore", &snapshot], &member[..], &peers].concat()).await);
+    assert!(
+        etcdctl(&[&["snapshot", "restore", &snapshot, "--initial-cluster-token", token], &member[..], &peers].concat())
+            .await
+    );
 
     // The operator starts etcd by hand to look at the data, so the launcher's start is the second here too.
     let url = format!("http://{address}");

@@ -21,6 +21,8 @@ pub(super) use self::wal::Position;
 /// A file that says that the data beside it began as a learner's, and has not been seen in a quorum. Unless its log
 /// holds the promotion, it has never voted and has promised nothing.
 const LEARNER_MARK: &str = "learner";
+/// A file that says that the data beside it has not just come from `etcdctl snapshot restore`, which makes a new folder.
+const OWN_MARK: &str = "launched";
 
 /// Damage that shows only once etcd runs. The data is then set aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +91,17 @@ impl Disk {
         self.log()?.commit_all()
     }
 
+    /// A restored log counts terms from 1 again, and could arrive at the very term of the restored stamp (see
+    /// `etcd/incarnation.rs`). So a log that someone else has put here goes on from a random term.
+    pub fn adopt(&self) -> anyhow::Result<()> {
+        let mark = self.data().join(OWN_MARK);
+        if !mark.exists() {
+            self.log()?.skip_terms(rand::random::<u64>() >> 16 | 1)?;
+            fs::write(mark, "")?;
+        }
+        Ok(())
+    }
+
     fn log(&self) -> anyhow::Result<Log> {
         Log::read(&self.data().join("member/wal"))
     }
@@ -104,6 +117,7 @@ impl Disk {
             fs::rename(&data, aside)?;
         }
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
+        fs::write(data.join(OWN_MARK), "")?;
         File::open(&self.root)?.sync_all()
     }
 

@@ -159,8 +159,16 @@ impl Log {
     /// Marks every entry as committed, as a new leader would. A follower's mark lags behind what clients were told,
     /// and `--force-new-cluster` throws away whatever lies beyond the mark.
     pub fn commit_all(self) -> anyhow::Result<()> {
-        let data = HardState { term: self.state.term.max(self.last.term), commit: self.last.index, ..self.state };
-        let data = data.encode_to_vec();
+        self.append(HardState { term: self.state.term.max(self.last.term), commit: self.last.index, ..self.state })
+    }
+
+    /// Moves on by so many terms, as if they had all passed without a leader.
+    pub fn skip_terms(self, terms: u64) -> anyhow::Result<()> {
+        self.append(HardState { term: self.state.term.max(self.last.term) + terms, vote: 0, ..self.state })
+    }
+
+    fn append(&self, state: HardState) -> anyhow::Result<()> {
+        let data = state.encode_to_vec();
         let checksum = crc32c::crc32c_append(self.checksum, &data);
         let mut record = Record { kind: HARD_STATE, checksum, data }.encode_to_vec();
         let (length, padding) = (record.len(), record.len().next_multiple_of(8) - record.len());
