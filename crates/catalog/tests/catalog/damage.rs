@@ -24,16 +24,23 @@ fn log_file(cluster: &Cluster, member: usize) -> PathBuf {
     cluster.path(member, "disk").join("etcd/member/wal/0000000000000000-0000000000000000.wal")
 }
 
-/// Where the member's database has these bytes, once it has them.
+/// Where the member's database has these bytes.
+fn find(cluster: &Cluster, member: usize, bytes: &[u8]) -> Vec<usize> {
+    let contents = fs::read(database(cluster, member)).unwrap();
+    Vec::from_iter((0..contents.len()).filter(|&at| contents[at..].starts_with(bytes)))
+}
+
+/// The same, once it has them.
 async fn places(cluster: &Cluster, member: usize, bytes: &[u8]) -> Vec<usize> {
-    let find = || {
-        let contents = fs::read(database(cluster, member)).unwrap();
-        Vec::from_iter((0..contents.len()).filter(|&at| contents[at..].starts_with(bytes)))
-    };
-    until("the database has the write", async || find().pop()).await;
-    // The page is written before the one that points at it.
+    let find = |bytes: &[u8]| find(cluster, member, bytes);
+    until("the database has the write", async || find(bytes).pop()).await;
+    // etcd answers from memory until that commit has ended, which it has once a later one is in the file.
+    let later = format!("later/{}", rand::random::<u64>());
+    put(&*cluster.client_of(member), &later, "").await;
+    until("the database has a later write", async || find(later.as_bytes()).pop()).await;
+    // That one may have moved the page, which is written before the one that points at it.
     sleep(Duration::from_millis(500)).await;
-    find()
+    find(bytes)
 }
 
 fn write_at(file: &File, places: &[usize], bytes: &[u8]) {
@@ -51,6 +58,8 @@ async fn value_at(cluster: &Cluster, member: usize, key: &str) -> Option<Bytes> 
 
 /// Has member 1 skip the swap from "old" to "new", by damaging what the swap compares. Gives a way to undo the damage.
 async fn skip_a_write(cluster: &Cluster) -> impl FnOnce() {
+    // A database of less than a page may be read from a copy in memory.
+    put(&*cluster.client_of(0), &"x".repeat(PAGE_BYTES), "").await;
     let revision = put(&*cluster.client_of(0), "key", "old").await;
     // In etcd's record, a value of 12 bytes: the revision and its checksum.
     let record = |revision: u64| [&b"\x2a\x0c"[..], &revision.to_le_bytes()].concat();
@@ -115,8 +124,9 @@ async fn a_database_that_would_hide_a_record_is_not_used() {
     let mut cluster = Cluster::etcd(1).await;
     for hides_the_last in [false, true] {
         put(&*cluster.client(), "key", "value").await;
-        let (places, file) = (places(&cluster, 0, b"baton/value/key").await, open(database(&cluster, 0)));
+        places(&cluster, 0, b"baton/value/key").await;
         cluster.kill(&[0]).await;
+        let (places, file) = (find(&cluster, 0, b"baton/value/key"), open(database(&cluster, 0)));
         if hides_the_last {
             write_at(&file, &Vec::from_iter(places.iter().map(|at| at - at % PAGE_BYTES + 10)), &[1, 0]);
         } else {
