@@ -20,8 +20,7 @@ over a dozen ways in which the three disagreed, most of them silent.
 - Each call of a rule set records the columns of its `FROM`. Lowering only fetches their values.
 - `INTERSECT` and `EXCEPT` are planned as a `UNION ALL` under a reserved alias, which gives them the types of a union.
 
-`query/relations.rs` hides DataFusion's functional dependencies from its planner, and gives a table its coerced types before a
-subquery copies them.
+`query/relations.rs` hides DataFusion's functional dependencies from its planner.
 
 ## What was not done
 
@@ -30,8 +29,11 @@ subquery copies them.
   windows and `unnest` too, in which no error was found.
 - **The common type for every shared column**, as in PostgreSQL. In an inner or left join that would change a value that the user can see
   in the table, such as the text `007`. DuckDB keeps the side's own column, and so do we.
+- **Coercing a table before a subquery copies its columns' types.** That was built on a suspicion, and taken out again: DataFusion
+  corrects those types itself.
 
 ## How it is checked
 
 `tests/generator/names.py` writes queries in which three tables, four aliases and four column names are shared by every scope, with
-`USING`, `NATURAL`, `LATERAL`, `WITH`, set operations and rules. They are compared with DuckDB.
+`USING`, `NATURAL`, `LATERAL`, `WITH`, set operations and rules. They are compared with DuckDB. The first 330 workflows, of 20 queries
+each, all agreed.

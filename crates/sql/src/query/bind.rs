@@ -48,7 +48,7 @@ impl Binder {
             let (state, weight) = &self.rule_sets[&call.rule_set];
             self.rule_functions.push(RuleSetFunction::of(call, position, *state, weight));
         }
-        self.relation_planners.push(Arc::new(Relations { correlated: resolved.correlated }));
+        self.relation_planners.push(Arc::new(Relations));
         Ok((self.plan(query)?, resolved.names))
     }
 

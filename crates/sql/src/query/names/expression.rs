@@ -26,12 +26,7 @@ impl Resolver<'_> {
 
     fn name(&mut self, path: &[Ident], scope: Scope) -> ast::Expr {
         match scope.find(path) {
-            Ok(found) => {
-                if let Some(column) = found.column.filter(|_| found.is_outer) {
-                    self.resolved.correlated.insert(column.unique_table.clone());
-                }
-                with_fields(found.value, &path[found.parts..])
-            }
+            Ok(found) => with_fields(found.value, &path[found.parts..]),
             Err(sql_error) => {
                 self.sql_errors.push(sql_error);
                 ast::Expr::value(ast::Value::Null)

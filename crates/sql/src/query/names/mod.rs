@@ -15,7 +15,7 @@ mod select;
 mod sets;
 mod syntax;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use arrow::datatypes::SchemaRef;
 use datafusion_sql::sqlparser::ast;
@@ -36,8 +36,6 @@ pub struct Resolved {
     /// The names of its columns as they were written, which may repeat.
     pub names: Vec<String>,
     pub rule_calls: Vec<RuleCall>,
-    /// The unique names of the tables that a subquery or a lateral table refers to.
-    pub correlated: HashSet<String>,
 }
 
 /// A call of `rule_score` or `rules_hit`. It has no arguments, and its name is [`RuleCall::name`].

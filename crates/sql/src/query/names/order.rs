@@ -157,7 +157,6 @@ impl VisitorMut for Splitter<'_, '_> {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<SqlError> {
-        self.resolver.resolved.correlated.insert(self.table.into());
         self.depth += 1;
         ControlFlow::Continue(())
     }

@@ -88,7 +88,6 @@ pub struct Found<'a> {
     pub column: Option<&'a Column>,
     /// How many parts name it. The rest are fields.
     pub parts: usize,
-    pub is_outer: bool,
 }
 
 impl<'a> Scope<'a> {
@@ -104,18 +103,14 @@ impl<'a> Scope<'a> {
     /// `a` whose type is not known to be a struct hides no table `a`.
     pub fn find(self, path: &[Ident]) -> Result<Found<'a>> {
         let span = Span::union_iter(path.iter().map(|part| part.span));
-        let of_column = |column: &'a Column, parts, depth| Found {
-            value: column.reference(span),
-            column: Some(column),
-            parts,
-            is_outer: depth > 0,
-        };
+        let of_column =
+            |column: &'a Column, parts| Found { value: column.reference(span), column: Some(column), parts };
         let names: Vec<_> = path.iter().map(folded).collect();
         if let [first, second, ..] = &names[..] {
-            for (depth, scope) in self.chain().enumerate() {
+            for scope in self.chain() {
                 let mut found = scope.columns.iter().filter(|column| column.name == *second && column.is_in(first));
                 match (found.next(), found.next()) {
-                    (Some(only), None) => return Ok(of_column(only, 2, depth)),
+                    (Some(only), None) => return Ok(of_column(only, 2)),
                     (Some(_), Some(_)) => return Err(SqlError::ambiguous_column(second).at(span)),
                     _ if scope.columns.iter().any(|it| it.is_struct && it.is_bare && it.name == *first) => break,
                     _ => {}
@@ -124,10 +119,10 @@ impl<'a> Scope<'a> {
         }
         for (depth, scope) in self.chain().enumerate() {
             match scope.bare(&path[0])? {
-                Some(Meaning::Column(column)) => return Ok(of_column(column, 1, depth)),
+                Some(Meaning::Column(column)) => return Ok(of_column(column, 1)),
                 Some(Meaning::Item(item)) => {
                     let value = scope.item_value(item, depth > 0).map_err(|sql_error| sql_error.at(span))?;
-                    return Ok(Found { value, column: None, parts: 1, is_outer: depth > 0 });
+                    return Ok(Found { value, column: None, parts: 1 });
                 }
                 None => {}
             }
