@@ -122,7 +122,8 @@ async fn tell_all(
         let Ok(Reply::State { state, .. }) = fleet.call(member, &Request::Inquire).await else { return None };
         fleet.remember(&state.members);
         match fleet.call(member, request).await {
-            Ok(Reply::Fsynced(_, enrolled_as)) => Some(standings.counts(&member.name, enrolled_as)),
+            // One that is leaving will do. It is heard until two witnesses have taken over, and one of those knows too.
+            Ok(Reply::Fsynced(..)) => Some(true),
             Ok(Reply::Yes) => Some(false),
             _ => None,
         }
