@@ -22,20 +22,25 @@ def crc32c(data):
 
 
 def list_drained_workers(fleet, count):
-    """Writes entries as crates/catalog/src/etcd/record.rs describes them. No one changes these, so one key will do."""
+    """Writes entries as crates/catalog/src/etcd/record.rs describes them."""
+
+    def entry(key, value):
+        return put(f"baton/value/{key}", value), put(f"baton/revision/{key}", "")
 
     def put(key, value):
-        key, value = f"baton/value/{key}".encode(), bytes(8) + value.encode()
+        key, value = key.encode(), bytes(8) + value.encode()
         key, value = (base64.b64encode(data).decode() for data in (key, value + crc32c(key + value)))
         return {"request_put": {"key": key, "value": value}}
 
     def listing(name):
         place = {"name": name, "machine": name, "host": name, "address": "127.0.0.1:1"}
-        return put(f"members/{name}", json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True}))
+        return entry(
+            f"members/{name}", json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True})
+        )
 
     # The cluster is founded first, or it would wait for them. The roster tells workers that the list has changed.
     fleet.command("status")
-    puts = itertools.chain((listing(f"x{number}") for number in range(count)), [put("roster", "")])
+    puts = itertools.chain(*(listing(f"x{number}") for number in range(count)), entry("roster", ""))
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while batch := list(itertools.islice(puts, 100)):
         opener.open(f"http://{fleet.members[0].address}/v3/kv/txn", json.dumps({"success": batch}).encode()).close()
