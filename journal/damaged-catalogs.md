@@ -8,7 +8,7 @@ look at a disk only before etcd started ([returning members](returning-catalog-m
 | --- | --- | --- |
 | A client (`etcd/answers.rs`) | every answer: the checksums, that a value and its revision agree, and that a refusal shows another revision | asks the next member |
 | A learner (`launcher/rejoin.rs`) | the checksum of every record, before it asks for its vote | discards its copy, and begins again |
-| A running member (`launcher/scrub.rs`) | the same, every 2 s or at most a tenth of the time, and that no majority of the members has other records at the same revision | sets its data aside, and rejoins |
+| A running member (`launcher/scrub.rs`) | the same, every 2 s or at most a tenth of the time, and that no majority of the members has other records at the same revision, or has carried out another number of writes | sets its data aside, and rejoins |
 | A launcher whose etcd keeps crashing (`launcher/crashes.rs`) | whether etcd runs on an empty folder, between two crashes | sets its data aside |
 | The embedded catalog (`embedded/table.rs`) | every value that it reads, against its checksum and the revision that it remembers | opens the file again |
 

@@ -16,4 +16,5 @@ key, which both hid records. See [damaged catalogs](../damaged-catalogs.md).
 
 **Cost.** A member's return takes one read of the whole catalog longer, and each member spends up to a tenth of its time on such
 reads. If the leader is found damaged while another member is rejoining, the cluster is rebuilt from the third. That is a restart
-of the catalog, and there is no quorum for some seconds. A key under `baton/` that Baton did not write counts as damage.
+of the catalog, and there is no quorum for some seconds. A record that someone else writes under one of Baton's own
+keys counts as damage.

@@ -33,7 +33,7 @@ fn range(answer: &Value, operation: usize, family: &str) -> Option<Vec<Entry>> {
 }
 
 /// One of etcd's pairs whose key begins with `family`, unless it is damaged.
-pub(crate) fn entry(family: &str, pair: &Value) -> Option<Entry> {
+fn entry(family: &str, pair: &Value) -> Option<Entry> {
     let key = String::from_utf8(decode(&pair["key"])?).ok()?;
     let (revision, value) = unseal(key.as_bytes(), &decode(&pair["value"])?)?;
     Some(Entry { key: key.strip_prefix(family)?.into(), value, revision })

@@ -58,7 +58,12 @@ impl Gateway {
 
     /// Succeeds only if this member votes, has caught up, and is in touch with a quorum.
     pub async fn probe(&self) -> Result<(), Failure> {
-        self.call("kv/range", &json!({ "key": encode(NAMESPACE) })).await.map(drop)
+        self.revision().await.map(drop)
+    }
+
+    /// etcd's own revision, which counts the writes that this member has carried out. The read is linearizable.
+    pub async fn revision(&self) -> Result<u64, Failure> {
+        Ok(number(&self.call("kv/range", &json!({ "key": encode(NAMESPACE) })).await?["header"]["revision"]))
     }
 }
 
@@ -71,8 +76,12 @@ pub(crate) fn encode(bytes: impl AsRef<[u8]>) -> String {
     BASE64_STANDARD.encode(bytes)
 }
 
-pub(super) fn decode(field: &Value) -> Option<Vec<u8>> {
+pub(crate) fn decode(field: &Value) -> Option<Vec<u8>> {
     BASE64_STANDARD.decode(field.as_str()?).ok()
+}
+
+pub(super) fn number(field: &Value) -> u64 {
+    field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
 }
 
 /// The items of a repeated field.

@@ -16,11 +16,10 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::{
-    gateway::{Failure, Gateway, decode, encode, items},
-    record::{seal, unseal},
+    gateway::{Failure, Gateway, decode, encode, items, number},
+    record::{STAMP, seal, unseal},
 };
 
-const KEY: &str = "baton/incarnation";
 /// How often a client looks whether the launchers have written the new stamp. It slows down from the first to the
 /// second, as the launchers' write has to get past the reads of the whole fleet.
 const FIRST_POLL: Duration = Duration::from_millis(20);
@@ -51,9 +50,8 @@ pub(crate) struct ObservedStamp {
 impl ObservedStamp {
     /// `answer` is that of a transaction whose last operation is [`read_stamp`].
     pub fn of(answer: &Value) -> Self {
-        let number = |field: &Value| field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0);
         let pair = items(&answer["responses"]).last().map_or(&Value::Null, |last| &last["response_range"]["kvs"][0]);
-        let stamp = || postcard::from_bytes(&unseal(KEY.as_bytes(), &decode(&pair["value"])?)?.1).ok();
+        let stamp = || postcard::from_bytes(&unseal(STAMP.as_bytes(), &decode(&pair["value"])?)?.1).ok();
         let [term, cluster] = ["raft_term", "cluster_id"].map(|field| number(&answer["header"][field]));
         let stamp = stamp().filter(|stamp: &Stamp| stamp.cluster == cluster);
         Self { stamp, term, cluster, revision: number(&pair["mod_revision"]) }
@@ -67,7 +65,7 @@ impl ObservedStamp {
 
 /// The operation that ends every transaction.
 pub(super) fn read_stamp() -> Value {
-    json!({ "request_range": { "key": encode(KEY) } })
+    json!({ "request_range": { "key": encode(STAMP) } })
 }
 
 impl Gateway {
@@ -78,17 +76,17 @@ impl Gateway {
 
     /// Replaces the stamp that was seen, unless another launcher has done so.
     pub async fn stamp(&self, seen: &ObservedStamp, stamp: Stamp) -> Result<(), Failure> {
-        let value = seal(KEY, 0, &postcard::to_stdvec(&stamp).expect("a stamp is plain data"));
+        let value = seal(STAMP, 0, &postcard::to_stdvec(&stamp).expect("a stamp is plain data"));
         let transaction = json!({
-            "compare": [{ "key": encode(KEY), "target": "MOD", "mod_revision": seen.revision }],
-            "success": [{ "request_put": { "key": encode(KEY), "value": encode(value) } }],
+            "compare": [{ "key": encode(STAMP), "target": "MOD", "mod_revision": seen.revision }],
+            "success": [{ "request_put": { "key": encode(STAMP), "value": encode(value) } }],
         });
         self.call("kv/txn", &transaction).await.map(drop)
     }
 
     /// Makes the launchers begin a new incarnation.
     pub async fn remove_stamp(&self) -> Result<(), Failure> {
-        self.call("kv/deleterange", &json!({ "key": encode(KEY) })).await.map(drop)
+        self.call("kv/deleterange", &json!({ "key": encode(STAMP) })).await.map(drop)
     }
 
     /// Repeats a transaction that only reads, until its answer comes with a current stamp. Gives the incarnation too.

@@ -1,6 +1,6 @@
 //! The catalog of a fleet: a client of etcd. Its reads are linearizable, which is etcd's default.
 
-pub(crate) mod answers;
+mod answers;
 mod breaker;
 mod failover;
 pub(crate) mod gateway;

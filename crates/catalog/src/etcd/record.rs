@@ -12,6 +12,8 @@ use crate::Revision;
 pub(crate) const NAMESPACE: &str = "baton/";
 pub(super) const VALUES: &str = "baton/value/";
 pub(super) const REVISIONS: &str = "baton/revision/";
+/// The key of the [stamp](super::incarnation).
+pub(super) const STAMP: &str = "baton/incarnation";
 
 pub(crate) fn seal(key: &str, revision: Revision, value: &[u8]) -> Vec<u8> {
     let mut record = [&revision.to_le_bytes(), value].concat();
@@ -24,6 +26,17 @@ pub(crate) fn unseal(key: &[u8], record: &[u8]) -> Option<(Revision, Bytes)> {
     let (contents, _) = record.split_last_chunk().filter(|(contents, sum)| checksum(key, contents) == **sum)?;
     let (revision, value) = contents.split_first_chunk()?;
     Some((Revision::from_le_bytes(*revision), Bytes::copy_from_slice(value)))
+}
+
+/// Someone else's key has no checksum, and is no sign of damage. But a record is ours too if it is only the beginning of its
+/// key that is damaged.
+pub(crate) fn is_damaged(key: &[u8], record: &[u8]) -> bool {
+    let families = [VALUES, REVISIONS, STAMP].map(str::as_bytes);
+    if families.iter().any(|family| key.starts_with(family)) {
+        return unseal(key, record).is_none();
+    }
+    let as_ours = |family: &[u8]| [family, key.get(family.len()..).unwrap_or_default()].concat();
+    families.iter().any(|family| unseal(&as_ours(family), record).is_some())
 }
 
 fn checksum(key: &[u8], contents: &[u8]) -> [u8; 4] {

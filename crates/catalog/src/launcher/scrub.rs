@@ -11,9 +11,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{PROBE_WITHIN, disk::Damage, peers::Peers, report::Stage};
 use crate::etcd::{
-    answers::entry,
-    gateway::{Failure, Gateway, encode, items, prefix_end},
-    record::NAMESPACE,
+    gateway::{Failure, Gateway, decode, encode, items, prefix_end},
+    record::{NAMESPACE, is_damaged},
 };
 
 /// Each may have 1 MiB.
@@ -21,20 +20,29 @@ const KEYS_AT_ONCE: usize = 64;
 /// The rest between two passes is at least this long, and at least so many times as long as the last pass took.
 const SHORTEST_REST: Duration = Duration::from_secs(2);
 const REST_FACTOR: u32 = 10;
+/// A pass may also have taken long because the machine was paused.
+const LONGEST_REST: Duration = Duration::from_secs(300);
 
 /// Returns once this member is damaged, and the others can do without it. Until they can, it is still of use to them:
 /// its log is sound, and clients check its answers.
 pub(super) async fn until_damaged(peers: &Peers) -> Damage {
+    let (own, others) = (peers.gateway(peers.me), Vec::from_iter(peers.others().map(|other| peers.gateway(other))));
+    // Twice, lest one wrong answer cost a sound disk. A member that is out of step stays so.
+    let stays_out_of_step = async || Ok(is_out_of_step(&own, &others).await? && is_out_of_step(&own, &others).await?);
     loop {
         let began = Instant::now();
-        let outcome = pass(&peers.gateway(peers.me), peers.others().map(|other| peers.gateway(other)).collect()).await;
-        let rest = if matches!(outcome, Ok(None)) { began.elapsed() * REST_FACTOR } else { Duration::ZERO };
+        let mut outcome = pass(&own, others.clone()).await;
+        let mut rest = Duration::ZERO;
+        if let Ok(None) = outcome {
+            rest = began.elapsed() * REST_FACTOR;
+            outcome = stays_out_of_step().await.map(|is_outvoted| is_outvoted.then_some(Damage::Diverged));
+        }
         match outcome {
             Ok(Some(damage)) if can_be_spared(peers).await => return damage,
             Ok(Some(damage)) => tracing::warn!("{damage}, but there would be no quorum without this member"),
             _ => {}
         }
-        sleep(rest.max(SHORTEST_REST)).await;
+        sleep(rest.clamp(SHORTEST_REST, LONGEST_REST)).await;
     }
 }
 
@@ -45,16 +53,30 @@ async fn can_be_spared(peers: &Peers) -> bool {
     serving > peers.len() / 2 || reports.iter().all(Option::is_some)
 }
 
+/// Whether most members have carried out more writes than this one, or fewer. A [`pass`] cannot tell, as it compares at
+/// this member's revision: the others had the same records then, or have compacted it away, or have not reached it.
+async fn is_out_of_step(own: &Gateway, others: &[Gateway]) -> Result<bool, Failure> {
+    let before = own.revision().await?;
+    let answers = join_all(others.iter().map(|other| timeout(PROBE_WITHIN, other.revision()))).await;
+    let between = before..=own.revision().await?;
+    let dissenters = answers.into_iter().flatten().flatten().filter(|theirs| !between.contains(theirs)).count();
+    let members = others.len() + 1;
+    Ok(dissenters > members / 2)
+}
+
 /// Reads all our records from `own`, which may be a learner, and compares them with those of the `others`.
 pub(super) async fn pass(own: &Gateway, mut others: Vec<Gateway>) -> Result<Option<Damage>, Failure> {
-    let (members, mut start, mut is_outvoted) = (others.len() + 1, NAMESPACE.to_owned(), false);
+    let (members, mut start, mut is_outvoted) = (others.len() + 1, Vec::from(NAMESPACE), false);
     loop {
         let end = encode(prefix_end(NAMESPACE));
         let mut range = json!({ "key": encode(&start), "range_end": end, "limit": KEYS_AT_ONCE, "serializable": true });
         let page = own.call("kv/range", &range).await?;
         for pair in items(&page["kvs"]) {
-            let Some(entry) = entry("", pair) else { return Ok(Some(Damage::Record)) };
-            start = entry.key + "\0";
+            let [key, record] = ["key", "value"].map(|field| decode(&pair[field]).unwrap_or_default());
+            if key < start || is_damaged(&key, &record) {
+                return Ok(Some(Damage::Record));
+            }
+            start = [key, vec![0]].concat();
         }
 
         // The same keys at the same revision. A member that does not answer is left out of the rest of the pass.

@@ -72,6 +72,7 @@ async fn no_write_is_lost_while_at_most_one_disk_at_a_time_is_bad() {
     }
     println!("{} writes were acknowledged", load.acknowledged());
     load.finish(&cluster, size).await;
+    assert!((0..size).all(|member| !cluster.log(member).contains("most members have other")), "a false alarm");
 }
 
 async fn restart_during_partition(cluster: &mut Cluster, size: usize, random: &mut StdRng) {

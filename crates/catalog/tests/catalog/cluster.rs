@@ -21,12 +21,12 @@ pub const STUCK: Duration = Duration::from_secs(90);
 #[test]
 fn node() {
     let Ok(settings) = std::env::var("BATON_TEST_CATALOG_NODE") else { return };
-    let (dir, listen, members) = serde_json::from_str(&settings).unwrap();
+    let (dir, listen, members, refuses_browsers) = serde_json::from_str(&settings).unwrap();
     // SAFETY: the call takes no pointer. It leaves no node behind if the tests are killed.
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
     // As in `baton catalog`, a log that cannot be written must not stop the node.
     tracing_subscriber::fmt().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).init();
-    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None, refuses_browsers: false })
+    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None, refuses_browsers })
         .unwrap();
 }
 
@@ -46,6 +46,7 @@ pub const DISKS: [Disk; 5] = [Disk::Intact, Disk::Empty, Disk::Old, Disk::Damage
 pub struct Cluster {
     dir: TempDir,
     is_etcd: bool,
+    pub refuses_browsers: bool,
     addresses: Vec<String>,
     processes: Vec<Option<Child>>,
 }
@@ -64,7 +65,8 @@ impl Cluster {
         let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
         let addresses = (0..members).map(|member| format!("127.{a}.{b}.{c}:{}", first_port(member))).collect();
         let processes = (0..members).map(|_| None).collect();
-        let mut cluster = Cluster { dir: tempfile::tempdir().unwrap(), is_etcd, addresses, processes };
+        let mut cluster =
+            Cluster { dir: tempfile::tempdir().unwrap(), is_etcd, refuses_browsers: false, addresses, processes };
         cluster.start_all().await;
         cluster
     }
@@ -87,7 +89,8 @@ impl Cluster {
 
     pub fn start(&mut self, member: usize) {
         let members = if self.is_etcd { &self.addresses[..] } else { &[] };
-        let settings = serde_json::to_string(&(self.path(member, "disk"), &self.addresses[member], members)).unwrap();
+        let settings = (self.path(member, "disk"), &self.addresses[member], members, self.refuses_browsers);
+        let settings = serde_json::to_string(&settings).unwrap();
         let log = File::options().create(true).append(true).open(self.path(member, "log")).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "cluster::node", "--nocapture"]).env("BATON_TEST_CATALOG_NODE", settings);

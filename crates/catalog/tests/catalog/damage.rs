@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::future::join_all;
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Disk, first_port, put, until};
@@ -91,6 +93,15 @@ async fn a_member_that_has_skipped_a_write_is_replaced_even_if_no_damage_is_left
 }
 
 #[tokio::test]
+async fn so_is_one_that_has_skipped_the_last_write_of_all() {
+    let cluster = Cluster::etcd(3).await;
+    let undo = skip_a_write(&cluster).await;
+    cluster.answers(1).await;
+    undo();
+    until("the member has the write", async || value_at(&cluster, 1, "key").await.filter(|it| it == "new")).await;
+}
+
+#[tokio::test]
 async fn a_rolling_restart_does_not_spread_the_leaders_damage() {
     let mut cluster = Cluster::etcd(3).await;
     let catalog = &*cluster.client();
@@ -139,6 +150,34 @@ async fn a_database_that_would_hide_a_record_is_not_used() {
 }
 
 #[tokio::test]
+async fn a_record_that_is_out_of_order_does_not_keep_a_lone_member_crashing() {
+    let mut cluster = Cluster::etcd(1).await;
+    put(&*cluster.client(), "key", "value").await;
+    places(&cluster, 0, b"baton/value/key").await;
+    cluster.kill(&[0]).await;
+    // Before the record come two bytes of its own, and before those the last of the number that it is filed under.
+    let places = Vec::from_iter(find(&cluster, 0, b"baton/value/key").iter().map(|at| at - 3));
+    write_at(&open(database(&cluster, 0)), &places, &[2]);
+    cluster.start_all().await;
+    let client = cluster.client();
+    until("all can be read", async || client.list("").await.ok()).await;
+}
+
+#[tokio::test]
+async fn a_key_of_someone_else_is_no_damage() {
+    let mut cluster = Cluster::etcd(3).await;
+    put(&*cluster.client(), "key", "value").await;
+    let foreign = json!({ "key": BASE64_STANDARD.encode("baton/health"), "value": BASE64_STANDARD.encode("ok") });
+    until("it is written", async || cluster.call(0, "kv/put", foreign.clone()).await).await;
+    // A member that returns checks what it is sent, and after a power cut each checks its disk.
+    for members in [&[0][..], &[0, 1, 2]] {
+        cluster.kill(members).await;
+        cluster.start_all().await;
+        assert_eq!(value_at(&cluster, 0, "key").await.unwrap(), "value");
+    }
+}
+
+#[tokio::test]
 async fn a_zeroed_page_in_the_log_does_not_keep_a_lone_member_down() {
     let mut cluster = Cluster::etcd(1).await;
     for key in 0..200 {
@@ -159,6 +198,16 @@ async fn the_last_disk_is_given_up_if_etcd_cannot_start_from_it() {
     // The name says at which entry the file begins, which only etcd looks at.
     let log = log_file(&cluster, 2);
     fs::rename(&log, log.with_file_name("0000000000000000-0000000000000100.wal")).unwrap();
+    cluster.start_all().await;
+}
+
+#[tokio::test]
+async fn so_is_that_of_a_member_that_refuses_browsers() {
+    let mut cluster = Cluster::etcd(1).await;
+    cluster.kill(&[0]).await;
+    let log = log_file(&cluster, 0);
+    fs::rename(&log, log.with_file_name("0000000000000000-0000000000000100.wal")).unwrap();
+    cluster.refuses_browsers = true;
     cluster.start_all().await;
 }
 

@@ -8,7 +8,7 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path};
 use anyhow::{Context, bail, ensure};
 use prost::Message;
 
-use crate::etcd::record::{NAMESPACE, unseal};
+use crate::etcd::record::is_damaged;
 
 const MAGIC: u64 = 0xED0C_DAED;
 const BRANCH: u64 = 1;
@@ -36,6 +36,8 @@ struct Database {
     page_bytes: u64,
     pages: u64,
     applied: u64,
+    /// The least that the next key of the history can be.
+    least_key: Vec<u8>,
 }
 
 /// Gives the index of the last entry of the log that the database has applied.
@@ -48,7 +50,7 @@ pub(super) fn check(path: &Path) -> anyhow::Result<u64> {
     let second = read(&file, page_bytes, 80)?;
     ensure!(is_whole(&second)?, "the second page is damaged");
     let newest = if number(&second, 64, 8)? > number(&first, 64, 8)? { second } else { first };
-    let mut database = Database { file, page_bytes, pages: number(&newest, 56, 8)?, applied: 0 };
+    let mut database = Database { file, page_bytes, pages: number(&newest, 56, 8)?, applied: 0, least_key: Vec::new() };
     database.walk(&database.page(number(&newest, 32, 8)?)?, &[], 0)?;
     Ok(database.applied)
 }
@@ -77,10 +79,23 @@ impl Database {
         for index in 0..count {
             let element = page.get(HEADER_BYTES + index * ELEMENT_BYTES..).context("a page is too short")?;
             match number(page, 8, 2)? {
-                BRANCH => self.walk(&self.page(number(element, 8, 8)?)?, bucket, depth + 1)?,
+                BRANCH => {
+                    let [offset, key_bytes] = [0, 4].map(|at| number(element, at, 4));
+                    self.check_order(bucket, field(element, offset? as usize, key_bytes? as usize)?)?;
+                    self.walk(&self.page(number(element, 8, 8)?)?, bucket, depth + 1)?;
+                }
                 LEAF => self.check_element(element, bucket, depth)?,
                 _ => bail!("a page is of an unknown kind"),
             }
+        }
+        Ok(())
+    }
+
+    /// etcd starts with keys that are out of order, and crashes whenever it then fails to find one.
+    fn check_order(&mut self, bucket: &[u8], key: &[u8]) -> anyhow::Result<()> {
+        if bucket == HISTORY {
+            ensure!(*key >= *self.least_key, "a key is out of order");
+            self.least_key = key.into();
         }
         Ok(())
     }
@@ -90,6 +105,9 @@ impl Database {
         let (offset, key_bytes) = (offset? as usize, key_bytes? as usize);
         let (key, value) =
             (field(element, offset, key_bytes)?, field(element, offset + key_bytes, value_bytes? as usize)?);
+        self.check_order(bucket, key)?;
+        // A branch may repeat the first key below it, but nothing may repeat a leaf's.
+        self.least_key.extend((bucket == HISTORY).then_some(0));
         if is_bucket? != 0 {
             return match number(value, 0, 8)? {
                 0 => self.walk(value.get(16..).context("a bucket is too short")?, key, depth + 1),
@@ -102,11 +120,7 @@ impl Database {
         // A longer key marks a deletion, which has no value.
         if bucket == HISTORY && key.len() != 18 {
             let pair = Pair::decode(value)?;
-            // A record is ours too if it is only the beginning of its key that is damaged.
-            let as_ours = [NAMESPACE.as_bytes(), pair.key.get(NAMESPACE.len()..).unwrap_or_default()].concat();
-            let is_foreign = pair.key != as_ours && unseal(&as_ours, &pair.value).is_none();
-            let is_intact = key.starts_with(&pair.revision.to_be_bytes())
-                && (is_foreign || unseal(&pair.key, &pair.value).is_some());
+            let is_intact = key.starts_with(&pair.revision.to_be_bytes()) && !is_damaged(&pair.key, &pair.value);
             ensure!(is_intact, "a record is damaged");
         }
         Ok(())
