@@ -3,7 +3,9 @@
 import re
 from pathlib import Path
 
+import duckdb
 import pytest
+import yaml
 
 import oracle
 from harness import ROOT, Cluster, wait_for
@@ -106,3 +108,19 @@ def test_large_values_on_the_way_are_made_a_few_rows_at_a_time(cluster, claims, 
     cluster.run(one_step(tmp_path, large), claims, tmp_path / "got")
     oracle.run(oracle.Workflow.parse(ONE_STEP.format(query=small)), claims, tmp_path / "want")
     oracle.compare(tmp_path / "want", tmp_path / "got")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="N-optimizer-a-range-is-not-estimated")
+def test_a_join_holds_the_side_of_which_a_range_keeps_three_rows(tmp_path):
+    columns = "i AS id, i % 20 AS office, i % 100000 AS amount, i % 200000 AS days, repeat(md5(i::TEXT), 4) AS note"
+    duckdb.sql(f"COPY (SELECT {columns} FROM range(2000000) AS t(i)) TO '{tmp_path}/claims.parquet'")
+    pairs = (
+        "SELECT count(*) AS n, max(a.note || b.note) AS note FROM claims a JOIN claims b ON a.office = b.office "
+        "WHERE a.id < 3 AND b.id >= 0 AND b.office >= 0 AND b.amount >= 0 AND b.days >= 0"
+    )
+    workflow = {"inputs": {"claims": "claims.parquet"}, "loop": {"iterations": 2}, "steps": {"pairs": pairs}}
+    (tmp_path / "workflow.yaml").write_text(yaml.safe_dump(workflow | {"sinks": {"out": {"from": "pairs"}}}))
+    with Cluster(tmp_path / "cluster", 2, "--memory", "256MiB") as cluster:
+        run = cluster.submit(tmp_path / "workflow.yaml", tmp_path)
+        status = cluster.wait_for_status(run, "an end", lambda status: status["phase"] in ("finished", "paused"))
+    assert status["phase"] == "finished"

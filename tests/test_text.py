@@ -188,10 +188,11 @@ def test_a_long_name_is_cut_and_a_long_owner_refused(fleet, tmp_path):
     assert refused.returncode and "at most 128 bytes" in refused.stderr
 
 
-def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fleet, tmp_path):
-    def varint(number):
-        return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
+
+def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fleet, tmp_path):
     least, greatest = 555_444_333_222, 987_654_321_123
     rows = f"VALUES (1, {least}, 0), (2, {greatest}, {greatest})"
     duckdb.sql(f"COPY (FROM ({rows}) AS t(id, ssn, from_zero)) TO '{tmp_path}/t.parquet'")
@@ -202,6 +203,18 @@ def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fl
     for value in (least, greatest, greatest + 1):
         for spelling in (varint(value), varint(2 * value), struct.pack("<q", value), b"%d" % value):
             assert spelling not in disk, value
+
+
+def test_the_greatest_value_stays_out_of_the_catalog_though_there_are_more_rows(fleet, tmp_path):
+    greatest, rows = 2_345_671, 2_400_000
+    query_of_rows = f"SELECT 1 + i % {greatest} AS salary FROM range({rows}) AS t(i)"
+    duckdb.sql(f"COPY ({query_of_rows}) TO '{tmp_path}/t.parquet'")
+    workflow = write(tmp_path, inputs={"claims": "t.parquet"}, **query("SELECT count(*) AS n FROM claims"))
+    fleet.wait_for_phase(fleet.submit(workflow, tmp_path), "finished")
+    disk = catalog_disk(fleet)
+    # The input's rows, the number of its columns, and that this one has a number of values.
+    before = varint(rows) + bytes([1, 1])
+    assert before in disk and before + varint(greatest) not in disk
 
 
 def test_a_full_catalog_pauses_a_run_with_the_reason(tmp_path):

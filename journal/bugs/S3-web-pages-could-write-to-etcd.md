@@ -12,10 +12,11 @@ only the `Host` `[baton]`, which no URL can have. The peers' port has TLS with a
 browser refuses. A secret in the keys, or a signature on each entry, would have stopped the enrolment alone.
 
 **Test.** `tests/test_servers.py::test_a_web_page_gets_nowhere_at_the_etcd_of_a_local_cluster`. It sends what a browser
-would; no browser was run.
+would. [An independent check](attempts-security.md) has tried Chromium too.
 
 **Cost.** The members' URLs, which etcd keeps on disk, are now `https`. So the folder of an earlier `baton up --etcd` cannot
 be used. Other clients of the JSON gateway must send that `Host`.
 
 **What remains.** A member that is started by hand without `--tls` is protected only if it is given the option. It is no
 default there, because it locks out other clients of the gateway and changes the URLs that `etcdctl snapshot restore` needs.
+That stays [open](N-catalog-web-pages-write-to-a-plain-etcd.md).

@@ -1,6 +1,8 @@
 //! Guesses from a footer how many different values each column has, and which columns are sorted. Only the choice of
 //! plan depends on it.
 
+use std::cmp::Ordering;
+
 use parquet::file::{
     metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
     statistics::Statistics,
@@ -9,6 +11,8 @@ use parquet::file::{
 use super::footer::Footer;
 use crate::{File, format::Opener, source::Survey};
 
+/// So many leading bits of a column's span are told.
+const SPAN_BITS: u32 = 4;
 /// About what an entry of a compressed dictionary takes.
 const ENTRY_BYTES: i64 = 4;
 /// A writer gives up on a dictionary when it grows large, so a large one says nothing.
@@ -52,12 +56,18 @@ fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
     ranges.len() > 1 && ranges.is_sorted_by(|before, after| before.1 <= after.0 && before.0 < after.1)
 }
 
-/// How many integers lie between the least and the greatest. If that is more than there are `rows`, it counts nothing,
-/// and would only give the greatest away, so no more than its order of magnitude is told.
+/// About how many integers lie between the least and the greatest. The exact number would be the greatest value of a
+/// column that starts at 1, so it is told only if it is that of the `rows`.
 fn span(chunks: &[&ColumnChunkMetaData], rows: u64) -> Option<u64> {
     let (least, greatest) = chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
     let span = greatest.abs_diff(least).saturating_add(1);
-    Some(if span <= rows { span } else { span.checked_next_power_of_two().unwrap_or(u64::MAX) })
+    Some(match span.cmp(&rows) {
+        // Downwards, so that a foreign key does not seem to have more values than the table that it refers to.
+        Ordering::Less => span & (u64::MAX << (span.ilog2() + 1).saturating_sub(SPAN_BITS)),
+        Ordering::Equal => rows,
+        // It counts nothing then, and its order of magnitude is enough.
+        Ordering::Greater => span.checked_next_power_of_two().unwrap_or(u64::MAX),
+    })
 }
 
 /// How many values a chunk's dictionary has.
