@@ -3,6 +3,8 @@
 One file for each decision: the problem, the options with their numbers, what was chosen, and the wrong guesses. Each
 tells of the code as it was then; [docs/architecture.md](../docs/architecture.md) tells of it as it is.
 
+[bugs/](bugs/README.md) has a file for each bug that has been found since commit ae3bbdf, fixed or open.
+
 ## Markers and iterations
 
 - [versions-in-markers](versions-in-markers.md): A task for each version owns its state, so there is no current state to mix up.

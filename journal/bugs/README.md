@@ -1,0 +1,211 @@
+# Bugs
+
+One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
+ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
+Of these 164, 120 are fixed, 44 are open.
+
+Independent checks tried to break the fixes: [security](attempts-security.md).
+
+## Lost data
+
+| | what happened | state |
+| --- | --- | --- |
+| L1 | [A version was saved while its inherited files were on one machine](L1-inherited-files-on-one-machine.md) | fixed |
+| L2 | [A second fsync after a failed one counted as a copy](L2-failed-fsync-is-believed.md) | fixed |
+| L3 | [One disk counted under each of its old names](L3-one-disk-under-its-old-names.md) | fixed |
+| L4 | [A worker whose disk had died still vouched for its files](L4-a-dead-disk-vouches.md) | fixed |
+| L5 | [One stalled disk stopped repair on healthy workers](L5-a-stalled-disk-stops-repair.md) | fixed |
+| L6 | [A sink whose long texts sorted together was saved and could not be read](L6-long-texts-that-sort-together.md) | fixed |
+| L7 | [A sink that had spilled was saved and could not be read](L7-a-spilled-sink-could-not-be-read.md) | fixed |
+| L8 | [A run that fitted while it went could never be restored](L8-a-checkpoint-that-could-not-be-restored.md) | fixed |
+| L9 | [A sink to `pg_temp.X` swallowed other runs' rows](L9-a-temporary-table-takes-other-runs-rows.md) | fixed |
+| L10 | [After a lost answer, one command was carried out twice](L10-one-command-was-carried-out-twice.md) | fixed |
+| L11 | [An old catalog and one old disk undid acknowledged orders](L11-an-old-disk-vouches-for-an-old-catalog.md) | fixed |
+| L12 | [Two blank workers on an emptied catalog founded a second cluster](L12-blank-workers-found-a-second-cluster.md) | fixed |
+| L13 | [The embedded catalog emptied itself unnoticed](L13-the-embedded-catalog-empties-itself-unnoticed.md) | fixed |
+| L14 | [A worker of another cluster was taken for a dead one](L14-a-worker-of-another-cluster.md) | fixed |
+| L15 | [A rolling restart spread one etcd member's damage to all](L15-a-rolling-restart-spreads-damage.md) | fixed |
+| L16 | [After a leap of the clock, witnesses erased a run that nobody had deleted](L16-a-leaping-clock-erases-a-run.md) | fixed |
+| L17 | [One bad bit in the output folder's own files dropped versions, or caused a panic](L17-a-bad-bit-in-the-output-folder.md) | fixed |
+| L18 | [`run --overwrite` removed the earlier output, and then refused the workflow](L18-a-refused-run-destroys-the-earlier-output.md) | fixed |
+
+## Wrong answers
+
+| | what happened | state |
+| --- | --- | --- |
+| W1 | [A shared column in a subquery meant the outer query's](W1-using-column-in-a-subquery.md) | fixed |
+| W2 | [A sort key in a subquery meant the outer column](W2-order-by-in-a-subquery.md) | fixed |
+| W3 | [A false functional dependency split groups](W3-false-functional-dependency.md) | fixed |
+| W4 | [A WITH query did not hide a rule set](W4-with-did-not-hide-a-rule-set.md) | fixed |
+| W5 | [After DISTINCT, a rule named the select list](W5-rule-after-distinct.md) | fixed |
+| W6 | [A rule in a derived table named the table before it](W6-rule-named-its-neighbour.md) | fixed |
+| W7 | [To a rule, a bare NULL was a number](W7-null-column-was-a-number.md) | fixed |
+| W8 | [A rule could not name a struct's field](W8-rule-could-not-name-a-field.md) | fixed |
+| W9 | [USING cast the shared column to one side's type](W9-using-cast-the-shared-column.md) | fixed |
+| W10 | [In HAVING and QUALIFY, a shared column meant the alias](W10-using-column-meant-the-alias.md) | fixed |
+| W11 | [An outer USING renamed a subquery's column](W11-using-renamed-a-subquerys-column.md) | fixed |
+| W12 | [USING mixed up a column that is selected twice](W12-using-mixed-up-a-copy.md) | fixed |
+| W13 | [An inner USING took a column out of the outer `*`](W13-inner-using-shrank-star.md) | fixed |
+| W14 | [A natural outer join without a shared column lost rows](W14-natural-join-lost-rows.md) | fixed |
+| W15 | [A shared column was refused in WHERE](W15-using-column-refused-in-where.md) | fixed |
+| W16 | [A correlated WITH query named a table where it was read](W16-correlated-with-was-captured.md) | fixed |
+| W17 | [LATERAL took another query's column or type](W17-lateral-took-another-column.md) | fixed |
+| W18 | [DISTINCT ON (1) took another column](W18-distinct-on-a-position.md) | fixed |
+| W19 | [A ROLLUP key in another spelling was NULL](W19-rollup-key-in-another-spelling.md) | fixed |
+| W20 | [INTERSECT and EXCEPT kept the left side's type](W20-intersect-kept-the-left-type.md) | fixed |
+| W21 | [A stream's later CSV batch lost leading zeros](W21-stream-csv-loses-leading-zeros.md) | fixed |
+| W22 | [A CSV batch was rounded to the types of a Parquet one](W22-stream-csv-batch-is-cast-to-parquet-types.md) | fixed |
+| W23 | [Two stray quotes swallowed the rows between them](W23-csv-stray-quotes-swallow-rows.md) | fixed |
+| W24 | [A wrong count in a page's header gave wrong rows](W24-damaged-page-header-gives-rows-by-workers.md) | fixed |
+| W25 | [Two equal partial copies outvoted three whole ones](W25-two-partial-copies-outvote-three-whole-ones.md) | fixed |
+| W26 | [After a write through a memory mapping, a new run gave the old answer](W26-mapped-write-gives-the-old-answer.md) | fixed |
+| W27 | [A fault decided which contents of a replaced batch were read](W27-fault-decides-which-batch-is-read.md) | fixed |
+| W28 | [A partition of a Delta table was read with its deleted rows](W28-folder-inside-a-delta-table-is-read.md) | fixed |
+| W29 | [The last iteration failed for an error that only `next` or `update` reads](W29-last-iteration-evaluates-next-and-update.md) | fixed |
+| W30 | [`x = (subquery)` failed for an error that no row met](W30-scalar-subquery-as-a-join-key.md) | fixed |
+| W31 | [The order of two conditions decided whether a run failed](W31-error-in-a-guard-spoils-the-key.md) | fixed |
+| W32 | [Comma joins and correlated subqueries did not follow the rule on errors](W32-error-rule-in-joins-and-correlated-subqueries.md) | fixed |
+| W33 | [The plan decided whether an overflow in a `RANGE` bound failed the run](W33-range-frame-overflow-fails-by-the-plan.md) | fixed |
+| W34 | [`TRY_CAST` of a list could fail, and the plan decided whether the run did](W34-try-cast-can-fail.md) | fixed |
+| W35 | [A damaged file failed a cold run, and not a warm one](W35-warm-run-hides-a-damaged-file.md) | fixed |
+| W36 | [Switching off one optimizer rule failed a run that otherwise finished](W36-setting-decides-whether-a-run-fails.md) | fixed |
+| W37 | [The date 9999-12-31 failed a run when it met a timestamp](W37-an-open-ended-date-fails-a-run.md) | fixed |
+| W38 | [Calls that can never run passed `check` if an argument used `$iteration`](W38-accepted-call-can-never-run.md) | fixed |
+| W39 | [`array_length(lists, 2)` failed the run on an empty list](W39-an-empty-list-fails-array-length.md) | fixed |
+| W40 | [`array_sort` sorted each row by the order of its batch's first row](W40-array-sort-takes-another-rows-order.md) | fixed |
+| W41 | [`= ANY` and the list functions told -0.0 from 0.0](W41-list-functions-tell-the-zeros-apart.md) | fixed |
+| W42 | [An overflow in several functions gave a made-up value](W42-an-overflow-gives-a-made-up-value.md) | fixed |
+| W43 | [`next` cast a number to a date](W43-next-casts-a-number-to-a-date.md) | fixed |
+| W44 | [`next` made a struct's field NULL if its name differed](W44-next-drops-a-structs-field.md) | fixed |
+| W45 | [A carried table held `1 month` and `30 days` as two keys](W45-two-equal-interval-keys.md) | fixed |
+| W46 | [`date_trunc` made two days of one where midnight repeats](W46-date-trunc-makes-two-days-of-one.md) | fixed |
+| W47 | [Summer time ended for good in 2100](W47-summer-time-ends-in-2100.md) | fixed |
+| W48 | [`DECIMAL(268, 2)` was read as `DECIMAL(12, 2)`](W48-decimal-digits-modulo-256.md) | fixed |
+| W49 | [A table that was made for one run rounded the next run's values](W49-a-shared-table-rounds-values.md) | fixed |
+| W50 | [The list of runs and the metrics showed versions that were then taken back](W50-the-list-showed-versions-that-were-taken-back.md) | fixed |
+| W51 | [A damaged etcd member served old versions](W51-a-damaged-etcd-member-serves-old-versions.md) | fixed |
+| W52 | [The console rounded decimal ids, so a click opened another claim](W52-the-console-rounds-decimals.md) | fixed |
+| W53 | [The console's "Next" skipped claims whose rows are wide](W53-the-next-page-skips-wide-rows.md) | fixed |
+| W54 | [`why` omitted the threshold that was applied](W54-why-omits-the-threshold.md) | fixed |
+| W55 | [`why` denied a claim whose id is bytes, and rounded keys](W55-why-denies-a-claim.md) | fixed |
+| W56 | [`to_pandas()` rounded ids inside lists, structs and maps](W56-to-pandas-rounds-nested-ids.md) | fixed |
+| W57 | [12.34 and 1.234 had the same `digest`](W57-different-amounts-have-one-digest.md) | fixed |
+
+## Security
+
+| | what happened | state |
+| --- | --- | --- |
+| S1 | [Shared caches were keyed by a hash that can be forged](S1-digests-could-be-forged.md) | fixed |
+| S2 | [A revoked token's waiting submissions still started runs](S2-a-revoked-token-still-started-runs.md) | fixed |
+| S3 | [A web page could write to the etcd of a local cluster](S3-web-pages-could-write-to-etcd.md) | fixed |
+| S4 | [`run --overwrite` removed any path that the folder listed or linked to](S4-overwrite-removes-files-outside-the-folder.md) | fixed |
+| S5 | [A run that had read a folder through a link escaped a later restriction](S5-a-link-escaped-a-later-restriction.md) | fixed |
+| S6 | [Values of restricted rows were in the catalog](S6-values-of-rows-were-in-the-catalog.md) | fixed |
+| S7 | [An escaped query hid from the audit log which versions were read](S7-the-audit-log-missed-escaped-queries.md) | fixed |
+| S8 | [A download held the values that a NULL was meant to hide](S8-a-download-held-hidden-values.md) | fixed |
+
+## Crashes
+
+| | what happened | state |
+| --- | --- | --- |
+| C1 | [A new name at an old address made healthy workers abort](C1-a-new-name-at-an-old-address.md) | fixed |
+| C2 | [An accepted chain of 1,400 steps overflows a worker's stack](C2-a-long-chain-of-steps-overflows-a-workers-stack.md) | **open** |
+| C3 | [A query crashes once another run has cached one of its wide columns](C3-cached-wide-column-crashes-a-later-run.md) | **open** |
+| C4 | [Memory is not counted for the groups of settled rows](C4-settled-groups-kill-the-workers.md) | **open** |
+| C5 | [Memory is not counted for a proof over many steps](C5-a-proof-over-many-steps-kills-a-worker.md) | **open** |
+| C6 | [Memory is not counted for groups that are numbered once](C6-numbered-groups-kill-the-workers.md) | **open** |
+| C7 | [Memory is not counted for columns from the cache on disk](C7-columns-from-the-disk-cache-pass-the-budget.md) | **open** |
+| C8 | [Memory is not counted for the indexes of joins](C8-indexes-of-joins-are-not-claimed.md) | **open** |
+| C9 | [Memory is not counted for grouped sums of floats of very different sizes](C9-float-sums-kill-workers.md) | **open** |
+| C10 | [Memory is not counted for `max` of a shared text in many groups](C10-max-of-a-shared-text-in-many-groups-fills-a-worker.md) | **open** |
+| C11 | [Memory is not counted for a compiled rule set](C11-a-compiled-rule-set-is-not-claimed.md) | **open** |
+| C12 | [Memory is not counted for the query in `until`, which has no limit of time either](C12-until-runs-with-no-limit-on-memory-or-time.md) | **open** |
+| C13 | [Memory is not counted for a state table with a repeated text](C13-a-state-table-with-a-repeated-text-fills-a-worker.md) | **open** |
+| C14 | [Memory is not counted for the argument of a window](C14-a-windows-argument-is-evaluated-for-the-whole-partition.md) | **open** |
+| C15 | [Memory is not counted for a join with a wide table of numbers](C15-a-join-with-a-wide-table-of-numbers-fills-a-worker.md) | **open** |
+| C16 | [Memory is not counted for nested `unnest` steps](C16-nested-unnests-hold-their-lists-unclaimed.md) | **open** |
+| C17 | [Memory is not counted for many small sinks](C17-many-small-sinks-fill-the-coordinator.md) | **open** |
+| C18 | [Memory is not counted for one folder that is named as many inputs](C18-many-inputs-over-one-folder-fill-a-worker.md) | **open** |
+| C19 | [Memory is not counted for one `why` over wide rows](C19-one-why-request-fills-a-worker.md) | **open** |
+| C20 | [Memory is not counted for pages of results that are not read](C20-unread-pages-kill-a-worker.md) | **open** |
+| C21 | [Memory is not counted for writes that wait for a stalled disk](C21-stalled-disk-passes-memory-budget.md) | **open** |
+
+## Hangs
+
+| | what happened | state |
+| --- | --- | --- |
+| H1 | [One stalled disk hangs the next epoch](H1-a-stalled-disk-hangs-the-next-epoch.md) | **open** |
+| H2 | [A warm run waits for the cache on a stalled disk](H2-hung-cache-holds-run.md) | **open** |
+| H3 | [A stalled disk keeps lost results from being computed again](H3-hung-disk-blocks-recomputing.md) | **open** |
+| H4 | [With all disks but one stalled, a run gives no reason](H4-a-run-whose-disks-stall-never-says-why.md) | **open** |
+| H5 | [A sink writer that cannot work keeps its lease](H5-a-sink-writer-that-cannot-work-keeps-its-lease.md) | **open** |
+| H6 | [A coordinator whose large packets vanish keeps its run](H6-half-cut-coordinator-holds-run.md) | **open** |
+| H7 | [A worker that cannot reach a file is given it in every epoch](H7-a-worker-that-cannot-reach-a-file-is-given-it-for-ever.md) | **open** |
+| H8 | [One unreadable file on the first worker stopped all answers](H8-one-unreadable-file-stops-the-fleet.md) | fixed |
+| H9 | [A repeated `resume` keeps a dead coordinator in office](H9-a-repeated-order-keeps-a-dead-coordinator.md) | fixed |
+| H10 | [A run that lacked room stays paused when its workers return](H10-a-run-paused-for-room-ignores-returning-workers.md) | **open** |
+| H11 | [Runs that each fit alone stay paused on an idle cluster](H11-run-stays-paused-after-its-neighbours-end.md) | **open** |
+| H12 | [A waiting stream keeps its memory after a restart](H12-a-waiting-stream-never-gives-up-its-memory.md) | **open** |
+| H13 | [Two machines that were long dead held up the catalog's next start](H13-long-dead-machines-hold-up-a-recovery.md) | fixed |
+| H14 | [One full disk kept two healthy machines from running anything](H14-a-full-disk-keeps-new-machines-out.md) | fixed |
+| H15 | [A restored catalog undid `drain` and `forget`](H15-a-restore-undoes-drain-and-forget.md) | fixed |
+| H16 | [The catalog never started from one last bad disk](H16-the-catalog-never-starts-from-a-last-bad-disk.md) | fixed |
+| H17 | [A rule set that has grown cannot go on after a restart](H17-a-rule-set-that-grew-cannot-go-on-after-a-restart.md) | fixed |
+| H18 | [States of over 512 MiB can never be sent or saved](H18-a-wide-back-edge-can-never-be-saved.md) | fixed |
+| H19 | [A commit of over a minute was aborted by its own writer, for ever](H19-a-long-commit-is-aborted.md) | fixed |
+| H20 | [`drain` waited for ever if its worker restarted](H20-drain-never-returns-after-a-restart.md) | fixed |
+| H21 | [Compiling a large rule set blocks every thread](H21-compiling-a-rule-set-stops-the-whole-cluster.md) | **open** |
+| H22 | [Asking for a run's tables blocks all submissions](H22-reading-a-runs-tables-stops-the-workers.md) | **open** |
+| H23 | [A run whose only input was deleted said `running` for ever](H23-removed-input-never-ends-the-run.md) | fixed |
+| H24 | [A changed input never failed a run once most machines were drained](H24-changed-input-never-fails-a-shrunken-fleet.md) | fixed |
+| H25 | [An S3 key with two slashes was taken for an outage](H25-s3-key-with-two-slashes-retries-for-ever.md) | fixed |
+| H26 | [A file name that is not UTF-8 was taken for an outage](H26-batch-with-a-latin-1-file-name-retries-for-ever.md) | fixed |
+| H27 | [A finished run that is lost for good never says so](H27-a-finished-run-that-is-lost-never-says-so.md) | **open** |
+| H28 | [A replay that needs a removed batch never says so](H28-a-replay-that-cannot-be-done-never-says-so.md) | **open** |
+| H29 | [Skipping pauses a run that fits without it](H29-skipping-pauses-a-run-that-fits.md) | **open** |
+| H30 | [A proof ignores the `CASE` that guards a slow function](H30-a-proof-ignores-the-guard-of-a-slow-function.md) | **open** |
+| H31 | [A join that is moved out of the loop pauses a small run](H31-hoisted-join-pauses-a-small-run.md) | **open** |
+| H32 | [A fixed limit for one batch pauses a run, by how its files are split](H32-file-split-decides-whether-a-run-ends.md) | **open** |
+
+## Other broken promises
+
+| | what happened | state |
+| --- | --- | --- |
+| O1 | [In an outage, runs that have not begun blame the queue](O1-waiting-runs-give-false-reasons-in-an-outage.md) | **open** |
+| O2 | [With only TCP blocked, a run says `running` for 40 s](O2-blocked-tcp-says-running.md) | **open** |
+| O3 | [Each large run keeps 4 MB in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
+| O4 | [A full etcd cannot be read after an election](O4-a-full-etcd-is-unreadable-after-an-election.md) | **open** |
+| O5 | [A lock on the progress table used up the database's connections](O5-a-locked-progress-table-uses-up-connections.md) | fixed |
+| O6 | [A sink that no table can take was accepted](O6-a-sink-that-no-table-can-take.md) | fixed |
+| O7 | [An untyped field in a list or struct did not take the other files' type](O7-untyped-field-inside-a-list-or-struct.md) | fixed |
+| O8 | [S3 objects were not pinned by version if the first had none](O8-s3-versions-not-pinned-if-first-object-has-none.md) | fixed |
+
+## Tests that hid a bug, or failed by chance
+
+| | what happened | state |
+| --- | --- | --- |
+| T1 | [Two tests failed by chance, or by how they were started](T1-a-frozen-worker-was-called-gone.md) | fixed |
+
+## Found since
+
+| | what happened | state |
+| --- | --- | --- |
+| api | [Any change whose path ended in `/forget` did without a fresh list of revocations](N-api-any-path-ending-in-forget.md) | fixed |
+| api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
+| api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
+| catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
+| catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
+| catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
+| catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
+| catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
+| catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
+| catalog | [A web page can write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | **open** |
+| connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
+| delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
+| drain | [`drain` could leave one machine, or count on a damaged copy](N-drain-leaves-one-machine.md) | fixed |
+| http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
+| inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
+| inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
+| optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | **open** |
+| orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
+| sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
