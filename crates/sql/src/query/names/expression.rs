@@ -8,6 +8,7 @@ use super::{
     Resolver, Result, RuleCall,
     path::{path_of, separate_path, with_fields},
     scope::{Clause, Scope},
+    structs::makes_struct,
     syntax::take_query,
 };
 use crate::{
@@ -26,7 +27,10 @@ impl Resolver<'_> {
 
     fn name(&mut self, path: &[Ident], scope: Scope) -> ast::Expr {
         match scope.find(path) {
-            Ok(found) => with_fields(found.value, &path[found.parts..]),
+            Ok(found) => {
+                found.column.inspect(|column| self.meet(column.structs));
+                with_fields(found.value, &path[found.parts..])
+            }
             Err(sql_error) => {
                 self.sql_errors.push(sql_error);
                 ast::Expr::value(ast::Value::Null)
@@ -60,7 +64,7 @@ impl<'c> Walk<'_, '_, 'c> {
     fn scope(&self) -> Scope<'c> {
         let mut scope = self.scope;
         if self.calls > 0 {
-            scope.clause = Clause::Call;
+            scope.clause = Clause::Plain;
         }
         scope
     }
@@ -74,7 +78,9 @@ impl VisitorMut for Walk<'_, '_, '_> {
         let marks = std::mem::replace(&mut self.resolver.marks, marks);
         let columns = self.resolver.query(self.subquery.insert(take_query(query)), Some(&scope));
         self.resolver.marks = marks;
-        columns.err().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+        let columns = columns.map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        columns.iter().for_each(|column| self.resolver.meet(column.structs));
+        ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
@@ -85,6 +91,7 @@ impl VisitorMut for Walk<'_, '_, '_> {
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
         separate_path(expr);
         self.calls += usize::from(spans_rows(expr));
+        self.resolver.structs_met += usize::from(makes_struct(expr));
         match expr {
             ast::Expr::Lambda(_) => {
                 return ControlFlow::Break(SqlError::unsupported("a lambda function").at(expr.span()));

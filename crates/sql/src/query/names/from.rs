@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 
-use arrow::datatypes::DataType;
 use datafusion_sql::sqlparser::ast::{self, Ident, Spanned, TableFactor};
 
 use super::{
     Resolver, Result,
     scope::{Column, Scope},
+    structs::Structs,
     syntax,
 };
 use crate::{
@@ -45,17 +45,24 @@ impl Resolver<'_> {
             TableFactor::Derived { lateral: is_lateral, subquery, alias, .. } => {
                 (self.query(subquery, if *is_lateral { Some(&lateral) } else { outer })?, alias, None)
             }
+            TableFactor::UNNEST { with_ordinality: true, .. } => {
+                return Err(SqlError::unsupported("WITH ORDINALITY").near("ordinality"));
+            }
             TableFactor::UNNEST { array_exprs, alias, .. } => {
                 let names: Vec<_> = match (&*alias, &array_exprs[..]) {
                     (Some(alias), [_]) => vec![folded(&alias.name)],
                     (_, lists) => lists.iter().map(|list| format!("unnest({list})")).collect(),
                 };
-                self.expressions(array_exprs, Scope::new(&[], Some(&lateral)))?;
+                let structs = self.values(array_exprs, Scope::new(&[], Some(&lateral)))?;
                 let alias_columns = &mut alias.get_or_insert_with(|| syntax::alias(&self.unnamed_table())).columns;
                 if alias_columns.is_empty() {
                     *alias_columns = names.iter().map(|name| alias_column(name)).collect();
                 }
-                (names.into_iter().map(|name| Column::new(name, String::new())).collect(), alias, None)
+                (
+                    names.into_iter().map(|name| Column { structs, ..Column::new(name, String::new()) }).collect(),
+                    alias,
+                    None,
+                )
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let mut columns = self.joins(table_with_joins, before, outer)?;
@@ -96,7 +103,7 @@ impl Resolver<'_> {
         }
         let schema = self.tables.get(&written).ok_or_else(|| SqlError::unsupported("this table").at(name.span()))?;
         let columns = schema.fields().iter().map(|field| Column {
-            is_struct: matches!(field.data_type(), DataType::Struct(_)),
+            structs: Structs::of(field.data_type()),
             ..Column::new(field.name().clone(), field.name().clone())
         });
         Ok(columns.collect())

@@ -24,6 +24,8 @@ pub struct Item {
     /// The column that it is, if it is nothing more.
     pub column: Option<Column>,
     pub output: Column,
+    /// Its expression before the names were bound, unless it is part of a `*`.
+    pub written: Option<ast::Expr>,
 }
 
 impl Item {
@@ -75,15 +77,14 @@ impl Resolver<'_> {
     /// An item that is just `column`.
     pub(super) fn column_item(&mut self, column: &Column, span: Span) -> Item {
         let (unique_table, unique) = (String::new(), self.marks.unique(&column.name));
-        let output = Column { unique_table, unique, is_bare: true, ..column.clone() };
-        Item { value: column.reference(span), column: Some(column.clone()), output }
+        let output = Column { unique_table, unique, is_bare: true, equals_bare: false, ..column.clone() };
+        Item { value: column.reference(span), column: Some(column.clone()), output, written: None }
     }
 
     /// An item whose names are bound already.
     pub(super) fn computed_item(&mut self, value: ast::Expr, name: String) -> Item {
-        let is_struct = matches!(bare(&value), ast::Expr::Dictionary(_) | ast::Expr::Struct { .. });
         let unique = self.marks.unique(&name);
-        Item { value, column: None, output: Column { is_struct, ..Column::new(name, unique) } }
+        Item { value, column: None, output: Column::new(name, unique), written: None }
     }
 
     /// Without a `name`, `value` is a dotted name.
@@ -100,13 +101,14 @@ impl Resolver<'_> {
             (None, _) => value.to_string(),
         });
         let column = column.filter(|_| fields.is_empty()).cloned();
-        self.expressions(&mut value, scope)?;
+        let written = Some(bare(&value).clone());
+        let structs = self.values(&mut value, scope)?;
         let mut item = self.computed_item(value, name);
+        item.output.structs = column.as_ref().map_or(structs, |column| column.structs);
         if let Some(column) = &column {
-            item.output.is_struct = column.is_struct;
             item.output.table = column.table.clone().filter(|_| column.name == item.output.name);
         }
-        Ok(Item { column, ..item })
+        Ok(Item { column, written, ..item })
     }
 
     fn wildcard(

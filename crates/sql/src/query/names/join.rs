@@ -23,7 +23,8 @@ use crate::{
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    InnerOrLeft,
+    Inner,
+    Left,
     Right,
     Full,
     /// A semi or anti join that gives the left side's columns.
@@ -57,7 +58,7 @@ impl Resolver<'_> {
                 Kind::OnlyLeft => columns.truncate(middle),
                 Kind::OnlyRight => _ = columns.drain(..middle),
                 Kind::Right | Kind::Full if !shared.is_empty() => columns = self.merge(from, kind, &shared, columns),
-                _ => shared.iter().for_each(|pair| columns[pair.right].is_bare = false),
+                _ => shared.iter().for_each(|pair| hide_right(pair, kind, &mut columns, middle)),
             }
         }
         Ok(columns)
@@ -92,17 +93,28 @@ impl Resolver<'_> {
             };
             // In a right join, `k` and `right.k` stay one column, so that grouping by either allows both.
             sides.extend([(column, None), (&columns[pair.right], (kind == Kind::Right).then(|| unique.clone()))]);
-            merged.push(Column { table: None, unique, ..column.clone() });
+            let structs = column.structs.max(columns[pair.right].structs);
+            merged.push(Column { table: None, unique, structs, ..column.clone() });
         }
         for (side, unique) in sides {
             let Some(written) = side.table.as_ref().map(|table| format!("{table}.{}", side.name)) else { continue };
             let unique = unique.unwrap_or_else(|| select(side.reference(Span::empty()), &written));
             merged.push(Column { unique, is_bare: false, ..side.clone() });
         }
-        merged.iter_mut().for_each(|column| column.unique_table = table.clone());
+        for column in &mut merged {
+            column.unique_table = table.clone();
+            column.equals_bare &= shared.iter().all(|pair| columns[pair.left].name != column.name);
+        }
         *from = syntax::derived(ast::SetExpr::Select(Box::new(syntax::select(projection, from.clone()))), &table);
         merged
     }
+}
+
+/// Leaves the shared name to the left side. The right side's `columns` begin at `middle`.
+fn hide_right(pair: &Shared, kind: Kind, columns: &mut [Column], middle: usize) {
+    let name = columns[pair.right].name.clone();
+    (columns[pair.right].is_bare, columns[pair.right].equals_bare) = (false, true);
+    columns[middle..].iter_mut().filter(|it| it.name == name).for_each(|it| it.equals_bare &= kind == Kind::Inner);
 }
 
 fn kind_of(operator: &mut JoinOperator) -> Result<(Kind, &mut JoinConstraint)> {
@@ -113,7 +125,8 @@ fn kind_of(operator: &mut JoinOperator) -> Result<(Kind, &mut JoinConstraint)> {
         _ => {}
     }
     match operator {
-        Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) => Ok((Kind::InnerOrLeft, on)),
+        Join(on) | Inner(on) | CrossJoin(on) => Ok((Kind::Inner, on)),
+        Left(on) | LeftOuter(on) => Ok((Kind::Left, on)),
         Right(on) | RightOuter(on) => Ok((Kind::Right, on)),
         FullOuter(on) => Ok((Kind::Full, on)),
         LeftSemi(on) | LeftAnti(on) => Ok((Kind::OnlyLeft, on)),

@@ -13,6 +13,7 @@ mod path;
 mod scope;
 mod select;
 mod sets;
+mod structs;
 mod syntax;
 
 use std::collections::HashMap;
@@ -72,6 +73,7 @@ pub fn resolve(
         with_queries: vec![],
         marks: Marks::default(),
         unnamed_tables: 0,
+        structs_met: 0,
         resolved: Resolved::default(),
         sql_errors: vec![],
     };
@@ -88,6 +90,8 @@ struct Resolver<'a> {
     with_queries: Vec<WithQuery>,
     marks: Marks,
     unnamed_tables: usize,
+    /// How often an expression has named or made a value with a struct in it.
+    structs_met: usize,
     resolved: Resolved,
     /// The errors after which the work goes on, so that they are reported together.
     sql_errors: Vec<SqlError>,

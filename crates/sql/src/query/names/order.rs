@@ -40,7 +40,9 @@ impl Resolver<'_> {
         items: &[Item],
         scope: Scope,
     ) -> Result<Option<&'k mut ast::Expr>> {
-        let mut position = item_meant_by(key, items, scope)?;
+        // In `SELECT x / 2 AS x ... ORDER BY x / 2`, the key is the item, and not half of it.
+        let repeated = || items.iter().position(|item| item.written.as_ref() == Some(bare(key)));
+        let mut position = item_meant_by(key, items, scope)?.or_else(repeated);
         if position.is_none() {
             self.expressions(key, scope)?;
             position = items.iter().position(|item| bare(&item.value) == bare(key));

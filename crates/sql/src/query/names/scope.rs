@@ -7,7 +7,7 @@ use datafusion_sql::sqlparser::{
     tokenizer::Span,
 };
 
-use super::{Result, RuleColumn, items::Item};
+use super::{Result, RuleColumn, items::Item, structs::Structs};
 use crate::{
     query::{folded, parts::Parts, quoted},
     sql_error::SqlError,
@@ -27,13 +27,15 @@ pub struct Column {
     pub unique: String,
     /// Whether it is in `*`, and can be named without its table. Of the two sides of a `USING`, at most one can.
     pub is_bare: bool,
-    /// Whether it is known to have fields.
-    pub is_struct: bool,
+    /// Whether an inner join's `USING` makes it equal to the bare column of its name.
+    pub equals_bare: bool,
+    pub structs: Structs,
 }
 
 impl Column {
     pub fn new(name: String, unique: String) -> Self {
-        Self { table: None, name, position: 0, unique_table: String::new(), unique, is_bare: true, is_struct: false }
+        let (unique_table, structs) = (String::new(), Structs::None);
+        Self { table: None, name, position: 0, unique_table, unique, is_bare: true, equals_bare: false, structs }
     }
 
     pub fn is_in(&self, table: &str) -> bool {
@@ -73,8 +75,6 @@ pub struct Scope<'a> {
 pub enum Clause {
     /// The `FROM` comes first. Of several columns of one name, the one that is selected is meant.
     Plain,
-    /// The arguments of an aggregate or a window function. The `FROM` comes first.
-    Call,
     /// The select list comes first, and a computed item is referred to by its unique name.
     OrderBy,
     /// The `ORDER BY` of a `DISTINCT ON`, which is sorted before the select list is computed. That still comes first.
@@ -100,19 +100,20 @@ impl<'a> Scope<'a> {
     }
 
     /// The innermost query that has the name decides. `a.b` is the column of a table or the field of a struct. A column
-    /// `a` whose type is not known to be a struct hides no table `a`.
+    /// `a` that [cannot be a struct](super::structs) hides no table `a`.
     pub fn find(self, path: &[Ident]) -> Result<Found<'a>> {
         let span = Span::union_iter(path.iter().map(|part| part.span));
         let of_column =
             |column: &'a Column, parts| Found { value: column.reference(span), column: Some(column), parts };
         let names: Vec<_> = path.iter().map(folded).collect();
         if let [first, second, ..] = &names[..] {
+            let has_fields = |it: &Column| it.structs == Structs::Possibly && it.is_bare && it.name == *first;
             for scope in self.chain() {
                 let mut found = scope.columns.iter().filter(|column| column.name == *second && column.is_in(first));
                 match (found.next(), found.next()) {
                     (Some(only), None) => return Ok(of_column(only, 2)),
                     (Some(_), Some(_)) => return Err(SqlError::ambiguous_column(second).at(span)),
-                    _ if scope.columns.iter().any(|it| it.is_struct && it.is_bare && it.name == *first) => break,
+                    _ if scope.columns.iter().any(has_fields) => break,
                     _ => {}
                 }
             }
@@ -132,10 +133,13 @@ impl<'a> Scope<'a> {
         Err(SqlError::unknown_column(&names.join("."), &names[names.len() - 1], known).at(span))
     }
 
-    /// The position of the item that is called `name`.
+    /// The position of the item that is called `name`. A column that a `USING` shares comes before a side's own.
     pub fn find_item(self, name: &Ident) -> Result<Option<usize>> {
         let wanted = folded(name);
-        let mut found = (0..self.items.len()).filter(|&at| self.items[at].output.name == wanted);
+        let named = (0..self.items.len()).filter(|&at| self.items[at].output.name == wanted);
+        let is_bare = |at: &usize| self.items[*at].column.as_ref().is_none_or(|column| column.is_bare);
+        let has_bare = named.clone().any(|at| is_bare(&at));
+        let mut found = named.filter(|at| !has_bare || is_bare(at));
         let Some(first) = found.next() else { return Ok(None) };
         match found.all(|other| self.items[other].value == self.items[first].value) {
             true => Ok(Some(first)),
@@ -158,7 +162,9 @@ impl<'a> Scope<'a> {
             bare.entry(&column.name).and_modify(|count| *count += 1);
         }
         // A column that `USING` shares is there once for each side, and once without a table unless that is ambiguous.
-        let shared = columns.iter().filter(|column| column.is_bare && bare.get(&*column.name) == Some(&1));
+        // What a set operation computes has no table.
+        let is_alone = |column: &Column| bare.get(&*column.name).map_or(column.table.is_none(), |&count| count == 1);
+        let shared = columns.iter().filter(|column| column.is_bare && is_alone(column));
         let own = columns.iter().filter(|column| column.table.is_some());
         own.map(|column| entry(column, column.table.clone())).chain(shared.map(|column| entry(column, None))).collect()
     }
@@ -178,9 +184,7 @@ impl<'a> Scope<'a> {
             Ok(Some(at)) => Ok(Some(Meaning::Column(&self.columns[at]))),
             Ok(None) => item(),
             Err(ambiguous) => match item()? {
-                Some(Meaning::Column(selected)) if self.clause == Clause::Plain && selected.name == folded(name) => {
-                    Ok(Some(Meaning::Column(selected)))
-                }
+                Some(Meaning::Column(selected)) if selected.name == folded(name) => Ok(Some(Meaning::Column(selected))),
                 _ => Err(ambiguous),
             },
         }

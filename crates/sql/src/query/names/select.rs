@@ -1,5 +1,7 @@
 //! One `SELECT`, clause by clause.
 
+use std::ops::ControlFlow;
+
 use datafusion_sql::sqlparser::ast::{self, GroupByExpr};
 
 use super::{
@@ -8,7 +10,7 @@ use super::{
     scope::{Clause, Column, Scope, find_bare},
 };
 use crate::{
-    query::{bare, group_keys::tell_group_keys_apart, number, parts::Parts},
+    query::{bare, folded, group_keys::tell_group_keys_apart, number, parts::Parts},
     sql_error::SqlError,
 };
 
@@ -28,7 +30,7 @@ impl Resolver<'_> {
         }
         let items = self.items(std::mem::take(&mut select.projection), &columns, scope)?;
         self.expressions(&mut select.selection, scope)?;
-        self.expressions(&mut select.named_window, scope.with_items(&items, Clause::Call))?;
+        self.expressions(&mut select.named_window, scope.with_items(&items, Clause::Plain))?;
         // DataFusion would expand a window that uses itself without end.
         if Parts::of(&select.named_window).has_window {
             return Err(SqlError::unsupported("a window function in the definition of a window").near("window"));
@@ -38,7 +40,11 @@ impl Resolver<'_> {
         match &mut select.group_by {
             GroupByExpr::All(_) => select.group_by = GroupByExpr::Expressions(all_keys(&items), vec![]),
             GroupByExpr::Expressions(keys, _) => {
+                let equals = selected_equals(keys, &items);
                 keys.iter_mut().try_for_each(|key| self.group_key(key, &items, &columns, scope))?;
+                // One that a `ROLLUP` has stays NULL in its subtotals.
+                let missing: Vec<_> = equals.into_iter().filter(|&at| !has_part(keys, &items[at].value)).collect();
+                keys.extend(missing.into_iter().map(|at| number(at + 1)));
             }
         }
         self.expressions(&mut select.having, scope)?;
@@ -109,6 +115,23 @@ pub fn item_meant_by(key: &ast::Expr, items: &[Item], scope: Scope) -> Result<Op
         },
         _ => Ok(None),
     }
+}
+
+/// In `SELECT b.k FROM a JOIN b USING (k) GROUP BY k`, the key is the name of `a.k` and of an item that equals it. This
+/// gives the positions of such items, which are keys too.
+fn selected_equals(keys: &[ast::Expr], items: &[Item]) -> Vec<usize> {
+    let is_key =
+        |name: &str| keys.iter().any(|key| matches!(bare(key), ast::Expr::Identifier(it) if folded(it) == name));
+    let is_equal = |item: &Item| {
+        item.column.as_ref().is_some_and(|it| it.equals_bare && it.name == item.output.name && is_key(&it.name))
+    };
+    (0..items.len()).filter(|&at| is_equal(&items[at])).collect()
+}
+
+fn has_part(keys: &[ast::Expr], wanted: &ast::Expr) -> bool {
+    let check =
+        |part: &ast::Expr| if part == bare(wanted) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    keys.iter().any(|key| ast::visit_expressions(key, check).is_break())
 }
 
 /// The keys of `GROUP BY ALL`. Constants alone are none: `SELECT 5, count(*)` has one row even for no rows.

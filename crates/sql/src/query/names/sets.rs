@@ -46,10 +46,10 @@ impl Resolver<'_> {
             SetExpr::Select(select) => self.select(select, None, outer),
             SetExpr::Query(query) => self.query(query, outer),
             SetExpr::Values(values) => {
-                self.expressions(values, Scope::new(&[], outer))?;
+                let structs = self.values(values, Scope::new(&[], outer))?;
                 let names =
                     (1..=values.rows.first().map_or(0, |row| row.content.len())).map(|at| format!("column{at}"));
-                let columns: Vec<_> = names.map(|name| Column::new(name.clone(), name)).collect();
+                let columns: Vec<_> = names.map(|name| Column { structs, ..Column::new(name.clone(), name) }).collect();
                 let table = self.marks.unwritten();
                 Ok(self.wrap(body, &columns, &table))
             }
@@ -72,7 +72,7 @@ impl Resolver<'_> {
                         let sql_error = SqlError::new(cause, "select the same columns on both, in the same order");
                         return Err(sql_error.near(&op.to_string()));
                     }
-                    _ => {}
+                    _ => widen(&mut columns, &others),
                 }
                 if *op == SetOperator::Union {
                     *set_quantifier = if is_all { SetQuantifier::All } else { SetQuantifier::None };
@@ -133,7 +133,7 @@ impl Resolver<'_> {
                 column.name = name;
             }
         }
-        let [left, _] = sides.map(|(body, columns)| {
+        let [mut left, right]: [Vec<Column>; 2] = sides.map(|(body, columns)| {
             let table = self.marks.unwritten();
             let item = |name: &String| match columns.iter().find(|column| column.name == *name) {
                 Some(own) => self.column_item(&Column { unique_table: table.clone(), ..own.clone() }, Span::empty()),
@@ -143,8 +143,14 @@ impl Resolver<'_> {
             select_from(body, items.iter().map(Item::syntax).collect(), &table);
             items.into_iter().map(|item| item.output).collect()
         });
+        widen(&mut left, &right);
         left
     }
+}
+
+/// A column of a set operation is a struct if either side's is.
+fn widen(left: &mut [Column], right: &[Column]) {
+    left.iter_mut().zip(right).for_each(|(left, right)| left.structs = left.structs.max(right.structs));
 }
 
 fn select_from(body: &mut SetExpr, projection: Vec<SelectItem>, table: &str) {

@@ -1,0 +1,24 @@
+# Attempts to break the fixes of names
+
+An independent check aimed at W1 to W20, and so at [the binding of names](../binding-names.md).
+
+**By hand.** 497 queries, each run on DuckDB, on the new code and on the code before it. They covered structs, `unnest`, rules,
+sort keys, set operations, the names of output columns, and messages. They found four bugs, all of which the fix had caused:
+[a repeated sort key](N-sql-sort-key-that-repeats-an-item.md), [a struct's field](N-sql-field-taken-for-an-outer-column.md),
+[a rule after a union](N-sql-rule-in-the-order-of-a-union.md), and [three refusals](N-sql-selected-column-was-refused.md).
+
+**At random.** 1,476 new workflows of 20 queries came from `tests/generator/names.py` as it was. It skipped no query, but two
+in five had no rows. It then got windows, `QUALIFY`, `DISTINCT ON`, `ROLLUP`, semi and anti joins, left lateral joins, `t.* EXCLUDE`,
+column lists in aliases, items without an alias, computed sort keys, `NOT IN` and `ANY`. Of that kind 1,500 workflows ran, in which
+a third of the queries had no rows. DuckDB could not run 1 of the queries. 5 answers differed from DuckDB's, and agreed once its
+optimizer was switched off. None showed a bug of names. That is short of the 20,000 workflows that were asked for, and all their
+columns were `BIGINT`.
+
+**Refusals that stay.** These queries used to run.
+
+- A selected column that the keys merely determine. It was never offered, DuckDB refuses it too, and it never worked across steps.
+- A rule set that a `WITH` hides. A rule set has always been a state table.
+- A rule in the `ORDER BY` of a `SELECT DISTINCT` that is not selected. Its predicates may name columns that a distinct row lacks.
+
+**Left as it is.** The parser refuses `x = ANY ((SELECT ...) UNION (SELECT ...))`, as it always has. A subquery with too many
+columns is now reported at the start of its step's query, and no longer at its select list.
