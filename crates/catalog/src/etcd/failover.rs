@@ -102,9 +102,29 @@ impl Members {
                     let outcome = attempt(&self.gateways[index]);
                     attempts.push(async move { (index, outcome.await) });
                     begun += 1;
-                    next_at = Instant::now() + ASK_ANOTHER_AFTER * begun.min(2) as u32;
+                    // Each further copy that a member is still working on slows down those before it.
+                    let earlier_copies = ((attempts.len() - 1) / count).min(4);
+                    next_at = Instant::now() + ASK_ANOTHER_AFTER * (begun.min(2) << earlier_copies) as u32;
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::{Address, Http};
+
+    #[tokio::test]
+    async fn a_slow_member_is_not_buried_under_copies_of_one_request() {
+        let address = Address::parse("127.0.0.1:1").unwrap();
+        let (members, copies) = (Members::new(vec![Gateway { http: Http::new(None), address }]), AtomicUsize::new(0));
+        let never_answer = |_| {
+            copies.fetch_add(1, Ordering::Relaxed);
+            std::future::pending::<Result<(), Failure>>()
+        };
+        assert!(members.ask(Instant::now() + Duration::from_secs(3), never_answer).await.is_err());
+        assert!(copies.into_inner() <= 4);
     }
 }

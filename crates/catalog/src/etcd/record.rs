@@ -10,7 +10,7 @@ use crate::Revision;
 
 /// What all our keys begin with.
 pub(crate) const NAMESPACE: &str = "baton/";
-pub(super) const VALUES: &str = "baton/value/";
+pub(crate) const VALUES: &str = "baton/value/";
 pub(super) const REVISIONS: &str = "baton/revision/";
 /// The key of the [stamp](super::incarnation).
 pub(super) const STAMP: &str = "baton/incarnation";

@@ -12,11 +12,13 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{PROBE_WITHIN, disk::Damage, peers::Peers, report::Stage};
 use crate::etcd::{
     gateway::{Failure, Gateway, decode, encode, items, prefix_end},
-    record::{NAMESPACE, is_damaged},
+    record::{NAMESPACE, VALUES, is_damaged},
 };
 
 /// Each may have 1 MiB.
-const KEYS_AT_ONCE: usize = 64;
+const VALUES_AT_ONCE: usize = 64;
+/// The records before the values are small. etcd walks the whole rest of a range for every page, so pages must be few.
+const REVISIONS_AT_ONCE: usize = 2048;
 /// The rest between two passes is at least this long, and at least so many times as long as the last pass took.
 const SHORTEST_REST: Duration = Duration::from_secs(2);
 const REST_FACTOR: u32 = 10;
@@ -68,8 +70,12 @@ async fn is_out_of_step(own: &Gateway, others: &[Gateway]) -> Result<bool, Failu
 pub(super) async fn pass(own: &Gateway, mut others: Vec<Gateway>) -> Result<Option<Damage>, Failure> {
     let (members, mut start, mut is_outvoted) = (others.len() + 1, Vec::from(NAMESPACE), false);
     loop {
-        let end = encode(prefix_end(NAMESPACE));
-        let mut range = json!({ "key": encode(&start), "range_end": end, "limit": KEYS_AT_ONCE, "serializable": true });
+        let is_at_values = *start >= *VALUES.as_bytes();
+        let (end, limit) = match is_at_values {
+            true => (encode(prefix_end(NAMESPACE)), VALUES_AT_ONCE),
+            false => (encode(VALUES), REVISIONS_AT_ONCE),
+        };
+        let mut range = json!({ "key": encode(&start), "range_end": end, "limit": limit, "serializable": true });
         let page = own.call("kv/range", &range).await?;
         for pair in items(&page["kvs"]) {
             let [key, record] = ["key", "value"].map(|field| decode(&pair[field]).unwrap_or_default());
@@ -93,7 +99,10 @@ pub(super) async fn pass(own: &Gateway, mut others: Vec<Gateway>) -> Result<Opti
         is_outvoted |= dissent.iter().any(|one| dissent.iter().filter(|&other| other == one).count() > members / 2);
 
         if page["more"] != true {
-            return Ok(is_outvoted.then_some(Damage::Diverged));
+            if is_at_values {
+                return Ok(is_outvoted.then_some(Damage::Diverged));
+            }
+            start = VALUES.into();
         }
     }
 }
