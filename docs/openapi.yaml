@@ -7,6 +7,10 @@ info:
     again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this
     description's version. A cluster that is not secured speaks plain HTTP, and asks for no token.
 
+    Each answer also has the header `Baton-Cluster`: some numbers, with commas between them. Two workers are of one
+    cluster if they have a number in common. A worker that has not joined yet may have none. An address can pass to
+    another cluster, so a client that lives long should compare them.
+
     If a run reads data that the operator has restricted to groups, every request about it needs a token of those groups,
     or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB. The server closes a
     connection that has been idle for 30 s. Every request that needs a token is written to the audit log.

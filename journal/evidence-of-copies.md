@@ -46,4 +46,6 @@ has the others read their copies before it removes its own.
 
 - A disk can still fail just after it has answered, and damage is unknown until the file is next read.
 - A disk is emptied before it moves to another cluster. Otherwise its worker brings the old cluster's origins along.
-- The guarantee is between workers. A client believes whichever worker answers at an address that it was given or has learnt.
+- A client has no name for its cluster, so it believes the first worker that carries out one of its requests. After that it
+  [keeps to that worker's cluster](bugs/N-client-believes-another-cluster.md).
+- A process that dies between a folder's failed fsync and taking the name back leaves a file that its successor believes.

@@ -5,10 +5,11 @@ import subprocess
 
 import pytest
 
+import oracle
 from harness import wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, preloaded
+from .fleet import Fleet, kill, preloaded, start
 
 
 def listed(fleet, worker):
@@ -53,6 +54,50 @@ def test_a_worker_of_another_cluster_at_a_dead_workers_address_is_a_stranger(tmp
         run = FedRun(older, tmp_path / "run")
         run.finish()
         assert not any(run.id in str(file) for file in heir.files())
+
+
+@pytest.mark.parametrize("has_namesake", [False, True], ids=["no such run", "a run of the same id"])
+def test_a_follower_does_not_believe_another_clusters_worker_at_an_address_that_it_knows(has_namesake, tmp_path):
+    older, younger = Fleet(tmp_path / "older", 3, members=1), Fleet(tmp_path / "younger", 2, spares=1, members=1)
+    with older, younger:
+        run = FedRun(older, tmp_path / "run", "--id", "daily")
+        if has_namesake:
+            FedRun(younger, tmp_path / "namesake", "--id", "daily").finish()
+        dead, heir, got, notes = older.workers[0], younger.workers[2], tmp_path / "got", tmp_path / "notes"
+        command = [older.binary, "results", run.id, "--follow", "--out", got, "--cluster", older.addresses]
+        with notes.open("w") as stderr, subprocess.Popen(command, stderr=stderr) as follower:
+            try:
+                wait_for("the first version", lambda: any(got.glob("sinks/*/*.parquet")))
+                # The heir is the only one that answers.
+                kill(older.workers)
+                heir.address = dead.address
+                heir.start()
+                younger.wait_for_workers()
+                wait_for("the follower to ask", lambda: follower.poll() is not None or "began with" in notes.read_text())
+                start(older.workers[1:])
+                run.feed(run.last)
+                wait_for("the follower to end", lambda: follower.poll() is not None)
+            finally:
+                follower.kill()
+        assert follower.returncode == 0, notes.read_text()
+        oracle.compare(run.want, got)
+
+
+def test_a_run_whose_new_machine_does_not_count_yet_says_what_it_waits_for(tmp_path):
+    with Fleet(tmp_path, 2, spares=2, members=1) as fleet:
+        _, first, second, third = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(1)
+        first.kill()
+        second.start()
+        run.advance(2)
+        second.kill()
+        third.start()
+        run.feed(3)
+        status = fleet.wait_for_status(run.id, "the advice", lambda it: "`baton forget`" in (it["reason"] or ""))
+        assert status["saved_version"] == 2
+        fleet.command("forget", first.name, second.name)
+        run.finish()
 
 
 def test_a_drain_goes_on_after_its_worker_has_restarted(tmp_path):

@@ -23,7 +23,7 @@ pub use audit::AUDIT_TARGET;
 use baton_frontend::Worker;
 use baton_host::{Slot, Socket};
 use baton_http::{Server, Sites};
-use baton_protocol::view::{API_HEADER, API_VERSION};
+use baton_protocol::view::{API_HEADER, API_VERSION, CLUSTER_HEADER};
 pub use guard::Guard;
 pub use render::RENDER_TASK;
 pub use state_json::state_json;
@@ -38,7 +38,9 @@ pub async fn serve(
     mut connections: mpsc::Receiver<(Socket, Slot)>,
 ) {
     let sites = Sites::own_pages(host_names, guard.is_some());
-    let server = Server::new(routes::router(worker, guard), sites).with_header(API_HEADER, API_VERSION);
+    let server = Server::new(routes::router(worker.clone(), guard), sites)
+        .with_header(API_HEADER, || API_VERSION.into())
+        .with_header(CLUSTER_HEADER, move || Vec::from_iter(worker.origins().iter().map(u64::to_string)).join(","));
     while let Some((socket, slot)) = connections.recv().await {
         tokio::spawn(server.clone().serve(socket, slot));
     }

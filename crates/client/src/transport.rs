@@ -4,18 +4,18 @@
 //! files to look at. So while a request is open we run health checks on another connection, and give up
 //! only when those go unanswered too.
 
-use std::{error::Error as _, time::Duration};
+use std::{error::Error as _, sync::Arc, time::Duration};
 
 use baton_protocol::view::{API_HEADER, API_VERSION, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reqwest::{
-    Method, Url,
+    Method, Response, StatusCode, Url,
     header::{AUTHORIZATION, HeaderMap},
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Access, Error};
+use crate::{Access, Error, origins::Origins};
 
 /// How often a node that owes an answer is asked whether it is alive.
 const PROBE_EVERY: Duration = Duration::from_millis(400);
@@ -55,6 +55,7 @@ impl Request {
 pub struct Transport {
     http: reqwest::Client,
     scheme: &'static str,
+    origins: Arc<Mutex<Origins>>,
 }
 
 impl Transport {
@@ -74,7 +75,7 @@ impl Transport {
             Some(tls) => (builder.use_preconfigured_tls(tls), "https"),
             None => (builder, "http"),
         };
-        Self { http: builder.build().expect("all that TLS needs has been loaded"), scheme }
+        Self { http: builder.build().expect("all that TLS needs has been loaded"), scheme, origins: Arc::default() }
     }
 
     /// Returns once the worker at `address` has joined its cluster, or fails within a few seconds.
@@ -98,7 +99,7 @@ impl Transport {
         request: &Request,
         time_limit: Duration,
     ) -> Result<Vec<u8>, Error> {
-        let answer = timeout(time_limit, self.exchange(address, request, || ())).await;
+        let answer = timeout(time_limit, self.exchange(address, request, false, || ())).await;
         answer.map_err(|_| silent(address, time_limit))?
     }
 
@@ -151,12 +152,19 @@ impl Transport {
         };
         tokio::select! {
             biased;
-            answer = self.exchange(address, request, hear) => answer,
+            answer = self.exchange(address, request, true, hear) => answer,
             error = watch => Err(error),
         }
     }
 
-    async fn exchange(&self, address: &str, request: &Request, on_bytes: impl Fn()) -> Result<Vec<u8>, Error> {
+    /// With `settles_cluster`, a success says which cluster is meant. A probe's does not, as any worker may win that race.
+    async fn exchange(
+        &self,
+        address: &str,
+        request: &Request,
+        settles_cluster: bool,
+        on_bytes: impl Fn(),
+    ) -> Result<Vec<u8>, Error> {
         let mut builder = self.http.request(request.method.clone(), request.url(self.scheme, address)?);
         if let Some(json) = &request.json {
             builder = builder.json(json);
@@ -169,6 +177,7 @@ impl Transport {
                 version.as_bytes().escape_ascii()
             )));
         }
+        self.check_cluster(address, &response, settles_cluster)?;
         let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(1 << 28) as usize);
         while let Some(chunk) = response.chunk().await.map_err(|error| broken(address, &error))? {
             body.extend_from_slice(&chunk);
@@ -178,6 +187,21 @@ impl Transport {
             return Ok(body);
         }
         Err(serde_json::from_slice::<Refusal>(&body).map_or_else(|_| not_a_worker(address), Error::Refused))
+    }
+
+    fn check_cluster(&self, address: &str, response: &Response, settles_cluster: bool) -> Result<(), Error> {
+        let (mut ours, theirs) = (self.origins.lock(), Origins::of(response.headers()));
+        // A worker with an empty disk may not know its cluster yet, and can still say what it waits for.
+        let is_joining = theirs.is_empty() && response.status() == StatusCode::SERVICE_UNAVAILABLE;
+        if !ours.admit(&theirs) && !is_joining {
+            let why =
+                format!("what answers at {address} is not known to be of the cluster that this command began with");
+            return Err(Error::Unreachable(why));
+        }
+        if settles_cluster && response.status().is_success() {
+            ours.learn(theirs);
+        }
+        Ok(())
     }
 }
 

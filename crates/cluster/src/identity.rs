@@ -1,6 +1,17 @@
 //! Which cluster a worker belongs to. No one configures that: it is the cluster of the catalog that the worker was given.
 
-use crate::Cluster;
+use std::collections::BTreeSet;
+
+use crate::{Cluster, Registry};
+
+impl Registry {
+    /// The cluster's origins, as far as this worker knows them. They outlast every catalog, so clients go by them alone.
+    pub fn origins(&self) -> BTreeSet<u64> {
+        let mut origins = self.witness.state.origins();
+        origins.extend(self.recovery.trusted().iter().flat_map(|trust| &trust.term.origins));
+        origins
+    }
+}
 
 impl Cluster {
     /// Numbers of which any two workers of one cluster have one in common, and workers of two clusters none.
@@ -9,8 +20,7 @@ impl Cluster {
     /// A worker with an empty disk has none until the catalog has recovered, and must take part in that recovery. It is
     /// known by the catalog's incarnation. One that has neither its disk nor an answer from the catalog talks to no one.
     pub fn ids(&self) -> Vec<u64> {
-        let mut ids = self.registry.witness.state.origins();
-        ids.extend(self.registry.recovery.trusted().iter().flat_map(|trust| &trust.term.origins));
+        let mut ids = self.registry.origins();
         let era = self.registry.era();
         ids.extend((era.changes > 0).then_some(era.incarnation));
         ids.into_iter().collect()

@@ -1,5 +1,7 @@
 //! What clients ask about the workers.
 
+use std::collections::BTreeSet;
+
 use baton_cluster::{Reply, Request};
 use baton_protocol::view::{Refusal, WorkerAddress, WorkerStatus};
 use futures::future::join_all;
@@ -10,6 +12,11 @@ impl Worker {
     /// Its name in the cluster.
     pub fn name(&self) -> &str {
         &self.parts.fleet.me.name
+    }
+
+    /// See [`Registry::origins`](baton_cluster::Registry::origins).
+    pub fn origins(&self) -> BTreeSet<u64> {
+        self.parts.registry.origins()
     }
 
     /// How many workers this one has heard of. It asks no one.

@@ -6,7 +6,7 @@
 
 mod sites;
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -53,12 +53,9 @@ impl Server {
         Self(routes.layer(middleware::from_fn_with_state(Arc::new(sites), check_request)))
     }
 
-    /// Adds a header to every answer, this crate's refusals included.
-    pub fn with_header(self, name: &'static str, value: &'static str) -> Self {
-        Self(
-            self.0
-                .layer(middleware::map_response(move |response: Response| async move { ([(name, value)], response) })),
-        )
+    /// Adds a header to every answer, this crate's refusals included. `value` is called once the answer is made.
+    pub fn with_header(self, name: &'static str, value: impl Fn() -> String + Clone + Send + Sync + 'static) -> Self {
+        Self(self.0.layer(middleware::map_response(move |response: Response| ready(([(name, value())], response)))))
     }
 
     /// Answers the requests of one connection, until it is closed, times out or is evicted.

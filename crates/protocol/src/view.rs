@@ -20,6 +20,10 @@ pub const API_HEADER: &str = "baton-api";
 /// be newer, and when a path or a field is renamed.
 pub const API_VERSION: &str = "4";
 
+/// Every answer has this header too: the [origins](crate::recovery::Term::origins) of the worker's cluster, as far as it
+/// knows them, with commas between them. Two workers are of one cluster if they have an origin in common.
+pub const CLUSTER_HEADER: &str = "baton-cluster";
+
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {
@@ -141,6 +145,12 @@ impl RunStatus {
         if self.phase.has_ended() && !watermark.has_ended {
             let reason = "too few workers: two machines must have the end of the run on disk before it is shown";
             (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
+        }
+        // Its own reason would be about a later version than the one at which it seems to stand.
+        if self.phase == Phase::Running && watermark.version < self.saved_version {
+            let reason = "too few workers: two machines must have a version on disk before it is shown. A new one may \
+                          not count until the workers that are down have been started, or named to `baton forget`";
+            self.reason = Some(reason.into());
         }
         self.saved_version = self.saved_version.min(watermark.version);
         self
