@@ -73,7 +73,7 @@ def test_a_follower_does_not_believe_another_clusters_worker_at_an_address_that_
                 heir.address = dead.address
                 heir.start()
                 younger.wait_for_workers()
-                wait_for("the follower to ask", lambda: follower.poll() is not None or "began with" in notes.read_text())
+                wait_for("its verdict", lambda: follower.poll() is not None or "began with" in notes.read_text())
                 start(older.workers[1:])
                 run.feed(run.last)
                 wait_for("the follower to end", lambda: follower.poll() is not None)
