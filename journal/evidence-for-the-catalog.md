@@ -46,7 +46,9 @@ Assume that, of the two machines that have a change, at least one keeps it, and 
    given it the members of that time, as standings never travel without them. Otherwise it hears them, by the next point.
 4. *A recovery finds every acknowledged change.* It hears both machines, and one has the change. Or it hears one that has caught
    up, and that one has it. A change that is under way is not acknowledged after a restart, because of the last read. So no
-   promise has to survive on a disk, where an old disk could take it back.
+   acknowledgement rests on a promise on a disk, where an old disk could take it back.
+5. *A later recovery takes a greater term,* because all that were heard have fsynced the earlier one before it was used. So a record
+   that an absent worker wrote in that term, and that no one acknowledged, supersedes nothing that came later.
 
 ## What cannot be had
 
@@ -58,10 +60,12 @@ cannot be allowed to acknowledge anything before a second witness knows of its r
 witnesses remain: the one that returns still finds two after a further failure. So a fleet of three retires no one, and a machine
 that it has lost should be replaced or forgotten.
 
-**A machine that joins a lone survivor of two is known to one disk.** A fleet of two goes on when a new machine takes the place
-of a dead one, as it always has. Until the dead one is back or a third has joined, only the survivor has the newcomer's name. If
-the survivor's disk and the catalog then both go back to before the join, and the dead machine returns while the newcomer is
-away, the recovery does not know whom to wait for. Closing that would make every such replacement wait for an operator.
+**A new name cannot join the lone survivor of two by itself.** Only the survivor's disk would have it. If that disk and the catalog
+went back, and the dead machine returned, the recovery would not know whom to wait for. So the dead one must
+[return or be forgotten](bugs/N-catalog-a-newcomer-known-to-one-disk.md) first.
+
+**A cluster of one machine must believe itself.** So a backup from that time
+[hides the machines that have joined since](bugs/N-catalog-a-backup-of-a-cluster-of-one-machine.md).
 
 ## When the assumption has failed
 
@@ -84,6 +88,7 @@ either erase a live run or bring back a deleted one. The horizon did both. It is
   A commit does not wait for it, but its readers do. We have not timed that.
 - Each deleted run keeps its record and its watermark in the catalog, and its record on the witnesses' disks. Workers read them
   whenever they list the runs, as they do those of finished runs. The spare copies of a submission that was never accepted stay too.
+- In a fleet of two, a replacement with a new name waits for `baton forget`.
 - The witnesses' files and the messages between workers have changed.
 
 ## How it is tested

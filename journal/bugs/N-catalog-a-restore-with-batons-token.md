@@ -7,9 +7,12 @@ by hand. The launcher's start can then arrive at the term of the restored stamp,
 
 **Cause.** A restore counts Raft terms from 1 again, and with that token the cluster's id is the same too.
 
-**Fix.** The launcher marks the data folders that it makes. Before it starts etcd from a folder without the mark, it moves the log
-on by a random number of terms, of 48 bits.
+**Fix.** A restored log begins with a snapshot of term 1, which no other has. Before the launcher first starts etcd from such a log,
+it moves the log on by a random number of terms, of 48 bits.
 
-**Test.** `crates/catalog/tests/catalog/restore.rs::so_is_one_that_gets_the_same_cluster_id`
+**Test.** `crates/catalog/tests/catalog/restore.rs::so_is_one_that_gets_the_same_cluster_id`, and
+`so_is_one_that_is_moved_into_the_launchers_own_folder`.
 
-**Cost.** None known. A restore that is copied into the launcher's own folder, beside its mark, and has Baton's token, is not covered.
+**Cost.** None known.
+
+**Attempts that failed.** A file marked the folders that the launcher had made. A restore could be moved in beside it.

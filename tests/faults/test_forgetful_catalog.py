@@ -205,3 +205,47 @@ def test_the_first_worker_cannot_read_its_disk_and_the_others_name_it_until_it_i
         wait_for("the reason", lambda: f"would know: {unlucky.name}." in ask(fleet, healthy, "status", run.id).stderr)
         wait_for("it to be forgotten", lambda: ask(fleet, healthy, "forget", unlucky.name).returncode == 0)
         wait_for("a status", lambda: ask(fleet, healthy, "status", run.id).returncode == 0)
+
+
+def test_a_new_machine_joins_the_survivor_of_two_once_the_dead_one_is_forgotten(tmp_path):
+    with Fleet(tmp_path, 2, spares=1, members=1) as fleet:
+        survivor, dead, new = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        dead.kill()
+        new.start()
+
+        def has_said_why():
+            answer = ask(fleet, [new], "resume", run.id)
+            assert answer.returncode != 0, answer.stdout
+            return f"have its name on disk: {dead.name}." in answer.stderr
+
+        wait_for("the reason", has_said_why)
+        wait_for("it to be forgotten", lambda: ask(fleet, [survivor], "forget", dead.name).returncode == 0)
+        run.finish()
+
+
+class OrderUndone(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=OrderUndone, reason="a known issue: N-catalog-a-backup-of-a-cluster-of-one-machine")
+def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        back_up_running([*fleet.members, first])
+        second.start()
+        run.advance(2)
+        fleet.command("cancel", run.id)
+        kill(fleet.nodes)
+        for node in [*fleet.members, first]:
+            node.restore()
+        start([*fleet.members, first])
+
+        def answer():
+            answer = ask(fleet, [first], "status", run.id)
+            return (answer.returncode == 0 or second.name in answer.stderr) and answer
+
+        if (status := wait_for("an answer", answer).stdout) and json.loads(status)["phase"] != "cancelled":
+            raise OrderUndone(status)

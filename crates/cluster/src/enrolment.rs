@@ -10,14 +10,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_protocol::{
     copies::Member,
-    quorum::is_known_enough,
-    recovery::{Term, WitnessState},
+    quorum::{Sponsor, is_known_enough},
+    recovery::{Term, TermNumber, WitnessState},
     standing::{Standing, Standings},
 };
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Registry, Reply, Request, late_orders, recovery::name_some, registry::restarted};
+use crate::{Registry, Reply, Request, enrolled::Enrolled, late_orders, recovery::name_some, registry::restarted};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// In a large fleet the pause is this long for each member, so that the catalog's load does not grow with it.
@@ -39,14 +39,20 @@ struct Application {
 
 pub(crate) async fn run(registry: Arc<Registry>) {
     registry.fleet.until_listed().await;
-    let mut application = None;
+    let (mut application, mut noted_in) = (None, None);
     loop {
         let pause = PAUSE.max(PAUSE_PER_MEMBER * registry.fleet.known().len() as u32);
-        sleep(if stay_enrolled(&registry, &mut application).await.is_ok() { pause } else { RETRY }).await;
+        sleep(if stay_enrolled(&registry, &mut application, &mut noted_in).await.is_ok() { pause } else { RETRY })
+            .await;
     }
 }
 
-async fn stay_enrolled(registry: &Registry, application: &mut Option<Application>) -> Result<(), Unavailable> {
+/// The catalog has this worker as [`Enrolled`] if `noted_in` is the present term.
+async fn stay_enrolled(
+    registry: &Registry,
+    application: &mut Option<Application>,
+    noted_in: &mut Option<TermNumber>,
+) -> Result<(), Unavailable> {
     let (Registry { fleet, witness, .. }, trust) = (registry, registry.recovery.trust().await?);
     let (state, term) = (&witness.state, &trust.term);
     let may_catch_up = !witness.has_caught_up() && registry.lists_all_records();
@@ -73,6 +79,11 @@ async fn stay_enrolled(registry: &Registry, application: &mut Option<Application
         let new = || Application { standing: wanted, began: Instant::now(), informed: BTreeMap::new() };
         enrol(registry, term, application.get_or_insert_with(new)).await?;
         witness.note_obstacle(None);
+        *noted_in = None;
+    }
+    if let Some(standing) = enrols_as.or(is_enrolled.then_some(standing)).filter(|_| *noted_in != Some(term.number)) {
+        // A full catalog must not keep a witness from counting.
+        *noted_in = Enrolled::write(&*registry.catalog, &fleet.me, standing).await.ok().map(|()| term.number);
     }
     let update = |state: &mut WitnessState| {
         if let Some(standing) = enrols_as {
@@ -106,16 +117,12 @@ async fn enrol(registry: &Registry, term: &Term, application: &mut Application) 
     match registry.attest(term.number, &order, &request, MAX_ASKED).await {
         Ok(()) => Ok(()),
         Err(shortfall) if fleet.known().len() > MAX_ASKED && began.elapsed() < SEARCH_TIME => Err(shortfall.into()),
-        Err(_) => tell_all(registry, &request, &mut application.informed).await,
+        Err(_) => tell_all(registry, &request, application).await,
     }
 }
 
-async fn tell_all(
-    registry: &Registry,
-    request: &Request,
-    informed: &mut BTreeMap<String, u64>,
-) -> Result<(), Unavailable> {
-    let fleet = &registry.fleet;
+async fn tell_all(registry: &Registry, request: &Request, application: &mut Application) -> Result<(), Unavailable> {
+    let (fleet, informed) = (&registry.fleet, &mut application.informed);
     let (era, standings) = (registry.recovery.trust().await?.era, registry.exchange_standings().await?);
     let ask = async |member: &Member| {
         // It may remember members that the catalog has forgotten.
@@ -123,7 +130,7 @@ async fn tell_all(
         fleet.remember(&state.members);
         match fleet.call(member, request).await {
             // One that is leaving will do. It is heard until two witnesses have taken over, and one of those knows too.
-            Ok(Reply::Fsynced(..)) => Some(true),
+            Ok(Reply::Fsynced(_, enrolled_as)) => Some(enrolled_as.is_in_turn_of(standings.of(&member.name))),
             Ok(Reply::Yes) => Some(false),
             _ => None,
         }
@@ -131,15 +138,22 @@ async fn tell_all(
     let members = fleet.refresh().await?;
     let others = Vec::from_iter(members.iter().filter(|it| standings.is_needed(&it.name) && it.name != fleet.me.name));
     let answers = join_all(Vec::from_iter(others.iter().map(|member| timeout(CALL_TIMEOUT, ask(member))))).await;
-    let answers = Vec::from_iter(others.into_iter().zip(answers).map(|(member, answer)| {
-        let answer = answer.ok().flatten();
-        informed.extend(answer.map(|_| (member.name.clone(), member.life)));
+    let enrolled = Enrolled::read(&*registry.catalog).await?;
+    let sponsors = Vec::from_iter(others.into_iter().zip(answers).map(|(member, answer)| {
+        let is_witness = answer.ok().flatten();
+        informed.extend(is_witness.map(|_| (member.name.clone(), member.life)));
         // What a member has fsynced in an earlier attempt stays on its disk while it is down. It does not count as a
         // witness, though, as that would excuse another machine from knowing.
-        (member, answer.or((informed.get(&member.name) == Some(&member.life)).then_some(false)))
+        let sponsor = match is_witness {
+            Some(true) => Sponsor::Witness,
+            _ if informed.get(&member.name) != Some(&member.life) => Sponsor::Unaware,
+            _ if enrolled.has(member, standings.of(&member.name)) => Sponsor::Known,
+            _ => Sponsor::New,
+        };
+        (member, sponsor)
     }));
-    if !is_known_enough(answers.iter().copied()) {
-        let unaware = name_some(answers.iter().filter(|(_, answer)| answer.is_none()).map(|(member, _)| *member));
+    if !is_known_enough(&sponsors, enrolled.has(&fleet.me, application.standing)) {
+        let unaware = name_some(sponsors.iter().filter(|(_, it)| *it == Sponsor::Unaware).map(|(member, _)| *member));
         let obstacle = format!(
             "{} does not count until these have its name on disk: {unaware}. Start them, or run `baton forget WORKER`",
             fleet.me.name

@@ -21,6 +21,7 @@
 mod attest;
 mod crash_log;
 mod drains;
+mod enrolled;
 mod enrolment;
 mod event_log;
 mod fleet;

@@ -157,6 +157,9 @@ impl Registry {
             return Err(restarted());
         }
         state.raise_promise(term.number);
+        // Or else a later recovery could take a lower number, and a stray record of this term would supersede all of its
+        // work. A full disk must not stop the fleet, so the others' disks then have to do.
+        let _ = state.update(|_| {}).await;
         let (has_caught_up, lists_all) = (self.witness.has_caught_up(), self.lists_all_records());
         if state.peek(|state| !state.revoked.is_empty()).await {
             crate::revocations::exchange(&*self.catalog, state).await?;

@@ -129,17 +129,31 @@ impl Quorum {
     }
 }
 
+/// What a member that a recovery needs can do for a new worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sponsor {
+    /// It has not noted the new worker.
+    Unaware,
+    /// It has, but is so new itself that a recovery may not know of it.
+    New,
+    /// It has, and every recovery knows of it.
+    Known,
+    /// The same, and it is a witness now.
+    Witness,
+}
+
 /// Whether every recovery will learn of a new worker, though fewer than two witnesses have it on their disks. These are
-/// all the other members that a recovery needs, with whether each is a witness, or `None` if it has not noted the new worker.
+/// all the other members that a recovery needs.
 ///
-/// A recovery hears two machines or all, so one machine need not know, provided that a witness does.
-pub fn is_known_enough<'a>(answers: impl IntoIterator<Item = (&'a Member, Option<bool>)>) -> bool {
-    let (mut unaware, mut has_witness) = (BTreeSet::new(), false);
-    for (member, answer) in answers {
-        unaware.extend(answer.is_none().then_some(&member.machine));
-        has_witness |= answer == Some(true);
-    }
-    unaware.len() <= usize::from(has_witness)
+/// A recovery hears two machines or all, so one machine need not know, provided that a witness does. As that one may come back
+/// with an old disk, a second machine must know too, unless the worker `is_known` from an earlier disk.
+pub fn is_known_enough(sponsors: &[(&Member, Sponsor)], is_known: bool) -> bool {
+    let machines = |counts: fn(Sponsor) -> bool| {
+        BTreeSet::from_iter(sponsors.iter().filter(|(_, it)| counts(*it)).map(|(member, _)| &member.machine)).len()
+    };
+    let can_spare_one = machines(|it| it == Sponsor::Witness) > 0
+        && (is_known || machines(|it| it >= Sponsor::Known) >= DURABLE_COPIES);
+    machines(|it| it == Sponsor::Unaware) <= usize::from(can_spare_one)
 }
 
 #[cfg(test)]
@@ -174,6 +188,24 @@ mod tests {
             [("abcd", "cc--"), ("abc", "ce-"), ("abcd", "ccd-"), ("ab", "c-"), ("ab", "e-"), ("aa", "c-")]
         {
             assert!(!quorum(machines, answers).is_reached(), "{machines} {answers}");
+        }
+    }
+
+    #[test]
+    fn one_machine_may_be_unaware_of_a_new_worker_only_if_two_others_know_of_it() {
+        use Sponsor::*;
+        let members = members("abc");
+        for (sponsors, is_known, is_enough) in [
+            (&[Witness, Unaware][..], false, false),
+            (&[Witness, Unaware], true, true),
+            (&[Witness, New, Unaware], false, false),
+            (&[Witness, Known, Unaware], false, true),
+            (&[Known, Known, Unaware], true, false),
+            (&[Witness, Unaware, Unaware], true, false),
+            (&[New, New], false, true),
+        ] {
+            let sponsors = Vec::from_iter(members.iter().zip(sponsors.iter().copied()));
+            assert_eq!(is_known_enough(&sponsors, is_known), is_enough, "{sponsors:?}");
         }
     }
 

@@ -39,6 +39,11 @@ impl Standing {
         Self { stage, ..self }
     }
 
+    /// Whether the two differ at most in their stages.
+    pub fn is_in_turn_of(self, other: Self) -> bool {
+        self.turn == other.turn
+    }
+
     /// The standing under which the worker can enrol.
     pub fn as_witness(self) -> Self {
         Self { turn: self.turn + u64::from(self.stage != Stage::Witness), stage: Stage::Witness }

@@ -101,8 +101,11 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
             waiting_since = world.now();
         } else if world.now() > waiting_since + OPERATOR_DELAY {
             let (nodes, count) = (cluster.nodes(), world.drives.lock().len());
-            let is_in_the_way =
-                |node| (!is_recovered && is_second_loss(&cluster, node)) || is_last_witness(&cluster, node);
+            let is_in_the_way = |node| {
+                (!is_recovered && is_second_loss(&cluster, node))
+                    || is_last_witness(&cluster, node)
+                    || is_one_of_two(&cluster, node)
+            };
             for node in (0..count).filter(|&node| !nodes.contains(&node) || is_in_the_way(node)) {
                 let forget = async move |worker: Worker| worker.forget(&name(node)).await;
                 if let Some(Ok(())) = ask(&cluster, world.chance.pick(&nodes), forget).await {
@@ -129,4 +132,14 @@ fn is_last_witness(cluster: &Cluster, node: NodeId) -> bool {
     let (machine, blank) = (cluster.machine(node), cluster.machines_with_new_disks());
     let is_away = cluster.lasting_fault.lock().is_some_and(|(_, victim)| victim == machine);
     is_away && cluster.machines().iter().all(|other| *other == machine || blank.contains(other))
+}
+
+/// Whether this node is away for as long as the runs last, and only one other machine is known to have enrolled. A new
+/// worker's name would be on that one's disk alone.
+fn is_one_of_two(cluster: &Cluster, node: NodeId) -> bool {
+    let machine = cluster.machine(node);
+    let is_away = cluster.lasting_fault.lock().is_some_and(|(_, victim)| victim == machine);
+    let has_enrolled = |other| cluster.world.catalog.lock().entries.contains_key(&format!("enrolled/{}", name(other)));
+    let known = cluster.staying_machines(|other| cluster.machine(other) != machine && has_enrolled(other));
+    is_away && known.len() < 2 && cluster.world.catalog.lock().recovered_term().is_some()
 }

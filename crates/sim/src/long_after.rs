@@ -6,10 +6,11 @@ use tokio::time::sleep;
 
 use crate::{
     backup::Backup,
+    checks::orders::records_on,
     cluster::Cluster,
     faults::{SLOWEST_START, start_one_by_one},
     run::Run,
-    world::{Entries, World},
+    world::{Drive, Entries, World},
 };
 
 const LEAP: Duration = Duration::from_secs(17 * 24 * 60 * 60);
@@ -53,11 +54,14 @@ pub fn lose_catalog(world: &World) {
     world.auditor.lock().catalog_went_back();
 }
 
-/// Waits until no disk has a checkpoint file of the deleted run.
+/// Waits until no disk has anything of the deleted run but its tombstone.
 pub async fn until_files_are_gone(cluster: &Cluster, id: &str) {
     let in_path = format!("/{id}@");
-    let is_its = |path: &String| path.starts_with("checkpoints-") && path.contains(&in_path);
-    while cluster.nodes().into_iter().any(|node| cluster.world.drives.lock()[node].files().keys().any(is_its)) {
+    let has_more = |drive: &Drive| {
+        drive.files().keys().any(|path| !path.starts_with("records-4/") && path.contains(&in_path))
+            || records_on(drive, id).any(|record| !record.is_deleted())
+    };
+    while cluster.nodes().into_iter().any(|node| has_more(&cluster.world.drives.lock()[node])) {
         sleep(Duration::from_millis(200)).await;
     }
 }

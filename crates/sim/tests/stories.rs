@@ -60,6 +60,16 @@ fn one_full_disk_keeps_no_new_machines_out() {
 }
 
 #[test]
+fn a_witness_that_is_leaving_vouches_for_new_workers() {
+    check("leaving_witness", 5, ("workers for which a leaving witness has vouched", 5));
+}
+
+#[test]
+fn a_term_that_was_used_is_not_forgotten() {
+    check("forgotten_term", 20, ("runs that outlived the return of a record that no one had acknowledged", 20));
+}
+
+#[test]
 fn a_merge_undoes_no_order() {
     check("forgotten_witness", 20, ("orders that came back with a forgotten witness", 20));
 }

@@ -12,30 +12,36 @@ async fn etcdctl(arguments: &[&str]) -> bool {
 
 #[tokio::test]
 async fn a_restored_snapshot_is_a_new_incarnation_even_in_the_term_of_its_stamp() {
-    restore_with("etcd-cluster").await;
+    restore_with("etcd-cluster", "").await;
 }
 
 #[tokio::test]
 async fn so_is_one_that_gets_the_same_cluster_id() {
-    restore_with("baton").await;
+    restore_with("baton", "").await;
 }
 
-async fn restore_with(token: &str) {
+#[tokio::test]
+async fn so_is_one_that_is_moved_into_the_launchers_own_folder() {
+    restore_with("baton", "member").await;
+}
+
+/// The restored files take the place of this `part` of etcd's folder.
+async fn restore_with(token: &str, part: &str) {
     // A cluster of one has one election for each start. This one is in its second start when the snapshot is taken.
     let mut cluster = Cluster::etcd(1).await;
     cluster.kill(&[0]).await;
     cluster.start_all().await;
     let (client, address) = (cluster.client(), cluster.address(0).to_owned());
-    let [snapshot, data] = ["snapshot", "disk/etcd"].map(|what| cluster.path(0, what).display().to_string());
+    let [snapshot, restored, data] =
+        ["snapshot", "restored", "disk/etcd"].map(|what| cluster.path(0, what).display().to_string());
     client.swap("before", None, "x".into()).await.unwrap().unwrap();
     assert!(etcdctl(&["--endpoints", &address, "snapshot", "save", &snapshot]).await);
     client.swap("after", None, "x".into()).await.unwrap().unwrap();
     let incarnation = client.era().incarnation;
 
     cluster.kill(&[0]).await;
-    fs::remove_dir_all(&data).unwrap();
     let peer_url = format!("http://{}:{}", address.split_once(':').unwrap().0, first_port(0) + 1);
-    let member = ["--name=member-0", "--data-dir", &data];
+    let member = ["--name=member-0", "--data-dir", &restored];
     let peers = ["--initial-advertise-peer-urls", &peer_url, &format!("--initial-cluster=member-0={peer_url}")];
     assert!(
         etcdctl(&[&["snapshot", "restore", &snapshot, "--initial-cluster-token", token], &member[..], &peers].concat())
@@ -49,6 +55,8 @@ async fn restore_with(token: &str) {
         Command::new("etcd").args(member).args(urls).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
     timeout(STUCK, async { while !etcdctl(&["--endpoints", &address, "get", "any"]).await {} }).await.unwrap();
     etcd.kill().await.unwrap();
+    fs::remove_dir_all(format!("{data}/{part}")).unwrap();
+    fs::rename(format!("{restored}/{part}"), format!("{data}/{part}")).unwrap();
 
     cluster.start_all().await;
     let client = cluster.client();

@@ -11,6 +11,7 @@ mod congestion;
 mod drained_coordinator;
 mod failed_fsync;
 mod flaky_witnesses;
+mod forgotten_term;
 mod forgotten_witness;
 mod full_witness;
 mod half_cut_off;
@@ -21,6 +22,7 @@ mod lagging_copies;
 mod last_witness;
 mod late_witnesses;
 mod leaping_clock;
+mod leaving_witness;
 mod lone_reader;
 mod lone_submission;
 mod long_dead;
@@ -94,6 +96,8 @@ const STORIES: &[(&str, Story)] = &[
     ("full_witness", |cluster, seed| full_witness::story(cluster, seed).boxed()),
     ("leaping_clock", |cluster, seed| leaping_clock::story(cluster, seed).boxed()),
     ("forgotten_witness", |cluster, seed| forgotten_witness::story(cluster, seed).boxed()),
+    ("leaving_witness", |cluster, seed| leaving_witness::story(cluster, seed).boxed()),
+    ("forgotten_term", |cluster, seed| forgotten_term::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

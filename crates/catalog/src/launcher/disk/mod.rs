@@ -21,8 +21,8 @@ pub(super) use self::wal::Position;
 /// A file that says that the data beside it began as a learner's, and has not been seen in a quorum. Unless its log
 /// holds the promotion, it has never voted and has promised nothing.
 const LEARNER_MARK: &str = "learner";
-/// A file that says that the data beside it has not just come from `etcdctl snapshot restore`, which makes a new folder.
-const OWN_MARK: &str = "launched";
+/// A restored log skips at least so many terms, which is more than there are ever elections.
+const LEAST_SKIPPED_TERMS: u64 = 1 << 32;
 
 /// Damage that shows only once etcd runs. The data is then set aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,12 +92,11 @@ impl Disk {
     }
 
     /// A restored log counts terms from 1 again, and could arrive at the very term of the restored stamp (see
-    /// `etcd/incarnation.rs`). So a log that someone else has put here goes on from a random term.
+    /// `etcd/incarnation.rs`). So such a log goes on from a random term.
     pub fn adopt(&self) -> anyhow::Result<()> {
-        let mark = self.data().join(OWN_MARK);
-        if !mark.exists() {
-            self.log()?.skip_terms(rand::random::<u64>() >> 16 | 1)?;
-            fs::write(mark, "")?;
+        let log = self.log()?;
+        if log.is_restored && log.term() < LEAST_SKIPPED_TERMS {
+            log.skip_terms(LEAST_SKIPPED_TERMS + (rand::random::<u64>() >> 16))?;
         }
         Ok(())
     }
@@ -117,7 +116,6 @@ impl Disk {
             fs::rename(&data, aside)?;
         }
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
-        fs::write(data.join(OWN_MARK), "")?;
         File::open(&self.root)?.sync_all()
     }
 

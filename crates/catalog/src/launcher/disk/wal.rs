@@ -88,6 +88,8 @@ pub(super) struct Log {
     pub last: Position,
     /// The index of the entry that makes this log's member a voter, if that is in the files.
     pub promoted_at: Option<u64>,
+    /// Whether it has a snapshot of term 1, which only `etcdctl snapshot restore` writes, as that term has no leader.
+    pub is_restored: bool,
     member: u64,
     state: HardState,
     checksum: u32,
@@ -149,6 +151,7 @@ impl Log {
             SNAPSHOT => {
                 let Snapshot { term, index } = Snapshot::decode(&*record.data)?;
                 self.last = self.last.max(Position { term, index });
+                self.is_restored |= term == 1;
             }
             HARD_STATE => self.state = HardState::decode(&*record.data)?,
             _ => {}
@@ -156,15 +159,20 @@ impl Log {
         Ok(())
     }
 
+    /// The latest term that it has seen.
+    pub fn term(&self) -> u64 {
+        self.state.term.max(self.last.term)
+    }
+
     /// Marks every entry as committed, as a new leader would. A follower's mark lags behind what clients were told,
     /// and `--force-new-cluster` throws away whatever lies beyond the mark.
     pub fn commit_all(self) -> anyhow::Result<()> {
-        self.append(HardState { term: self.state.term.max(self.last.term), commit: self.last.index, ..self.state })
+        self.append(HardState { term: self.term(), commit: self.last.index, ..self.state })
     }
 
     /// Moves on by so many terms, as if they had all passed without a leader.
     pub fn skip_terms(self, terms: u64) -> anyhow::Result<()> {
-        self.append(HardState { term: self.state.term.max(self.last.term) + terms, vote: 0, ..self.state })
+        self.append(HardState { term: self.term() + terms, vote: 0, ..self.state })
     }
 
     fn append(&self, state: HardState) -> anyhow::Result<()> {
