@@ -190,7 +190,7 @@ paths:
         - $ref: "#/components/parameters/sink"
         - {name: version, in: query, schema: {type: integer}, description: "Left out, the newest that is saved."}
         - {name: offset, in: query, schema: {type: integer}, description: How many rows to pass over.}
-        - {name: limit, in: query, schema: {type: integer}, description: At most 1000.}
+        - {name: limit, in: query, schema: {type: integer}, description: "At most 1000. The answer also ends with the row that fills 32 MiB."}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Released"}}}}
         default: {$ref: "#/components/responses/Refused"}

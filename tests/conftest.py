@@ -20,6 +20,10 @@ def pytest_addoption(parser):
     parser.addoption("--tpc-scale", type=float, help="the scale of TPC-H and TPC-DS, in place of a small one")
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "alone: takes so much memory that `scripts/test` runs no other test beside it")
+
+
 def pytest_xdist_auto_num_workers():
     # Each test process keeps a cluster of its own busy.
     return max(2, min(10, len(os.sched_getaffinity(0)) // 3))

@@ -174,6 +174,12 @@ def test_a_long_decimal_keeps_its_digits_and_opens_its_own_claim(page, cluster, 
     assert cells(page.locator("tr.clickable")) == [[f"{BIG - 1}", "honest", amount], [f"{BIG}", "suspect", amount]]
 
 
+def test_why_says_when_it_leaves_rows_out(page, cluster, tmp_path):
+    show_queue(page, cluster, tmp_path, "SELECT 7 AS claim_id, value FROM range(1001)")
+    page.locator("tr.clickable").first.click()
+    expect(page.locator("aside h3")).to_contain_text("the first 1000 of 1001")
+
+
 def test_paging_skips_no_row_where_a_worker_cuts_pages_short(page, cluster, tmp_path):
     # As a worker does when the rows are very wide.
     page.route("**/sinks/s?*", lambda route: route.continue_(url=route.request.url.replace("limit=25", "limit=11")))

@@ -324,11 +324,16 @@ NARROWER = [
     ("bigint", "'1234'", "'01234'"),
     ("varchar(4)", r"'a\t' || chr(9)", "'abcd '"),
     ("boolean", "'true'", "1"),
+    ("amounts", "[25e-2]", "[125e-3]"),
+    ("money", "125e-1", "125e-3"),
+    ("varchar(25)", INSTANT, "repeat('a', 25) || ' '"),
+    ("timetz", "'12:00:00+09'", "TIME '12:00:00'"),
     ("real[]", "[1, NULL]", "[1, 16777217]"),
 ]
 
 
 def test_a_table_that_would_change_a_value_gets_a_reason_in_its_place(database, cluster, tmp_path):
+    database.query("CREATE DOMAIN amount AS numeric(10, 2); CREATE DOMAIN amounts AS amount[]")
     for number, (kind, kept, changed) in enumerate(NARROWER):
         table = f"narrow{number}"
         database.query(f"CREATE TABLE {table} (_run text, _uid text, _version bigint, _row bigint, a int, x {kind})")
@@ -339,6 +344,20 @@ def test_a_table_that_would_change_a_value_gets_a_reason_in_its_place(database, 
     database.query(f"ALTER TABLE {table} ALTER x TYPE bigint[]")
     wait_for("the mended table to take the row", lambda: delivery(cluster, runs[1])["version"])
     assert database.query(f"SELECT x FROM {table} WHERE _run = %s", runs[1]) == [([1, 16777217],)]
+
+
+def test_the_databases_own_settings_neither_change_a_value_nor_hold_it_up(database, tmp_path):
+    # In this style India's times end in IST, which is read as Israel's.
+    for setting in ("DateStyle = 'SQL, DMY'", "TimeZone = 'Asia/Kolkata'", "array_nulls = off"):
+        database.query(f"ALTER DATABASE claims SET {setting}")
+    columns = "_run text, _uid text, _version bigint, _row bigint, at timestamptz(3), day date, notes text[]"
+    database.query(f"CREATE TABLE by_hand ({columns})")
+    with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        for table in ("by_baton", "by_hand"):
+            query = f"SELECT {INSTANT} AS at, '2024-02-03' AS day, ['NULL', NULL] AS notes"
+            assert outcome(cluster, send(cluster, tmp_path, table, query)) is None
+            arrived = database.query(f"SELECT extract(epoch FROM at), notes[1], notes[2] FROM {table}")
+            assert arrived == [(1709208000, "NULL", None)]
 
 
 def test_no_run_makes_a_table_that_hides_another(database, cluster, tmp_path):

@@ -5,6 +5,7 @@ import shutil
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+import pytest
 import yaml
 
 from harness import Cluster, baton, wait_for
@@ -40,10 +41,12 @@ def add_batches(data, *days):
         (batch / "_SUCCESS").touch()
 
 
-def assert_finishes(cluster, run):
-    def has_stopped(status):
-        return status["phase"] == "finished" or (status["reason"] or "").startswith(("too little room", "halted"))
+def has_stopped(status):
+    reason = status["reason"] or ""
+    return status["phase"] in ("finished", "failed") or reason.startswith(("too little room", "halted"))
 
+
+def assert_finishes(cluster, run):
     status = cluster.wait_for_status(run, "its end", has_stopped)
     assert status["phase"] == "finished", status["reason"]
 
@@ -156,7 +159,20 @@ def test_states_in_flight_are_saved_in_files_of_bounded_size(claims, tmp_path):
     assert totals == [0] * 8 + [100_000]
 
 
+def test_a_state_that_repeats_a_text_is_held_to_its_own_limit_and_no_other(tmp_path):
+    """Written out, the first state takes 300 MB, which is more than one batch may, and the second 5 GB."""
+    with Cluster(tmp_path / "cluster", 2, "--memory", "1GiB") as cluster:
+        for rows, length in ((30, 10_000_000), (1_000_000, 5000)):
+            state = {"notes": {"start": f"SELECT value, repeat('x', {length}) AS note FROM range({rows})"}}
+            (tmp_path / "notes.yaml").write_text(yaml.safe_dump({"loop": {"iterations": 1}, "state": state}))
+            run = cluster.submit(tmp_path / "notes.yaml", tmp_path)
+            status = cluster.wait_for_status(run, "its end", has_stopped)
+            assert "belongs under `carry`" in status["reason"]
+
+
+@pytest.mark.alone
 def test_a_state_of_over_512_mib_is_sent_and_saved(claims, tmp_path):
+    """The two workers take about 10 GB together."""
     workflow = write(
         tmp_path,
         loop={"iterations": 1, "max_state_bytes": 1 << 30},

@@ -139,3 +139,13 @@ def test_why_sees_only_saved_versions(cluster, tmp_path):
     assert "also depends on the carried totals" in cluster.command("why", run.id, "so_far", key).stdout
     run.finish()
     assert [one["version"] for one in why(cluster, run.id, "so_far", key)] == want
+
+
+def test_why_says_when_it_leaves_rows_out(cluster, tmp_path):
+    steps = {"s": "SELECT 7 AS id, value FROM range(1002) WHERE value < 999 + $iteration"}
+    workflow = {"loop": {"iterations": 3}, "steps": steps, "sinks": {"s": {"from": "s"}}}
+    (tmp_path / "many.yaml").write_text(yaml.safe_dump(workflow))
+    run = cluster.submit(tmp_path / "many.yaml", tmp_path)
+    cluster.wait_for_phase(run, "finished")
+    text = cluster.command("why", run, "s", 7).stdout
+    assert "but the first 1000 of 1001 in version 2, the first 1000 of 1002 in version 3." in text

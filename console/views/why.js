@@ -44,9 +44,11 @@ export function whyCard({ key, title, appearances, searched, goal, isDone, refus
   const listed = [...words.slice(0, MAX_STRETCHES), ...(words.length > MAX_STRETCHES ? ["…"] : [])].join(", ");
   const summary = `In ${versions.length} of ${count(searched, "saved version")}${isDone ? "" : " so far"}: ${listed}`;
   const elsewhere = shown.version === version ? "" : ` (it is not in version ${version})`;
+  const { rows, total } = shown.found;
+  const cutOff = rows.length < total ? ` · the first ${rows.length} of ${total}` : "";
   return frame(
     h("div.history", h("p", summary), strip(versions, Math.max(goal, searched), shown.version, here)),
-    h("h3", `The row in version ${shown.version}`, h("span.quiet", elsewhere)),
+    h("h3", `The row in version ${shown.version}`, h("span.quiet", elsewhere + cutOff)),
     fieldsOrTable(shown.found),
     shown.in_force.map(inForce),
     shown.carried.map((name) => h("p.quiet", `The carried table ${name} had a say too; its past versions are not kept.`)),

@@ -21,6 +21,24 @@ pub fn encode(schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Bytes, Arro
     Ok(writer.into_inner()?.into())
 }
 
+/// The same for batches that are made one at a time. It gives up as soon as the stream takes over `most_bytes`.
+pub fn encode_within<E: From<ArrowError>>(
+    schema: &SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch, E>>,
+    most_bytes: usize,
+) -> Result<Option<Bytes>, E> {
+    let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
+    for batch in batches {
+        writer.write(&batch?)?;
+        if writer.get_ref().len() > most_bytes {
+            return Ok(None);
+        }
+    }
+    let mut stream = writer.into_inner()?;
+    stream.shrink_to_fit();
+    Ok((stream.len() <= most_bytes).then(|| stream.into()))
+}
+
 /// All the rows of a stream.
 pub fn decode(bytes: &[u8]) -> Result<RecordBatch, ArrowError> {
     let reader = StreamReader::try_new(bytes, None)?;

@@ -27,11 +27,19 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<String> {
         stretches.join(", ")
     )];
 
-    let mut history = Vec::new();
-    for same in appearances.chunk_by(|a, b| a.version + 1 == b.version && a.found.rows.get() == b.found.rows.get()) {
-        history.extend(cells(&same[0].found)?.into_iter().map(|row| [vec![versions(same)], row].concat()));
+    let (mut history, mut cut_off) = (Vec::new(), Vec::new());
+    let is_same = |a: &Rows, b: &Rows| a.total == b.total && a.rows.get() == b.rows.get();
+    for same in appearances.chunk_by(|a, b| a.version + 1 == b.version && is_same(&a.found, &b.found)) {
+        let (rows, total) = (cells(&same[0].found)?, same[0].found.total);
+        if rows.len() < total {
+            cut_off.push(format!("the first {} of {total} in version {}", rows.len(), versions(same)));
+        }
+        history.extend(rows.into_iter().map(|row| [vec![versions(same)], row].concat()));
     }
     parts.push(with_first_column("versions", &shown.found, history));
+    if !cut_off.is_empty() {
+        parts.push(format!("Not all rows with this key are shown, but {}.", cut_off.join(", ")));
+    }
 
     for state in &shown.in_force {
         parts.push(in_force(state, shown.version)?);

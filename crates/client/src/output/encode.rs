@@ -28,8 +28,8 @@ use parquet::{
     column::writer::ColumnCloseResult,
     errors::{ParquetError, Result},
     file::{
-        metadata::KeyValue,
-        properties::{EnabledStatistics, WriterProperties},
+        metadata::{KeyValue, ParquetMetaDataReader},
+        properties::{DEFAULT_CREATED_BY, EnabledStatistics, WriterProperties},
         statistics::Statistics,
     },
     schema::types::SchemaDescriptor,
@@ -39,6 +39,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use super::numbers::NumberWriter;
 
 const VERSION: &str = "_version";
+/// After this, the writer's signature in a file's footer repeats the file's name. A key of its own would become part of
+/// a reader's schema, and make that differ from file to file.
+const BEFORE_NAME: &str = " (build baton-";
 /// A row group takes no further piece once it has so many rows, or so many bytes in their wire form.
 const GROUP_ROWS: u64 = 128 << 10;
 const GROUP_BYTES: usize = 8 << 20;
@@ -108,9 +111,9 @@ impl Encoder {
         Ok(Self { columns, planned: Schema::new(fields), schema, leaves, kernels })
     }
 
-    /// Writes a whole file. The pieces have `count` rows in all.
-    pub fn write(&self, file: &File, count: u64, pieces: impl Iterator<Item = Piece>) -> Result<()> {
-        let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties()))?;
+    /// Writes a whole file that is to have this name. The pieces have `count` rows in all.
+    pub fn write(&self, file: &File, name: &str, count: u64, pieces: impl Iterator<Item = Piece>) -> Result<()> {
+        let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties(name)))?;
         let (mut writer, factory) = writer.into_serialized_writer()?;
         if self.planned != *self.schema {
             writer.append_key_value_metadata(KeyValue::new(PLAN_SCHEMA_KEY.into(), encode_arrow_schema(&self.planned)));
@@ -207,6 +210,14 @@ impl Encoder {
     }
 }
 
+/// Whether a file has a sound footer, which gives it no other name.
+pub fn answers_to(file: &File, name: &str) -> bool {
+    ParquetMetaDataReader::new().parse_and_finish(file).is_ok_and(|footer| {
+        let signed = footer.file_metadata().created_by().and_then(|signature| signature.split_once(BEFORE_NAME));
+        signed.is_none_or(|(_, rest)| rest.strip_suffix(')') == Some(name))
+    })
+}
+
 fn row_groups(pieces: impl Iterator<Item = Piece>, group_rows: u64) -> impl Iterator<Item = Vec<Piece>> {
     let mut pieces = pieces.filter(|piece| piece.count > 0).fuse();
     std::iter::from_fn(move || {
@@ -229,8 +240,9 @@ fn general(message: impl Into<String>) -> ParquetError {
 
 /// Someone is waiting for these files, so they get the encodings that cost least. Statistics on `_version` let a
 /// reader skip to one version.
-fn properties() -> WriterProperties {
+fn properties(name: &str) -> WriterProperties {
     WriterProperties::builder()
+        .set_created_by(format!("{DEFAULT_CREATED_BY}{BEFORE_NAME}{name})"))
         .set_dictionary_enabled(false)
         .set_compression(Compression::SNAPPY)
         .set_offset_index_disabled(true)
@@ -290,7 +302,7 @@ mod tests {
         let pieces =
             halves.map(|(half, version)| Piece { version, count: half.num_rows() as u64, rows: Rows::Arrow(half) });
         let encoder = Encoder::new(&ipc::encode(&batch.schema(), &[]).unwrap(), kernels).unwrap();
-        encoder.write(&file, rows as u64, pieces).unwrap();
+        encoder.write(&file, "any", rows as u64, pieces).unwrap();
         let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
         concat_batches(&encoder.schema, &Vec::from_iter(reader.map(Result::unwrap))).unwrap()
     }

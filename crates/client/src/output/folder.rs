@@ -44,11 +44,11 @@ impl Folder {
         Ok(handle.map(|handle| Self { handle, path: self.path.join(name) }))
     }
 
-    /// The names in it that are text.
+    /// The names in it. One that is not text is given with U+FFFD, and cannot be opened.
     pub fn names(&self) -> Result<Vec<String>, Error> {
         let entries = fs::read_dir(self.pinned()).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let names = entries.map_err(failed(&self.path))?.into_iter().map(|entry| entry.file_name());
-        Ok(names.filter_map(|name| name.into_string().ok()).collect())
+        Ok(names.map(|name| name.to_string_lossy().into_owned()).collect())
     }
 
     /// Whether `name` is anything but a folder that holds only such folders.
@@ -60,10 +60,15 @@ impl Folder {
         Ok(has_files(&self.entry(name)?))
     }
 
+    /// Opens a file for reading, if it is there.
+    pub fn file(&self, name: &str) -> Result<Option<File>, Error> {
+        self.open_entry(name, OpenOptions::new().read(true), 0)
+    }
+
     /// The contents of a small file, if it is there.
     pub fn read(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
         const MAX_BYTES: u64 = 16 << 20;
-        let Some(file) = self.open_entry(name, OpenOptions::new().read(true), 0)? else { return Ok(None) };
+        let Some(file) = self.file(name)? else { return Ok(None) };
         let mut contents = Vec::new();
         file.take(MAX_BYTES).read_to_end(&mut contents).map_err(failed(&self.path.join(name)))?;
         Ok(Some(contents))

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Fetch,
-    encode::{Encoder, Piece, Rows},
+    encode::{Encoder, Piece, Rows, answers_to},
     folder::Folder,
 };
 use crate::Error;
@@ -40,19 +40,7 @@ impl Table {
     pub fn open(root: &Folder, kind: &str, name: &str, noted: &BTreeMap<String, Progress>) -> Result<Self, Error> {
         let (draft, progress) = (format!("{:016x}", rand::random::<u64>()), Progress { in_files: 0, seen: 0 });
         let mut table = Self { kind: kind.into(), name: name.into(), draft, progress };
-        let folder = table.folder(root)?;
-        let mut ranges = Vec::from_iter(folder.names()?.iter().filter_map(|name| parse_file_name(name)));
-        ranges.sort_unstable();
-        let mut in_files = 0;
-        for (first, last) in ranges.into_iter().filter(|&range| range != (0, 0)) {
-            if first != in_files + 1 || last < first {
-                let (folder, missing) = (folder.path().display(), in_files + 1);
-                return Err(Error::Output(format!(
-                    "{folder} has lost the file with version {missing}; remove that folder to download it again"
-                )));
-            }
-            in_files = last;
-        }
+        let in_files = last_version_in(&table.folder(root)?)?;
         let noted = noted.get(&table.path()).filter(|noted| noted.in_files == in_files);
         table.progress = Progress { in_files, seen: noted.map_or(in_files, |noted| noted.seen) };
         Ok(table)
@@ -133,7 +121,7 @@ impl Table {
         folder.publish(name, (drafts, &self.draft), |file| {
             let mut failure = None;
             let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
-            let written = encoder.write(file, count, pieces);
+            let written = encoder.write(file, name, count, pieces);
             let written = written.map_err(|error| Error::Output(format!("cannot write {}: {error}", path.display())));
             failure.map_or(written, Err)
         })
@@ -150,6 +138,33 @@ impl Table {
     fn unreadable(&self) -> impl Fn(arrow::error::ArrowError) -> Error {
         |error| Error::Output(format!("the cluster sent rows of {} that cannot be read: {error}", self.path()))
     }
+}
+
+/// By the names of a table's files. A damaged name would have versions left out, or written twice. The next file's name
+/// would show that, and the last file has its footer for it.
+fn last_version_in(folder: &Folder) -> Result<Version, Error> {
+    let refuse = |fault: String| {
+        Error::Output(format!("{} {fault}; remove that folder to download it again", folder.path().display()))
+    };
+    let mut ranges = Vec::new();
+    for name in folder.names()?.iter().filter(|name| name.ends_with(".parquet") && !name.starts_with('.')) {
+        ranges.push(parse_file_name(name).ok_or_else(|| refuse(format!("has the strange file {name:?}")))?);
+    }
+    ranges.retain(|&range| range != (0, 0));
+    ranges.sort_unstable();
+    let mut in_files = 0;
+    for &(first, last) in &ranges {
+        if first.checked_sub(1) != Some(in_files) || last < first {
+            return Err(refuse(format!("has lost the file with version {}", in_files.saturating_add(1))));
+        }
+        in_files = last;
+    }
+    if let Some(name) = ranges.last().map(|&(first, last)| file_name(first, last))
+        && !folder.file(&name)?.is_some_and(|file| answers_to(&file, &name))
+    {
+        return Err(refuse(format!("has the damaged or renamed file {name}")));
+    }
+    Ok(in_files)
 }
 
 fn file_name(first: Version, last: Version) -> String {

@@ -1,4 +1,11 @@
-use std::{collections::BTreeMap, ops::RangeInclusive, os::unix::fs::symlink, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    ops::RangeInclusive,
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
@@ -151,6 +158,29 @@ fn any_bad_bit_in_the_folders_notes_gives_an_error_or_the_right_rows() {
             }
         }
     }
+}
+
+#[test]
+fn a_bad_bit_in_a_files_name_or_an_emptied_last_file_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    fetch(root.path(), 1);
+    fetch(root.path(), 4);
+    let folder = root.path().join("state/s");
+    for sound in files(&folder) {
+        let name = sound.file_name().unwrap().as_bytes();
+        for bit in 0..sound.file_stem().unwrap().len() * 8 {
+            let mut damaged = name.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            let damaged = folder.join(OsStr::from_bytes(&damaged));
+            if fs::rename(&sound, &damaged).is_ok() {
+                assert!(Output::open(root.path(), "run").is_err(), "{damaged:?}");
+                fs::rename(&damaged, &sound).unwrap();
+            }
+        }
+    }
+    assert_eq!(fetch(root.path(), 6), 5);
+    File::create(files(&folder).pop().unwrap()).unwrap();
+    assert!(Output::open(root.path(), "run").is_err());
 }
 
 /// Each part of the folder in turn becomes a link to another run's output, before the folder is opened or after.

@@ -14,14 +14,21 @@ use super::{
 };
 use crate::sink::{Result, RetryableFailure};
 
-/// For each column: its name, its type, and whether it or its items are numbers, and instants.
+/// For each column: its name, its type, the type of its items or else its own, and that type's category. A domain counts
+/// as the type that it is made of, at any depth. An enum changes nothing, and is left out.
 const COLUMNS: &str = "\
-    SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), item.typcategory = 'N', \
-           item.typoutput = 'timestamptz_out'::regproc \
-    FROM pg_attribute a JOIN pg_type whole ON whole.oid = a.atttypid \
-    JOIN pg_type item ON item.oid = CASE whole.typcategory WHEN 'A' THEN whole.typelem ELSE whole.oid END \
-    WHERE a.attrelid = to_regclass($1) AND a.attnum > 0 AND NOT a.attisdropped";
+    WITH RECURSIVE layer(name, type, modifier, brackets) AS ( \
+        SELECT attname::text, atttypid, atttypmod, '' FROM pg_attribute \
+        WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped \
+        UNION ALL \
+        SELECT name, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, greatest(modifier, typtypmod), \
+               CASE typtype WHEN 'd' THEN brackets ELSE '[]' END \
+        FROM layer JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A') \
+    SELECT name, format_type(type, modifier) || brackets, typname::text, typcategory::text \
+    FROM layer JOIN pg_type ON oid = type WHERE typtype NOT IN ('d', 'e') AND typcategory <> 'A'";
 
+/// Each of these can be cast to each.
+const NUMBERS: [&str; 6] = ["int2", "int4", "int8", "float4", "float8", "numeric"];
 /// These keep a value's text, or the JSON that it spells.
 const VERBATIM: [&str; 4] = ["text", "character varying", "json", "jsonb"];
 
@@ -48,7 +55,9 @@ pub async fn doubtful_columns(client: &Client, table: &str, schema: &Schema) -> 
 impl DoubtfulColumn {
     fn of(position: usize, field: &Field, column: &Row, table: &str) -> Result<Option<Self>> {
         let (ours, theirs): (String, &str) = (column_type(field.data_type()), column.try_get(1)?);
-        if theirs == ours || VERBATIM.contains(&theirs) {
+        let (their_item, is_text): (&str, _) = (column.try_get(2)?, column.try_get::<_, &str>(3)? == "S");
+        let in_short = theirs.replace(" without time zone", "").replace(" with time zone", "tz");
+        if in_short == ours || VERBATIM.contains(&theirs) {
             return Ok(None);
         }
         let name = field.name();
@@ -56,11 +65,17 @@ impl DoubtfulColumn {
             format!("the column \"{name}\" of {table} is {theirs}, which would change a value: make it {ours}");
         let item = if let DataType::List(item) = field.data_type() { item.data_type() } else { field.data_type() };
         // The session's time zone would stand in for the missing one, and the value would seem to come back.
-        if item.is_temporal() && matches!(item, DataType::Timestamp(_, Some(_))) != column.try_get::<_, bool>(3)? {
+        let has_zone = matches!(their_item, "timestamptz" | "timetz");
+        if item.is_temporal() && !is_text && matches!(item, DataType::Timestamp(_, Some(_))) != has_zone {
             return Err(RetryableFailure::Other(complaint));
         }
-        // A float's text is only the shortest that identifies it, so numbers are cast directly.
-        let by_way_of = if item.is_numeric() && column.try_get(2)? { "" } else { "::text" };
+        let by_way_of = match their_item {
+            // A float's text is only the shortest that identifies it, so numbers are cast directly.
+            _ if item.is_numeric() && NUMBERS.contains(&their_item) => "",
+            // Its text has a currency.
+            "money" if field.data_type().is_numeric() => "::numeric",
+            _ => "::text",
+        };
         let is_changed = format!("value::{theirs}{by_way_of}::{ours} IS DISTINCT FROM value::{ours}");
         let query = format!("SELECT EXISTS (SELECT FROM unnest($1::text[]) value WHERE {is_changed})");
         Ok(Some(Self { position, query, complaint }))

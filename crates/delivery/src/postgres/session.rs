@@ -26,6 +26,9 @@ use crate::{
 /// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
 /// wait for a lock needs it: the server does not notice that the client of a waiting session has gone.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
+/// Whatever the database's own settings are, a NULL in an array must be read as one, and a time's text must read back
+/// as that time. Other styles name a zone by letters that several zones share.
+const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO";
 
 /// Dropping it closes the socket, which rolls back what was not committed.
 pub struct PostgresSession {
@@ -86,8 +89,8 @@ impl Session for PostgresSession {
     /// Another session waits at the row's lock, and then finds that the version has moved.
     async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool> {
         let name = session_name(run);
-        promptly(self.client.batch_execute(&format!("BEGIN; {LOCK_TIMEOUT}; SET LOCAL application_name = '{name}'")))
-            .await?;
+        let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; SET LOCAL application_name = '{name}'");
+        promptly(self.client.batch_execute(&begin)).await?;
         let update =
             format!("UPDATE {PROGRESS_TABLE} SET version = $4 WHERE uid = $1 AND connection = $2 AND version = $3");
         let (from, to) = (from as i64, to as i64);

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use baton_columns::ipc;
+use arrow::datatypes::SchemaRef;
+use baton_columns::{Batch, ipc};
 use baton_host::Shared;
 use baton_plan::{EvalError, Graph, Role, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, checkpoint::VersionOutput, ledger::Ledger};
@@ -24,6 +24,8 @@ use crate::{
 const PASSING_COPIES: u64 = 6;
 /// Up to this size, those copies fit the room that a worker keeps for operators and for rows in motion.
 const USUAL_STATE_BYTES: u64 = 64 << 20;
+/// So much of a state is turned into Arrow at a time.
+const PIECE_BYTES: usize = 32 << 20;
 
 /// Loop End's account of the versions. A state is an Arrow IPC stream for each table. An output comes with the digest
 /// of its rows.
@@ -81,12 +83,10 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
         if rows / 8 > graph.max_state_bytes {
             return Err(too_large(graph, &table.name));
         }
-        let _claim = opened.executor.claim(encoding_bytes(&parts))?;
-        let encoded = contain(|| Ok::<_, Fault>(ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?)?))?;
+        let room = (graph.max_state_bytes - bytes) as usize;
+        let encoded = encode(opened, parts, table.schema.clone(), room).await?;
+        let encoded = encoded.ok_or_else(|| too_large(graph, &table.name))?;
         bytes += encoded.len() as u64;
-        if bytes > graph.max_state_bytes {
-            return Err(too_large(graph, &table.name));
-        }
         state.push(encoded);
     }
     // Every version in flight has its own state on every worker, both encoded and decoded.
@@ -139,15 +139,22 @@ async fn collect_output(
     Ok(())
 }
 
-/// Rows are wider in Arrow than at rest, and are there once more when encoded, and again in a checkpoint's file.
-fn encoding_bytes(parts: &Parts) -> usize {
-    parts.iter().map(|part| 3 * (part.bytes() + 8 * part.rows())).sum()
-}
-
-fn to_arrow(parts: &Parts, schema: &SchemaRef) -> Result<Vec<RecordBatch>, Fault> {
-    parts
-        .iter()
-        .flat_map(|part| &part.spill_buffers)
-        .map(|spill_buffer| Ok(spill_buffer.load()?.scrubbed().to_arrow(schema)?))
-        .collect()
+/// A state table as an Arrow stream, unless that takes more than `room`. A text that its rows share is written out for
+/// each of them, so that is done a piece at a time, and no further than there is room.
+async fn encode(opened: &Opened, parts: Parts, schema: SchemaRef, room: usize) -> Result<Option<Bytes>, Fault> {
+    let buffers = Vec::from_iter(parts.iter().flat_map(|part| part.spill_buffers.iter().cloned()));
+    let written_bytes = buffers.iter().map(|buffer| buffer.written_bytes()).sum::<usize>().min(room);
+    // Rows are wider in Arrow than at rest, and are there once more when encoded, and again in a checkpoint's file.
+    let held_bytes = parts.iter().map(|part| part.bytes() + 8 * part.rows()).sum::<usize>();
+    let _claim = opened.executor.claim(3 * held_bytes.max(written_bytes))?;
+    let work = move || {
+        let pieces = buffers.iter().flat_map(|buffer| {
+            let (batch, fault) = buffer.load().map_or_else(|fault| (None, Some(fault)), |batch| (Some(batch), None));
+            let pieces = batch.into_iter().flat_map(|batch| batch.cut(PIECE_BYTES, Batch::arrow_bytes));
+            pieces.map(|piece| Ok(piece.scrubbed().to_arrow(&schema)?)).chain(fault.map(Err))
+        });
+        ipc::encode_within(&schema, pieces, room)
+    };
+    // On the spot, a large one would hold up this worker's heartbeats.
+    if written_bytes > PIECE_BYTES { opened.executor.compute(opened.version, None, work).await } else { contain(work) }
 }
