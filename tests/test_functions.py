@@ -62,6 +62,42 @@ def test_an_open_ended_date_is_a_date_like_any_other(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, POLICY, conditions)
 
 
+def test_an_open_ended_date_works_in_subqueries_and_lists(cluster, tmp_path):
+    outer = "(SELECT CAST(ends AS TIMESTAMP) AS x FROM t) o"
+    conditions = [
+        "filed_ns NOT IN (SELECT ends FROM t) AND ends NOT IN (SELECT filed_ns FROM t)",
+        "filed_ns < ALL (SELECT ends FROM t) AND ends > ANY (SELECT filed_ns FROM t)",
+        f"(SELECT max((SELECT o.x + INTERVAL '1 hour' FROM t)) FROM {outer}) > ends_at",
+        f"(SELECT max(y) FROM {outer}, LATERAL (SELECT o.x AS y) l) = ends_at",
+        "(SELECT max(x) FROM (VALUES (TIMESTAMP '9999-12-30' + INTERVAL '1 day'), (NULL)) v(x)) = ends_at",
+        "TRY_CAST([ends] AS TIMESTAMP[])[1] = ends_at AND CAST({a: ends} AS STRUCT<a TIMESTAMP>) = {a: ends_at}",
+        "ends = ANY([ends_at, NULL]) AND array_append([filed], ends)[2] = ends_at",
+    ]
+    assert_all_true(cluster, tmp_path, POLICY, conditions)
+
+
+def test_nanoseconds_are_kept_wherever_they_are(cluster, tmp_path):
+    conditions = [
+        "DATE '2024-03-01' + TIME '00:00:00.000000001' = filed_ns AND ends + TIME '12:00:00' > ends_at",
+        "[filed_text] = [filed_ns] AND CAST([filed_text] AS TIMESTAMP(9)[])[1] = filed_ns",
+        "(SELECT max(x) FROM (VALUES (TIMESTAMP(9) '2024-03-01 00:00:00.000000001'), (NULL)) v(x)) = filed_ns",
+    ]
+    assert_all_true(cluster, tmp_path, POLICY, conditions)
+
+
+@pytest.mark.parametrize("year", [2024, 2105])
+def test_the_clock_is_also_read_in_lists_and_by_at_time_zone(year, cluster, tmp_path):
+    midnight = datetime.datetime(year, 7, 1)
+    instant = pa.array([midnight.replace(hour=4)], pa.timestamp("us", NEW_YORK))
+    conditions = [
+        "day = ANY([x]) AND array_has([x], day) AND {a: x} = {a: day}",
+        "CAST([x] AS TIMESTAMP[]) = [midnight] AND CAST([x] AS DATE[]) = [day]",
+        "array_has([x], x) AND array_has([midnight], x)",
+        f"(midnight AT TIME ZONE '{NEW_YORK}') = x AND date_part('hour', x AT TIME ZONE 'Europe/London') = 5",
+    ]
+    assert_all_true(cluster, tmp_path, {"x": instant, "midnight": [midnight], "day": [midnight.date()]}, conditions)
+
+
 @pytest.mark.parametrize("zone", [NEW_YORK, "Europe/London", "Australia/Sydney", "Africa/Cairo"])
 def test_the_clocks_change_in_every_year(zone, cluster, tmp_path):
     noons = [datetime.datetime(year, 1, 1, 12) for year in (2098, 2099, 2100, 2104, 2400, 9998)]
@@ -116,6 +152,15 @@ def test_lists_are_searched_by_equality_and_not_by_bits(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, {"x": [-0.0, 0.0, -math.nan], "y": [0.0, -0.0, math.nan]}, conditions)
 
 
+def test_the_sign_of_a_zero_orders_no_lists_and_makes_no_key(cluster, tmp_path):
+    conditions = ["greatest([x, 2.0], [0.0, 1.0])[2] = 2.0", "array_sort([[x, 2.0], [0.0, 1.0]])[1][2] = 1.0"]
+    assert_all_true(cluster, tmp_path, {"x": [-0.0]}, [*conditions, "array_max([[x, 2.0], [0.0, 1.0]])[2] = 2.0"])
+    (folder := tmp_path / "map").mkdir()
+    assert "unique" in refusal(
+        cluster, folder, steps={"s": "SELECT map([-0.0, 0.0], [1, 2]) AS m"}, sinks={"s": {"from": "s"}}
+    )
+
+
 NUMBERS = {"ms": [1700000000000.0], "nan": [math.nan], "three": [3], "x": [1234.5678], "far": [99999999999999]}
 
 
@@ -135,6 +180,9 @@ def test_extreme_arguments_give_the_true_value(cluster, tmp_path):
         "three << 62",
         "round(x * 1.4e305, -308)",
         "date_part('year', to_timestamp_seconds(far))",
+        "round(three << 61, -19)",
+        "CAST(far AS TIME)",
+        "to_char(arrow_cast(three << 61, 'Duration(s)'), '%H')",
     ],
 )
 def test_an_overflow_is_an_error(expression, cluster, tmp_path):

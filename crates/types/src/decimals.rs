@@ -5,16 +5,14 @@
 //! with a float, so `amount = 79269.19` would be false for that very amount. Here such a number keeps its shortest
 //! digits, which are the ones that were written.
 
-use std::{convert::identity, sync::Arc};
-
 use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, StringArray, UInt64Array},
     compute::{CastOptions, cast, cast_with_options, kernels::zip::zip, nullif, take},
-    datatypes::{DataType, FieldRef, Float32Type, Float64Type},
+    datatypes::{DataType, Float32Type, Float64Type},
     error::ArrowError,
 };
 
-use crate::convert_leaves;
+use crate::{convert_leaves, partly_cast};
 
 /// Below these, the rounding errors of a product add up to under a half, so Arrow's result is the nearest.
 const LARGEST_DOUBLE_PRODUCT: f64 = (1u64 << 50) as f64;
@@ -39,35 +37,9 @@ pub fn floats_to_decimals(values: &ArrayRef, to: &DataType, is_try: bool) -> Res
 /// The type `from`, with the decimal in place of each float that a cast to `to` makes one of.
 fn with_decimals(from: &DataType, to: &DataType, is_try: bool) -> DataType {
     use DataType::*;
-    let child = |from: &FieldRef, to: &DataType| -> FieldRef {
-        let data_type = with_decimals(from.data_type(), to, is_try);
-        if data_type == *from.data_type() {
-            return from.clone();
-        }
-        Arc::new(from.as_ref().clone().with_data_type(data_type).with_nullable(from.is_nullable() || is_try))
-    };
-    match (from, to) {
-        (Float32 | Float64, Decimal128(_, 0..) | Decimal256(_, 0..)) => to.clone(),
-        (Float32 | Float64, List(item)) => with_decimals(from, item.data_type(), is_try),
-        (List(from), List(to) | LargeList(to) | FixedSizeList(to, _)) => List(child(from, to.data_type())),
-        (Map(entries, is_sorted), Map(to, _))
-            if let (Struct(from), Struct(to)) = (entries.data_type(), to.data_type()) =>
-        {
-            let pair = from.iter().zip(to).map(|(from, to)| child(from, to.data_type())).collect();
-            Map(Arc::new(entries.as_ref().clone().with_data_type(Struct(pair))), *is_sorted)
-        }
-        (Struct(from), Struct(to)) => {
-            // `TRY_CAST` is Arrow's, which goes by names if it finds all. DataFusion's `CAST` does if it finds one.
-            let mut is_found = to.iter().map(|field| from.find(field.name()).is_some());
-            let by_name = if is_try { is_found.all(identity) } else { is_found.any(identity) };
-            let fields = from.iter().enumerate().map(|(at, field)| {
-                let target = if by_name { to.find(field.name()).map(|(_, target)| target) } else { to.get(at) };
-                target.map_or_else(|| field.clone(), |target| child(field, target.data_type()))
-            });
-            Struct(fields.collect())
-        }
-        _ => from.clone(),
-    }
+    partly_cast(from, to, is_try, |from, to| {
+        matches!((from, to), (Float32 | Float64, Decimal128(_, 0..) | Decimal256(_, 0..)))
+    })
 }
 
 fn convert(floats: &ArrayRef, to: &DataType, is_try: bool) -> Result<ArrayRef, ArrowError> {

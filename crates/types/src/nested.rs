@@ -1,6 +1,6 @@
 //! Reaches the leaves of lists, structs and maps, so that a rule for a type also holds where the type is nested.
 
-use std::sync::Arc;
+use std::{convert::identity, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, make_array},
@@ -45,4 +45,39 @@ pub fn convert_leaves(
     });
     let children = children.collect::<Result<_, _>>()?;
     Ok(make_array(data.into_builder().data_type(wanted.clone()).child_data(children).build()?))
+}
+
+/// The type `from`, in which some leaves already have the type that a cast to `to` gives them. `picks` chooses those by
+/// their two types.
+pub fn partly_cast(from: &DataType, to: &DataType, is_try: bool, picks: fn(&DataType, &DataType) -> bool) -> DataType {
+    use DataType::*;
+    let child = |from: &FieldRef, to: &DataType| -> FieldRef {
+        let data_type = partly_cast(from.data_type(), to, is_try, picks);
+        if data_type == *from.data_type() {
+            return from.clone();
+        }
+        Arc::new(from.as_ref().clone().with_data_type(data_type).with_nullable(from.is_nullable() || is_try))
+    };
+    match (from, to) {
+        _ if picks(from, to) => to.clone(),
+        (_, List(item)) if !from.is_nested() => partly_cast(from, item.data_type(), is_try, picks),
+        (List(from), List(to) | LargeList(to) | FixedSizeList(to, _)) => List(child(from, to.data_type())),
+        (Map(entries, is_sorted), Map(to, _))
+            if let (Struct(from), Struct(to)) = (entries.data_type(), to.data_type()) =>
+        {
+            let pair = from.iter().zip(to).map(|(from, to)| child(from, to.data_type())).collect();
+            Map(Arc::new(entries.as_ref().clone().with_data_type(Struct(pair))), *is_sorted)
+        }
+        (Struct(from), Struct(to)) => {
+            // `TRY_CAST` is Arrow's, which goes by names if it finds all. DataFusion's `CAST` does if it finds one.
+            let mut is_found = to.iter().map(|field| from.find(field.name()).is_some());
+            let by_name = if is_try { is_found.all(identity) } else { is_found.any(identity) };
+            let fields = from.iter().enumerate().map(|(at, field)| {
+                let target = if by_name { to.find(field.name()).map(|(_, target)| target) } else { to.get(at) };
+                target.map_or_else(|| field.clone(), |target| child(field, target.data_type()))
+            });
+            Struct(fields.collect())
+        }
+        _ => from.clone(),
+    }
 }

@@ -115,6 +115,17 @@ pub fn correct_cast_to_zone(source: &ArrayRef, made: ArrayRef) -> Result<ArrayRe
     with_type(values.iter().enumerate().map(correct).collect(), made.data_type())
 }
 
+/// What the clock of their zone shows at some timestamps, without a zone.
+pub fn times_on_the_clock(timestamps: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let DataType::Timestamp(unit, Some(zone)) = timestamps.data_type() else { return Ok(timestamps.clone()) };
+    let (zone, per_second) = (zone.parse::<Zone>()?, (SECOND / nanoseconds(unit)) as i64);
+    let local = |value: i64| {
+        let offset = i64::from(zone.offset_at(value.div_euclid(per_second).into())) * per_second;
+        value.checked_add(offset).ok_or_else(|| ArrowError::ComputeError("Timestamp out of range".into()))
+    };
+    with_type(integers(timestamps)?.try_unary(local)?, &DataType::Timestamp(*unit, None))
+}
+
 /// The integers that some timestamps are stored as.
 pub(crate) fn integers(timestamps: &ArrayRef) -> Result<Int64Array, ArrowError> {
     Ok(cast(timestamps, &DataType::Int64)?.as_primitive::<Int64Type>().clone())

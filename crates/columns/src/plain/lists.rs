@@ -15,7 +15,7 @@ use super::{binary, compare::comparable_value, conform};
 use crate::column::{comparable, with_one_nan};
 
 /// Gives the arguments of the function `name` such bits that DataFusion finds equal what is equal. An item that ends
-/// up in the result keeps its own zero.
+/// up in the result keeps its own zero, unless it is a key, or is inside what is ordered.
 pub(super) fn equalize(name: &str, arguments: &mut [ColumnarValue], rows: usize) -> Result<(), EvalError> {
     if !arguments.first().is_some_and(|first| first.data_type().is_nested() && has_floats(&first.data_type())) {
         return Ok(());
@@ -35,6 +35,17 @@ pub(super) fn equalize(name: &str, arguments: &mut [ColumnarValue], rows: usize)
         ("array_remove_all" | "array_replace_all", [lists, sought, ..]) => mark(lists, sought, &vec![i64::MAX; rows])?,
         ("array_remove_n", [lists, sought, most]) | ("array_replace_n", [lists, sought, _, most]) => {
             mark(lists, sought, conform(most.to_array(rows)?, &DataType::Int64)?.as_primitive::<Int64Type>().values())?;
+        }
+        // Keys must be distinct. And where lists or structs are ordered, a zero must not decide before what follows it.
+        ("map", [keys, _]) => *keys = comparable_value(keys.clone())?,
+        ("array_sort" | "array_min" | "array_max", [lists, ..]) if matches!(lists.data_type(), DataType::List(item) if item.data_type().is_nested()) =>
+        {
+            *lists = comparable_value(lists.clone())?;
+        }
+        ("least" | "greatest", all @ [_, _, ..]) => {
+            for value in all {
+                *value = comparable_value(value.clone())?;
+            }
         }
         ("array_sort" | "array_min" | "array_max", [lists, ..]) => *lists = with_one_nan(&lists.to_array(rows)?).into(),
         ("array_distinct" | "array_union" | "array_intersect" | "array_except", all) => {

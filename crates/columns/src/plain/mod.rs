@@ -102,6 +102,17 @@ impl Call<'_> {
                 Ok(correct_cast_to_zone(&source, self.dispatch(arguments, rows)?.into_array(rows)?)?.into())
             }
             DataType::Timestamp(_, Some(_)) => self.dispatch(arguments, rows),
+            result if is_cast && result.is_nested() => {
+                let cast = |leaf: ArrayRef, data_type: &DataType| {
+                    let rows = leaf.len();
+                    Ok(Call { data_type, ..*self }.dispatch_in_zone(vec![leaf.into()], rows)?.into_array(rows)?)
+                };
+                let is_try = matches!(self.function, Function::TryCast);
+                self.dispatch(
+                    vec![zones::cast_leaves(&arguments[0].to_array(rows)?, result, is_try, cast)?.into()],
+                    rows,
+                )
+            }
             result if !result.is_nested() && (is_cast || matches!(self.function, Function::Scalar(_))) => {
                 zones::by_the_clock(arguments, rows, |arguments, rows| self.dispatch(arguments, rows))
             }
@@ -125,6 +136,12 @@ impl Call<'_> {
                 if is_float_to_decimal(&arguments[0].data_type(), self.data_type, is_try) =>
             {
                 return self.dispatch(vec![floats_to_decimals(&array()?, self.data_type, is_try)?.into()], rows);
+            }
+            Function::Cast | Function::TryCast
+                if arguments[0].data_type().is_integer()
+                    && let DataType::Time32(unit) | DataType::Time64(unit) = self.data_type =>
+            {
+                conform(overflow::within_a_day(&array()?, *unit, is_try)?, self.data_type)?
             }
             Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
             Function::TryCast => compute::cast(&array()?, self.data_type)?,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Float64Array},
+    array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array},
     compute,
-    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
+    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit},
 };
 use baton_expr::EvalError;
 use datafusion_expr::ColumnarValue;
@@ -29,6 +29,22 @@ pub(super) fn check_shift(values: &ArrayRef, counts: &ArrayRef, is_left: bool) -
         }
     }
     Ok(())
+}
+
+/// The numbers that are times of day in this unit. Arrow would take any other for one too.
+pub(super) fn within_a_day(numbers: &ArrayRef, unit: TimeUnit, is_try: bool) -> Result<ArrayRef, EvalError> {
+    let day = match unit {
+        TimeUnit::Second => 86_400.0,
+        TimeUnit::Millisecond => 86_400e3,
+        TimeUnit::Microsecond => 86_400e6,
+        TimeUnit::Nanosecond => 86_400e9,
+    };
+    let counts = floats(&numbers.clone().into(), numbers.len())?;
+    let is_outside = BooleanArray::from_unary(&counts, |count| !(0.0..=day).contains(&count));
+    if !is_try && is_outside.true_count() > 0 {
+        return Err(EvalError::Invalid("this number overflows a time of day".into()));
+    }
+    Ok(compute::nullif(numbers, &is_outside)?)
 }
 
 /// The functions that make a time of a number would take the nearest that fits, and 0 for a NaN.
@@ -66,6 +82,27 @@ pub(super) fn check_result(
         ("date_part", [ColumnarValue::Scalar(part), value]) if !part.is_null() => {
             if result.to_array(rows)?.null_count() > value.to_array(rows)?.logical_null_count() {
                 return Err(EvalError::Invalid("`date_part` overflows for this value".into()));
+            }
+            Ok(result)
+        }
+        ("to_char", [value, _]) if matches!(value.data_type(), DataType::Duration(_)) => {
+            let texts = conform(result.to_array(rows)?, &DataType::Utf8)?;
+            if texts.as_string::<i32>().iter().any(|text| text == Some("<invalid>")) {
+                return Err(EvalError::Invalid("`to_char` overflows for this duration".into()));
+            }
+            Ok(result)
+        }
+        // It gives 0 if the power of ten does not fit the type, even where half of that power does.
+        ("round", [value, places]) if result.data_type().is_integer() => {
+            let wide = |it: &ColumnarValue| conform(it.to_array(rows)?, &DataType::Decimal128(38, 0));
+            let (values, places, results) = (wide(value)?, wide(places)?, wide(&result)?);
+            let [values, places, results] = [&values, &places, &results].map(|it| it.as_primitive::<Decimal128Type>());
+            let is_lost = |row| {
+                let power = 10_i128.pow((-places.value(row)).clamp(0, 30) as u32);
+                results.is_valid(row) && results.value(row) == 0 && 2 * values.value(row).abs() >= power
+            };
+            if (0..rows).any(is_lost) {
+                return Err(EvalError::Invalid("the rounded number overflows".into()));
             }
             Ok(result)
         }

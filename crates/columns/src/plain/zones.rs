@@ -1,11 +1,13 @@
 //! Makes Arrow's and DataFusion's kernels read the right time on the clock in years for which they list no rules.
 
 use arrow::{
+    array::ArrayRef,
     compute::cast,
     datatypes::{DataType, TimeUnit},
+    error::ArrowError,
 };
 use baton_expr::EvalError;
-use baton_types::{Zone, unlisted_offsets};
+use baton_types::{Zone, convert_leaves, partly_cast, times_on_the_clock, unlisted_offsets};
 use datafusion_expr::ColumnarValue;
 
 use super::groups::in_groups;
@@ -17,8 +19,9 @@ pub(super) fn by_the_clock(
     rows: usize,
     compute: impl Fn(Vec<ColumnarValue>, usize) -> Result<ColumnarValue, EvalError>,
 ) -> Result<ColumnarValue, EvalError> {
-    let Some((place, unit)) = arguments.iter().enumerate().find_map(|(place, it)| Some((place, zoned_unit(it)?)))
-    else {
+    let zoned = arguments.iter().enumerate().find_map(|(place, it)| Some((place, zoned_unit(it)?)));
+    // A timestamp that is looked for in a list is compared as an instant, and must keep the zone of the items.
+    let Some((place, unit)) = zoned.filter(|_| !arguments.iter().any(|it| it.data_type().is_nested())) else {
         return compute(arguments, rows);
     };
     let Some(offsets) = unlisted_offsets(&arguments[place].to_array(rows)?)? else { return compute(arguments, rows) };
@@ -31,6 +34,25 @@ pub(super) fn by_the_clock(
         }
         compute(arguments, rows)
     })
+}
+
+/// The first step of a cast to a list, a struct or a map. Arrow would not go by the clock for the timestamps in those,
+/// so `cast` is given each leaf that has a zone or gets one.
+pub(super) fn cast_leaves(
+    values: &ArrayRef,
+    to: &DataType,
+    is_try: bool,
+    cast: impl Fn(ArrayRef, &DataType) -> Result<ArrayRef, EvalError>,
+) -> Result<ArrayRef, EvalError> {
+    let wanted = partly_cast(values.data_type(), to, is_try, |from, to| {
+        let has_zone = |it| matches!(it, &DataType::Timestamp(_, Some(_)));
+        !from.is_null() && !from.is_nested() && !to.is_nested() && (has_zone(from) || has_zone(to))
+    });
+    let cast_leaf = |leaf: &ArrayRef, to: &DataType| {
+        let leaf = if let DataType::Timestamp(_, None) = to { times_on_the_clock(leaf)? } else { leaf.clone() };
+        cast(leaf, to).map_err(|error| ArrowError::CastError(error.to_string()))
+    };
+    Ok(convert_leaves(values, &wanted, &cast_leaf)?)
 }
 
 fn zoned_unit(value: &ColumnarValue) -> Option<TimeUnit> {

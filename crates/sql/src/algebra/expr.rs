@@ -109,7 +109,9 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
         return null(data_type);
     }
     // Arrow panics on a timestamp whose local time is beyond its calendar. As text, the engine has its own answer.
+    // And it would take any number for a time of day.
     if let ExprKind::Literal(known) = &value.kind
+        && !(value.data_type.is_integer() && matches!(data_type, DataType::Time32(_) | DataType::Time64(_)))
         && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
         && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| cast_constant(known, data_type)))
         && (matches!(data_type, DataType::Timestamp(_, Some(_))) || !is_past_its_zones_list(known))

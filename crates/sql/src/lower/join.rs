@@ -2,8 +2,8 @@
 
 use std::{rc::Rc, sync::Arc};
 
-use baton_plan::JoinKind;
-use datafusion_expr::{self as df, JoinType};
+use baton_plan::{Expr, ExprKind, JoinKind};
+use datafusion_expr::{self as df, JoinType, Operator};
 
 use super::{Lowered, Lowering, Result, Scope, Site};
 use crate::{
@@ -48,8 +48,9 @@ impl Lowering<'_> {
         scope: &Scope,
     ) -> Result<Rel> {
         if kind == JoinKind::Inner {
-            let rel = left.lateral_join(right, kind, vec![], None);
-            return Site { lowering: self, scope, rel, left: None, guards: vec![] }.filter(condition.as_slice());
+            let rel = left.clone().lateral_join(right, kind, vec![], None);
+            let site = Site { lowering: self, scope, rel, left: None, guards: vec![] };
+            return site.filter_with(condition.as_slice(), |conjunct| no_key_within(&left, conjunct));
         }
         // A subquery that names both sides makes the second depend on the first, so the kept side goes first.
         let (first, second) = if kind == JoinKind::Right { (right, left) } else { (left, right) };
@@ -62,5 +63,16 @@ impl Lowering<'_> {
             (JoinKind::Right, false) => Ok(second.join(first, kind, on, None)),
             _ => Ok(first.lateral_join(second, kind, on, None)),
         }
+    }
+}
+
+/// An `ON` gives keys only to its own join. An equality between the `earlier` tables is written so that it is taken for
+/// none. The optimizer still makes a key of it where it cannot be an error.
+fn no_key_within(earlier: &Rel, conjunct: Expr) -> Expr {
+    match &conjunct.kind {
+        ExprKind::Binary(Operator::Eq, a, b) if equates_columns(&conjunct) && earlier.covers(&conjunct) => {
+            not(test((**a).clone(), Operator::NotEq, (**b).clone()))
+        }
+        _ => conjunct,
     }
 }

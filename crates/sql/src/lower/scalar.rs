@@ -1,9 +1,9 @@
 //! Scalar expressions.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind, RuleCall, ScopeColumn, SortKey};
 use baton_types::in_plan;
-use datafusion_common::DFSchema;
+use datafusion_common::{DFSchema, ScalarValue};
 use datafusion_expr::{
     self as df, ExprSchemable, Operator, Volatility,
     expr::ScalarFunction,
@@ -77,7 +77,7 @@ impl Site<'_, '_> {
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),
             ScalarFunction(_) if let Some((cast, value)) = ToTimestamp::of(expr) => {
-                self.timestamp(cast, value, &expr.get_type(&self.scope.schema)?)?
+                self.timestamp(cast, value, &in_plan(&expr.get_type(&self.scope.schema)?))?
             }
             ScalarFunction(call) => self.function(call, &in_plan(&expr.get_type(&self.scope.schema)?))?,
             Exists(it) => negate(it.negated, self.exists(&it.subquery)?),
@@ -141,11 +141,9 @@ impl Site<'_, '_> {
     fn cast(&mut self, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
         // Texts that meet nanoseconds are read with all their digits, and not by way of microseconds.
         if let Some((inner, text)) = ToTimestamp::of(value)
-            && let (DataType::Timestamp(_, own_zone), DataType::Timestamp(TimeUnit::Nanosecond, zone)) =
-                (value.get_type(&self.scope.schema)?, data_type)
-            && own_zone == *zone
+            && in_plan(&inner.wanted) == in_plan(data_type)
             && !inner.is_try
-            && text.get_type(&self.scope.schema)?.is_string()
+            && (data_type.is_nested() || text.get_type(&self.scope.schema)?.is_string())
             && !matches!(text, df::Expr::Literal(..))
         {
             return self.cast(text, data_type);
@@ -229,6 +227,12 @@ impl Site<'_, '_> {
         }
         if self.lowering.is_submission {
             try_call(&call.func, &arguments, data_type)?;
+        }
+        // `AT TIME ZONE` is one cast or two, and only Baton's own casts know a zone's rules in every year.
+        if let ("timezone", [zone, value], DataType::Timestamp(unit, _)) = (name, &arguments[..], data_type)
+            && let Some(ScalarValue::Utf8(Some(zone))) = constant_of(zone)
+        {
+            return Ok(cast(cast(value.clone(), &DataType::Timestamp(*unit, Some(zone.as_str().into()))), data_type));
         }
         Ok(Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() })
     }

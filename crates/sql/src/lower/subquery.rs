@@ -1,5 +1,7 @@
 //! Subqueries in expressions, and `WHERE`, in which `IN` and `EXISTS` become semi and anti joins.
 
+use std::convert::identity;
+
 use baton_plan::{Expr, JoinKind};
 use datafusion_common::tree_node::TreeNode;
 use datafusion_expr::{
@@ -10,20 +12,29 @@ use datafusion_expr::{
 
 use super::{Lowered, Result, Site, interval::comparable};
 use crate::{
-    algebra::{Rel, expr::*},
+    algebra::{
+        Op, Rel,
+        expr::*,
+        instants::{unwidened, without_widening},
+    },
     sql_error::SqlError,
 };
 
 impl Site<'_, '_> {
     /// The rows of which all `conditions` are true.
-    pub(super) fn filter(mut self, conditions: &[&df::Expr]) -> Result<Rel> {
+    pub(super) fn filter(self, conditions: &[&df::Expr]) -> Result<Rel> {
+        self.filter_with(conditions, identity)
+    }
+
+    /// The same, where `restate` is applied to each conjunct that has no subquery.
+    pub(super) fn filter_with(mut self, conditions: &[&df::Expr], restate: impl Fn(Expr) -> Expr) -> Result<Rel> {
         // What needs no subquery goes first, so that it can still sink into the joins below. What can fail stays behind
         // a subquery, which may be its guard, unless it may be a key.
         let (mut first, mut later) = (vec![], vec![]);
         for written in conditions.iter().flat_map(|condition| split_conjunction(condition)) {
             match if has_subquery(written) { None } else { Some(self.condition(written)?) } {
                 Some(plain) if later.is_empty() || !plain.can_fail() || equates_columns(&plain) => {
-                    first.extend(conjuncts(plain))
+                    first.extend(conjuncts(plain).into_iter().map(&restate))
                 }
                 _ => later.push(written),
             }
@@ -50,8 +61,8 @@ impl Site<'_, '_> {
                 Some((if exists.negated { opposite } else { kind }, self.subquery(&exists.subquery)?.rel, vec![]))
             }
             df::Expr::InSubquery(within) if within.negated == (kind == JoinKind::Anti) => {
-                let (values, subquery) = self.operands(within)?;
-                Some((JoinKind::Semi, subquery.rel.clone(), equalities(values, &subquery)))
+                let (pairs, subquery) = self.operands(within)?;
+                Some((JoinKind::Semi, subquery, equalities(pairs)))
             }
             _ => None,
         })
@@ -70,11 +81,11 @@ impl Site<'_, '_> {
     }
 
     pub(super) fn in_subquery(&mut self, within: &InSubquery) -> Result<Expr> {
-        let (values, subquery) = self.operands(within)?;
-        let rel = subquery.rel.clone();
-        Ok(self.attach(&subquery.rel, &values, |outer| match &values[..] {
-            [value] => outer.any(value.clone(), Operator::Eq, rel, comparable(stored(subquery.scope.value(0)))),
-            _ => outer.any_row(rel, equalities(values.clone(), &subquery)),
+        let (pairs, rel) = self.operands(within)?;
+        let values: Vec<_> = pairs.iter().map(|(value, _)| value.clone()).collect();
+        Ok(self.attach(&rel, &values, |outer| match &pairs[..] {
+            [(value, item)] => outer.any(value.clone(), Operator::Eq, rel.clone(), item.clone()),
+            _ => outer.any_row(rel.clone(), equalities(pairs.clone())),
         }))
     }
 
@@ -86,10 +97,10 @@ impl Site<'_, '_> {
         let Some(operator @ (Eq | NotEq | Lt | LtEq | Gt | GtEq)) = operator else {
             return Err(SqlError::unsupported(&format!("`{}` with ANY or ALL", comparison.op)));
         };
-        let value = [self.operand(&comparison.expr)?];
-        let Lowered { rel, scope, .. } = self.subquery(&comparison.subquery)?;
-        let item = comparable(stored(scope.value(0)));
-        let any = self.attach(&rel, &value, |outer| outer.any(value[0].clone(), operator, rel.clone(), item));
+        let (mut pairs, rel) = self.compared(std::slice::from_ref(&comparison.expr), &comparison.subquery)?;
+        let (value, item) = pairs.remove(0);
+        let values = [value.clone()];
+        let any = self.attach(&rel, &values, |outer| outer.any(value, operator, rel.clone(), item));
         Ok(if is_all { not(any) } else { any })
     }
 
@@ -97,17 +108,22 @@ impl Site<'_, '_> {
         self.lowering.nested(&subquery.subquery, self.scope.clone())
     }
 
-    fn operands(&mut self, within: &InSubquery) -> Result<(Vec<Expr>, Lowered)> {
+    fn operands(&mut self, within: &InSubquery) -> Result<(Vec<(Expr, Expr)>, Rel)> {
         let tuple = in_subquery_tuple_values(&within.expr, &within.subquery.subquery)?;
-        let written = tuple.as_deref().unwrap_or(std::slice::from_ref(&*within.expr));
-        let values = written.iter().map(|value| self.operand(value)).collect::<Result<_>>()?;
-        Ok((values, self.subquery(&within.subquery)?))
+        self.compared(tuple.as_deref().unwrap_or(std::slice::from_ref(&*within.expr)), &within.subquery)
     }
 
-    /// A value that is compared with a subquery. The join computes it for every row, so it takes its guards along.
-    fn operand(&mut self, written: &df::Expr) -> Result<Expr> {
-        let value = comparable(stored(self.expr(written)?));
-        Ok(behind_guards(&self.guards, value))
+    /// Each value with the subquery's item that it is compared with, and the subquery. The join computes a value for
+    /// every row, so it takes its guards along.
+    fn compared(&mut self, written: &[df::Expr], subquery: &df::Subquery) -> Result<(Vec<(Expr, Expr)>, Rel)> {
+        let values = self.exprs(written)?;
+        let Lowered { rel, scope, .. } = self.subquery(subquery)?;
+        let pair = |(value, item): (Expr, Expr)| {
+            let item = widening(&rel, &item).unwrap_or(item);
+            let (value, item) = without_widening(comparable(stored(value)), comparable(stored(item)));
+            (behind_guards(&self.guards, value), item)
+        };
+        Ok((values.into_iter().zip(scope.values()).map(pair).collect(), rel))
     }
 
     /// An expression that is reached only where `guard` is true.
@@ -134,12 +150,15 @@ impl Site<'_, '_> {
     }
 }
 
-fn equalities(values: Vec<Expr>, subquery: &Lowered) -> Vec<Expr> {
-    values
-        .into_iter()
-        .zip(subquery.scope.values())
-        .map(|(value, item)| test(value, Operator::Eq, comparable(item)))
-        .collect()
+/// The cast to a finer unit of time that has made a subquery's `item`, if one has.
+fn widening(subquery: &Rel, item: &Expr) -> Option<Expr> {
+    let Op::Extend(_, computed) = &subquery.op else { return None };
+    let (_, value) = computed.iter().find(|(column, _)| Some(column.id) == item.as_column())?;
+    unwidened(value).map(|_| value.clone())
+}
+
+fn equalities(pairs: Vec<(Expr, Expr)>) -> Vec<Expr> {
+    pairs.into_iter().map(|(value, item)| test(value, Operator::Eq, item)).collect()
 }
 
 /// Whether a value comes from subqueries, and names no column beside them.

@@ -41,9 +41,17 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
         };
         (error_with(&made_up)? == cause).then_some(cause)
     };
-    let (Some(cause), name) = (of_types.or_else(of_values), function.name()) else { return Ok(()) };
+    let cause = of_types.or_else(|| cannot_search(function.name(), arguments)).or_else(of_values);
+    let (Some(cause), name) = (cause, function.name()) else { return Ok(()) };
     let cause = format!("`{name}` cannot take these arguments: {cause}");
     Err(SqlError::new(cause, "check them against DataFusion's description of the function").near(name))
+}
+
+/// These functions fail only once they have an item to compare, which no trial gives them.
+fn cannot_search(name: &str, arguments: &[Expr]) -> Option<String> {
+    let searches = ["array_position", "array_remove", "array_replace"].iter().any(|start| name.starts_with(start));
+    (searches && matches!(arguments.get(1)?.data_type, DataType::Struct(_) | DataType::Map(..)))
+        .then(|| "it cannot look for a struct or a map".into())
 }
 
 /// No function needs a list, a struct or a map to be constant, so those are always tried as columns.

@@ -71,8 +71,15 @@ impl Binder {
 
 fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
     let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
-    let plan = time_units::in_plan(analyze(plan)?)?;
-    if plan.transformed { analyze(plan.data) } else { Ok(plan.data) }
+    let mut plan = time_units::in_plan(analyze(plan)?)?;
+    // Each further round takes some outer references out of nanoseconds, so there are only a few.
+    while plan.transformed {
+        plan = time_units::in_outer_references(analyze(plan.data)?)?;
+        if plan.transformed {
+            plan.data = time_units::in_plan(plan.data)?.data;
+        }
+    }
+    Ok(plan.data)
 }
 
 /// Coercion does not say where it failed, so this looks for the smallest expression on which it does.

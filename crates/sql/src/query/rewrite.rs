@@ -4,7 +4,14 @@ use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
-use super::{argument, call, calls::Calls, folded_path, functions::REGISTRY, names::dotted, number, take};
+use super::{
+    argument, call,
+    calls::{Calls, disguise},
+    folded_path,
+    functions::REGISTRY,
+    names::dotted,
+    number, take,
+};
 
 pub fn rewrite(syntax: &mut impl VisitMut) {
     _ = syntax.visit(&mut Rewriter::default());
@@ -61,6 +68,12 @@ impl VisitorMut for Rewriter {
             {
                 let none = ast::Expr::AllOp { left: take(left).into(), compare_op, right: take(right).into() };
                 *expr = ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr: ast::Expr::Nested(none.into()).into() };
+            }
+            // This type has a mark, which `VALUES` would demand of every row. A function's result has none.
+            ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. })
+                if matches!(data_type, ast::DataType::Timestamp(Some(9), _)) =>
+            {
+                disguise(expr, number(0));
             }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);
