@@ -45,7 +45,7 @@ new release of either library adds is a compile error. docs/workflows.md has the
   must now be rewritten.
 - **An input is refused even if no query reads the column.** Otherwise, whether a run fails would depend on which columns
   its plan happens to prune.
-- **INT96 is read in microseconds**, as DuckDB reads it, unless the Arrow schema says nanoseconds. pyarrow reads
+- **INT96 is read in microseconds**, as DuckDB reads it ([but is never cut](bugs/N-inputs-int96-was-cut.md)), unless the Arrow schema says nanoseconds. pyarrow reads
   nanoseconds, which end in 2262, and 9999-12-31 is a common way to say "no end date". A file from Hive or Impala with
   real nanoseconds loses its last three digits.
 - **A UUID is text.** A plan has no extension types. As bytes it would never equal a literal in a query.

@@ -5,6 +5,8 @@ To replay a random workflow: `pytest tests/test_errors.py --seeds SEED`.
 
 import re
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import oracle
@@ -104,6 +106,20 @@ def assert_saved_every_way(saved, iterations, workflow, data, clusters):
     for way, run in [(way, way.submit(workflow, data)) for way in clusters]:
         status = way.wait_for_phase(run, "finished" if saved == iterations else "failed")
         assert (status["saved_version"] or 0) == saved, status
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-damaged-footer-is-believed")
+def test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed(cluster, tmp_path):
+    workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/flags.parquet"
+    workflow.write_text(
+        "inputs: {t: flags.parquet}\nloop: {iterations: 1}\nsteps: {s: SELECT * FROM t}\nsinks: {s: {from: s}}\n"
+    )
+    file.parent.mkdir()
+    table = pa.table({"paid": [None if row % 5 == 1 else row % 3 == 0 for row in range(20)]})
+    pq.write_table(table, file, data_page_version="1.0", write_page_checksum=True, store_schema=False)
+    file.write_bytes(file.read_bytes().replace(b"\x25\x02\x18\x04paid", b"\x25\x00\x18\x04paid"))
+    said = cluster.run(workflow, file.parent, tmp_path / "out", check=False).output
+    assert "is damaged" in said, said
 
 
 @pytest.mark.parametrize(("column", "saved"), [("shop", 20), ("items", 12)])

@@ -159,6 +159,15 @@ def test_a_far_timestamp_can_be_compared_with_a_constant(cluster, tmp_path):
     assert got == {"a": [False, False, True], "b": [False, True, True], "c": [False, True, False]}
 
 
+@pytest.mark.parametrize("values", [[1001, 1002], [[1000], None, [None, -1]]])
+def test_an_int96_is_not_cut_to_microseconds(values, cluster, tmp_path):
+    data_type = pa.timestamp("ns") if values[0] == 1001 else pa.list_(pa.timestamp("ns"))
+    table = pa.table({"x": pa.array(values, data_type)})
+    pq.write_table(table, tmp_path / "t.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+    said = refusal(cluster, tmp_path, **copy_of("t.parquet"))
+    assert all(words in said for words in ("t.parquet", "`x`", "finer than a microsecond")), said
+
+
 def test_an_interval_keeps_its_months(cluster, tmp_path):
     duck("INTERVAL", ["'1 month 2 days 3 seconds'"]).write(tmp_path / "t.parquet")
     query = "SELECT TIMESTAMP '2024-01-01' + x AS due FROM t WHERE x IS NOT NULL"

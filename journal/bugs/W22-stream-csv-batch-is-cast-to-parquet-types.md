@@ -7,10 +7,13 @@ microseconds, and another was moved to UTC.
 
 **Cause.** A type that no CSV column has was read as text, and then given to Arrow's cast.
 
-**Fix.** The cast is gone. Only an empty field fits such a type. Any other fails the iteration with its file, byte and
-column, as a Parquet batch of another type does.
+**Fix.** The cast is gone. A number or a timestamp fits such a type if that holds it exactly (`format/csv/narrow.rs`).
+Any other value fails the iteration with its file, byte and column.
 
-**Test.** `crates/connectors/tests/inputs/csv.rs`: `a_csv_batch_is_not_cast_to_the_types_of_a_parquet_one`.
+**Test.** `crates/connectors/tests/inputs/csv.rs`: `a_csv_batch_is_not_cast_to_the_types_of_a_parquet_one`,
+`a_csv_batch_has_the_values_that_the_types_of_a_parquet_one_hold_exactly`.
 
-**Cost.** A value that the cast would have kept, such as `1.23` for a `DECIMAL(10, 2)`, fails too. The documents have
-always said that a batch must have the first one's types.
+**Cost.** Only an empty field fits the other types, such as times of day, bytes and lists, even if the cast would have
+kept the value.
+
+**Attempts that failed.** At first no value at all fitted, which also failed streams with `7` for an `INTEGER`.

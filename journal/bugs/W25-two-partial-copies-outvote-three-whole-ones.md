@@ -22,6 +22,5 @@ down, against promise 5.
 **Cost.** Up to five machines list each input and batch, where two did. With copies of their own, all may read theirs,
 and more than half must be up or forgotten. Two messages between workers have changed.
 
-**What is left.** Machines that share a second, lagging store look like shared storage. They are believed if all others
-are down, or if five of them answer before any other. An empty batch and a refusal have no inodes, so they always look
-shared.
+**What is left.** [Machines that share a second, lagging store](N-inputs-a-second-shared-store.md) look like shared
+storage.

@@ -13,5 +13,8 @@ share.
 **Test.** `crates/connectors/tests/inputs/folders.rs`:
 `a_folder_inside_a_table_is_refused_by_whatever_way_it_is_reached`.
 
+**Attempts that failed.** At first the walk refused two sound data roots: one that was named by way of a table, as in
+`table/../export`, and a folder `data` beside a folder `metadata` with any Avro file. The same file has a test for each.
+
 **Cost.** Three looks for each folder above a batch. In a file system a worker now looks for a table's log above the
 allowed roots too, and a refusal gives the last part of that table's name.

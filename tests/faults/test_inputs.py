@@ -268,6 +268,38 @@ def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(tmp_pat
     file.unlink()
 
 
+SECOND_STORE = pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-second-shared-store")
+
+
+@pytest.mark.parametrize("stores", [2, pytest.param(1, marks=SECOND_STORE)])
+def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(stores, tmp_path):
+    """A tool that copies in the order of the names brings `_SUCCESS` first. The two machines have so many `stores`."""
+    workflow, data = tmp_path / "workflow.yaml", tmp_path / "run/data"
+    workflow.write_text(
+        'inputs: {today: "days/{iteration}/"}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        "steps: {total: SELECT count(*) AS total FROM today}\n"
+    )
+    for day in (1, 2):
+        (data / f"days/{day}").mkdir(parents=True)
+        (data / f"days/{day}/part.csv").write_text("n\n1\n")
+        (data / f"days/{day}/_SUCCESS").touch()
+    for store in range(stores):
+        (tmp_path / f"lagging-{store}/days/2").mkdir(parents=True)
+        (tmp_path / f"lagging-{store}/days/2/_SUCCESS").touch()
+        (tmp_path / f"lagging-{store}/days/1").symlink_to(data / "days/1")
+    with mounted_fleet(tmp_path, 5) as fleet:
+        for number, worker in enumerate(fleet.workers[:2]):
+            mount(worker, tmp_path / f"lagging-{number % stores}")
+        kill(fleet.workers[2:])
+        run = Client(fleet.workers[0].address, 2).submit(workflow, ROOT)
+        fleet.wait_for_status(
+            run, "a verdict", lambda it: it["phase"] == "finished" or "copies of their own" in (it["reason"] or "")
+        )
+        start(fleet.workers[2:])
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [1, 1]
+
+
 def test_each_of_several_streams_is_read_as_most_machines_see_it(tmp_path):
     """Each worker has a stray file in the batches of another stream. All see the last stream alike."""
     streams, data, workflow = "abcd", tmp_path / "run/data", tmp_path / "workflow.yaml"

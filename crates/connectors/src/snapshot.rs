@@ -11,6 +11,7 @@ use crate::{
     error::Result,
     file::fingerprint,
     format, is_bucket, parallel,
+    root::inside,
     source::{self, Fingerprints, Survey},
     store::{Coverage, folder::on_one_helper},
 };
@@ -83,6 +84,14 @@ pub fn list_batches(root: &str, paths: &[String], iteration: u64) -> Vec<Result<
     let own = paths.to_vec();
     let list_all = move |root: &str, _: &str| Ok(own.iter().map(|path| list_batch(root, path, iteration)).collect());
     on_one_helper(root, root, list_all).unwrap_or_else(|error| vec![Err(error); paths.len()])
+}
+
+/// Tells the `_SUCCESS` file of a batch in a folder from its copies, as a listing does for the data files.
+pub fn batch_stamp(root: &str, path: &str, iteration: u64) -> Option<u128> {
+    (!is_bucket(root)).then_some(())?;
+    let batch = inside(&path.replace(ITERATION, &iteration.to_string())).ok()?;
+    let stats = source::open(root).ok()?.store()?.stat(&batch, &[source::join(&batch, "_SUCCESS")]).ok()?;
+    Some(fingerprint(&stats.first()?.revision))
 }
 
 /// The columns that can be left out of the pins of these listed files. It is only a hint: there are none if the files are

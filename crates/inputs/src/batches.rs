@@ -63,11 +63,12 @@ async fn pin_undisputed(
     let voters = voters(root, &[worker_group, &fleet]);
     if !seen.is_empty() && !voters.is_empty() {
         let paths = Vec::from_iter(seen.iter().map(|(stream, _)| paths[*stream].clone()));
+        let listings = seen.iter().map(|(_, files)| Ok(Some(files.clone()))).collect();
+        let mut own = digests_of(root, &paths, version, listings).await.into_iter().enumerate();
         let asking = quorum_of_answers(root, &voters, Question::List { paths, version });
         let Ok(Some(answers)) = timeout(VOTE_TIMEOUT, asking).await else { return settled };
-        let mut places = 0..;
-        seen.retain(|(_, files)| {
-            let (place, own) = (places.next().expect("it has no end"), digest_of(&Ok(Some(files.clone()))));
+        seen.retain(|_| {
+            let (place, own) = own.next().expect("each listing has a digest");
             answers.iter().all(|theirs| theirs.get(place) == Some(&own))
         });
     }
@@ -106,7 +107,12 @@ async fn quorum_of_answers(root: DataRoot<'_>, voters: &[&Member], question: Que
 
 /// This worker's answer to [`Question::List`].
 pub(crate) async fn listing_digests(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Digest> {
-    list(root, paths, version).await.iter().map(digest_of).collect()
+    digests_of(root, &paths, version, list(root, paths.clone(), version).await).await
+}
+
+async fn digests_of(root: DataRoot<'_>, paths: &[String], version: Version, listings: Vec<Listing>) -> Vec<Digest> {
+    let digests = paths.iter().zip(&listings).map(|(path, listing)| digest_of(root, path, Some(version), listing));
+    join_all(Vec::from_iter(digests)).await
 }
 
 async fn list(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Listing> {

@@ -37,6 +37,12 @@ pub(crate) struct Source {
     omitted: Vec<String>,
 }
 
+impl Source {
+    async fn digest_of(&self, root: DataRoot<'_>, listing: &Listing) -> Digest {
+        digest_of(root, &self.path, self.batch, listing).await
+    }
+}
+
 /// Where an input is, and which of its columns the run will never read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InputScope {
@@ -173,7 +179,7 @@ async fn majority<'a>(
     own: &Listing,
     voters: &[&'a Member],
 ) -> Result<Vec<(&'a Member, Digest)>, InputError> {
-    let (fleet, own_listing) = (&root.inputs.fleet, digest_of(own));
+    let (fleet, own_listing) = (&root.inputs.fleet, source.digest_of(root, own).await);
     let ask = |&voter: &&'a Member| async move {
         (voter, root.ask(voter, Question::View(source.clone(), own_listing)).await)
     };
@@ -206,7 +212,7 @@ async fn majority<'a>(
         match answer {
             Some(Answer::View(View::Nothing, _)) => tally.abstain(),
             Some(Answer::View(view, listing)) if view != View::Unknown => {
-                if matches!(view, View::Files(_)) && own_view.is_none() {
+                if view != View::Same && own_view.is_none() {
                     own_view = Some(view_of(root, source, own.clone()).await);
                 }
                 tally.add(if own_view.as_ref() == Some(&view) { View::Same } else { view }, voter, listing);
@@ -246,14 +252,20 @@ pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a 
 /// This worker's vote and the digest of its listing, for an asker whose listing has the digest `theirs`.
 pub(crate) async fn view(root: DataRoot<'_>, source: &Source, theirs: Digest) -> Answer {
     let own = list(root, source).await;
-    let listing = digest_of(&own);
+    let listing = source.digest_of(root, &own).await;
     let is_same = has_vote(root, &own) && listing == theirs;
     Answer::View(if is_same { View::Same } else { view_of(root, source, own).await }, listing)
 }
 
 /// A listing has each file's inode and times, so only a machine that sees the very same files gives the same digest.
-pub(crate) fn digest_of(listing: &Listing) -> Digest {
-    Digest::of(&codec::encode(listing))
+/// For a batch that is empty or refused, those of its `_SUCCESS` file serve.
+pub(crate) async fn digest_of(root: DataRoot<'_>, path: &str, batch: Option<Version>, listing: &Listing) -> Digest {
+    let has_files = matches!(listing, Ok(Some(files)) if !files.is_empty());
+    let (path, mut stamp) = (path.to_owned(), None);
+    if let Some(version) = batch.filter(|_| !has_files && has_vote(root, listing)) {
+        stamp = root.with(move |root| baton_connectors::batch_stamp(root, &path, version)).await;
+    }
+    Digest::of(&codec::encode(&(listing, stamp)))
 }
 
 fn has_vote(root: DataRoot<'_>, listing: &Listing) -> bool {
@@ -275,9 +287,10 @@ async fn view_of(root: DataRoot<'_>, source: &Source, listing: Listing) -> View 
 
 /// Pins the source as this worker sees it, if that is still the listing with which it has voted.
 pub(crate) async fn pin_as_voted(root: DataRoot<'_>, source: &Source, voted: Digest) -> Answer {
-    match list(root, source).await {
-        listing if digest_of(&listing) == voted => Answer::Pinned(complete(root, source, listing).await),
-        _ => Answer::Changed,
+    let listing = list(root, source).await;
+    match source.digest_of(root, &listing).await == voted {
+        true => Answer::Pinned(complete(root, source, listing).await),
+        false => Answer::Changed,
     }
 }
 

@@ -117,3 +117,41 @@ fn a_value_that_its_type_would_cut_is_text() {
         assert_eq!(data.rows("t.csv", 100).unwrap(), [value]);
     }
 }
+
+#[test]
+fn a_long_whole_number_is_not_rounded_to_a_double() {
+    let data = Data::new();
+    data.write("t.csv", "a\n9007199254740992\n9007199254740993\nnan\n");
+    assert_eq!(data.rows("t.csv", 100).unwrap(), ["9007199254740992", "9007199254740993", "nan"]);
+    for value in ["9007199254740993", "-123456789012345678901234567890123456789012"] {
+        assert_fails(second_batch("p.csv", "a\n1.5\n", value), &["s/2/p.csv", "byte 2", value]);
+    }
+    for value in ["9007199254740992", "100000000000000000000000", "99999999999999991611392", "0.10000000000000001"] {
+        assert!(second_batch("p.csv", "a\n1.5\n", value).is_ok(), "{value}");
+    }
+}
+
+#[test]
+fn a_csv_batch_has_the_values_that_the_types_of_a_parquet_one_hold_exactly() {
+    use arrow::datatypes::{DataType::*, TimeUnit};
+    let zoned = Timestamp(TimeUnit::Millisecond, Some("+02:00".into()));
+    for (data_type, fitting, others) in [
+        (Int8, "-128 127", "128 -129 01 1.5"),
+        (Int32, "-2147483648 7", "2147483648 +1"),
+        (UInt64, "0 18446744073709551615", "-1 18446744073709551616"),
+        (Decimal128(4, 2), "1.23 -0.05 99.99", "1.239 100 01.5 . - .-5 1.2.3"),
+        (Float32, "0.1 -2.5 NaN inf", "16777217 0.123456789012 1e39 1e-50"),
+        (Timestamp(TimeUnit::Millisecond, None), "1969-12-31T23:59:59.123", "2024-01-01T00:00:00.1234"),
+        (zoned, "2024-01-01T00:00:00+02:00", "2024-01-01T00:00:00"),
+        (Binary, "", "x"),
+    ] {
+        let first = encode(&[("a", arrow::array::new_null_array(&data_type, 1))], None);
+        assert_eq!(second_batch("p.parquet", &first, "").unwrap(), ["NULL"]);
+        for value in fitting.split_whitespace() {
+            assert_eq!(second_batch("p.parquet", &first, value).unwrap(), [value]);
+        }
+        for value in others.split_whitespace() {
+            assert_fails(second_batch("p.parquet", &first, value), &["s/2/p.csv", "byte 2", value]);
+        }
+    }
+}

@@ -106,6 +106,27 @@ fn a_folder_inside_a_table_is_refused_by_whatever_way_it_is_reached() {
 }
 
 #[test]
+fn a_data_root_beside_a_folder_of_schemas_is_no_table() {
+    let data = Data::new();
+    data.write("metadata/schema.avro", "");
+    let root = data.write("data/t/a.csv", "a\n1\n").with_file_name("..").canonicalize().unwrap();
+    assert_eq!(pin(root.to_str().unwrap(), "t/").unwrap().rows, 1);
+    data.write("metadata/v1.metadata.json.gz", "");
+    assert_fails(pin(root.to_str().unwrap(), "t/"), &["Iceberg"]);
+}
+
+#[test]
+fn a_data_root_that_is_named_by_way_of_a_table_is_not_inside_it() {
+    let data = Data::new();
+    for path in ["table/_delta_log/0.json", "table/y=1/a.csv", "export/a.csv"] {
+        data.write(path, "a\n1\n");
+    }
+    let root = format!("{}/table/..", data.root());
+    assert_eq!(pin(&root, "export/").unwrap().rows, 1);
+    assert_fails(pin(&root, "table/y=1/"), &["Delta"]);
+}
+
+#[test]
 fn a_name_that_can_never_be_read_is_the_inputs_fault() {
     use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
     let data = Data::new();

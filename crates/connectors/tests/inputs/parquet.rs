@@ -4,8 +4,8 @@ use ::parquet::{
 };
 use arrow::{
     array::{
-        Decimal128Array, DictionaryArray, Int32Array, LargeListArray, LargeStringArray, ListArray, NullArray,
-        StringArray, StructArray, TimestampMillisecondArray,
+        Decimal128Array, DictionaryArray, Float64Array, Int32Array, LargeListArray, LargeStringArray, ListArray,
+        NullArray, StringArray, StructArray, TimestampMillisecondArray,
     },
     buffer::OffsetBuffer,
     datatypes::{DataType, Field, Int8Type, Int32Type},
@@ -235,6 +235,45 @@ fn a_wrong_count_in_a_pages_header_is_found_however_the_file_is_cut() {
                         rows => assert_fails(rows, &["s/1/t.parquet", "damaged"]),
                     }
                 }
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_in_the_header_of_a_page_of_version_2_gives_the_rows_or_an_error_however_the_file_is_cut() {
+    let data = Data::new();
+    data.write("s/1/_SUCCESS", "");
+    let number = |id: i32| (id % 4 != 1).then_some(id * id % 13 + 1000);
+    let lists = (0..60).map(|id| number(id).map(|first| (first..first + id % 3).map(Some)));
+    let columns: [ArrayRef; 3] = [
+        Arc::new(Int64Array::from_iter((0..60).map(|id| number(id).map(i64::from)))),
+        Arc::new(Float64Array::from_iter((0..60).map(|id| number(id).map(f64::from)))),
+        Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)),
+    ];
+    for column in columns {
+        let properties = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0);
+        let properties = properties.set_dictionary_enabled(false).set_encoding(Encoding::PLAIN);
+        let whole = encode(
+            &[("a", column)],
+            Some(properties.set_write_batch_size(20).set_data_page_row_count_limit(20).build()),
+        );
+        data.write("s/1/t.parquet", &whole);
+        let (schema, wanted) = (data.pin("s/1").unwrap().schema(), data.rows("s/1", 1 << 20).unwrap());
+        // After three numbers of two or three bytes, the first header has a struct that begins with six numbers.
+        let inner = whole.iter().position(|&byte| byte == 0x5C).unwrap();
+        let (nulls, definition_bytes, repetition_bytes) = (inner + 4, inner + 10, inner + 12);
+        for place in [nulls, definition_bytes, repetition_bytes] {
+            assert_eq!(whole[place - 1], 0x15);
+            for more in [-2, 2, 4, 8, 16] {
+                data.write(
+                    "s/1/t.parquet",
+                    [&whole[..place], &[whole[place].wrapping_add_signed(more)], &whole[place + 1..]].concat(),
+                );
+                let files = pin_batch(data.root(), "s/{iteration}", 1).unwrap().unwrap();
+                let read = |pieces: u64| rows(data.root(), &files, &schema, files[0].bytes / pieces).ok();
+                assert!(read(1).is_none_or(|rows| rows == wanted), "{more} more at byte {place}");
+                assert!(read(1) == read(7), "{more} more at byte {place}");
             }
         }
     }

@@ -1,5 +1,6 @@
 //! CSV files: a header row, commas, and double quotes, inside which a line may break. An empty field is NULL.
 
+mod narrow;
 mod quoting;
 mod records;
 mod rows;

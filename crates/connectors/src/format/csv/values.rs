@@ -7,12 +7,14 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{
-        ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder, Int64Builder, StringViewBuilder,
-        TimestampMicrosecondBuilder, TimestampNanosecondBuilder, new_null_array, timezone::Tz,
+        ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float32Builder, Float64Builder, Int64Builder,
+        StringViewBuilder, TimestampMicrosecondBuilder, TimestampNanosecondBuilder, timezone::Tz,
     },
     compute::kernels::cast_utils::{Parser, string_to_datetime},
     datatypes::{DataType, Date32Type, TimeUnit},
 };
+
+use super::narrow;
 
 /// The types that every value of a column so far fits. As an intersection of sets, it does not depend on the order of
 /// the values, or on how they were grouped.
@@ -69,7 +71,7 @@ impl Candidates {
 
 fn fitting(text: &str) -> u16 {
     if integer(text).is_some() {
-        INTEGER | DECIMAL | DIGITS | FLOAT
+        INTEGER | DECIMAL | DIGITS | float(text).map_or(0, |_| FLOAT)
     } else if magnitude(text).is_some_and(|digits| digits.iter().all(u8::is_ascii_digit)) {
         DIGITS | decimal(text).map_or(0, |_| DECIMAL) | float(text).map_or(0, |_| FLOAT)
     } else if float(text).is_some() {
@@ -86,7 +88,7 @@ fn fitting(text: &str) -> u16 {
 }
 
 /// The text without its minus sign, if it begins as a number may. A postcode such as 01234 would lose its zero.
-fn magnitude(text: &str) -> Option<&[u8]> {
+pub(super) fn magnitude(text: &str) -> Option<&[u8]> {
     let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
     (!matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..] | [])).then_some(unsigned)
 }
@@ -95,17 +97,20 @@ fn integer(text: &str) -> Option<i64> {
     magnitude(text).and(text.parse().ok())
 }
 
-fn decimal(text: &str) -> Option<i128> {
+pub(super) fn decimal(text: &str) -> Option<i128> {
     magnitude(text)?;
     text.parse().ok().filter(|number: &i128| number.unsigned_abs() < 10_u128.pow(DECIMAL_DIGITS.into()))
 }
 
-/// A code such as 12E345 is not a way to write infinity, nor is 12E-345 a way to write zero.
-fn float(text: &str) -> Option<f64> {
+/// A code such as 12E345 is not a way to write infinity, nor is 12E-345 a way to write zero. A long whole number must be one
+/// that a double holds, or the way in which a double is written, or else two ids could become one.
+pub(super) fn float(text: &str) -> Option<f64> {
     let mut mantissa = magnitude(text)?.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
     let number: f64 = text.parse().ok()?;
     let is_lost = (number == 0.0 || number.is_infinite()) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
-    (!is_lost).then_some(number)
+    let is_long = text.len() > f64::DIGITS as usize && magnitude(text)?.iter().all(u8::is_ascii_digit);
+    let is_rounded = is_long && format!("{number:.0}") != text && number.to_string() != text;
+    (!is_lost && !is_rounded).then_some(number)
 }
 
 fn boolean(text: &str) -> Option<bool> {
@@ -117,8 +122,8 @@ fn date(text: &str) -> Option<i32> {
 }
 
 /// A timestamp in each unit that holds it exactly.
-struct Timestamp {
-    microseconds: Option<i64>,
+pub(super) struct Timestamp {
+    pub microseconds: Option<i64>,
     nanoseconds: Option<i64>,
     has_offset: bool,
 }
@@ -142,7 +147,7 @@ impl Timestamp {
     }
 
     /// A local time and an instant are different things, so neither fits a column of the other.
-    fn parse_for(text: &str, is_zoned: bool) -> Option<Self> {
+    pub fn parse_for(text: &str, is_zoned: bool) -> Option<Self> {
         Self::parse(text).filter(|timestamp| timestamp.has_offset == is_zoned)
     }
 }
@@ -163,10 +168,11 @@ pub(super) enum Builder {
         is_zoned: bool,
     },
     Text(StringViewBuilder),
-    /// A type that no CSV column has, in a stream that began with Parquet files. Only an empty field fits it.
+    ShortFloat(Float32Builder),
+    /// Any other type, in a stream that began with Parquet files. See [`narrow::units`].
     Other {
         data_type: DataType,
-        rows: usize,
+        units: Vec<Option<i128>>,
     },
 }
 
@@ -189,7 +195,8 @@ impl Builder {
                 is_zoned: zone.is_some(),
             },
             DataType::Utf8 => Self::Text(Default::default()),
-            _ => Self::Other { data_type: data_type.clone(), rows: 0 },
+            DataType::Float32 => Self::ShortFloat(Default::default()),
+            _ => Self::Other { data_type: data_type.clone(), units: Vec::new() },
         }
     }
 
@@ -211,7 +218,8 @@ impl Builder {
                 builder.append_option(value(field, |text| Timestamp::parse_for(text, *is_zoned)?.nanoseconds)?);
             }
             Self::Text(builder) => builder.append_option(Some(field).filter(|text| !text.is_empty())),
-            Self::Other { rows, .. } => *rows += field.is_empty().then_some(1)?,
+            Self::ShortFloat(builder) => builder.append_option(value(field, narrow::short_float)?),
+            Self::Other { data_type, units } => units.push(value(field, |text| narrow::units(text, data_type))?),
         }
         Some(())
     }
@@ -226,7 +234,8 @@ impl Builder {
             Self::Microseconds { mut builder, .. } => Arc::new(builder.finish()),
             Self::Nanoseconds { mut builder, .. } => Arc::new(builder.finish()),
             Self::Text(mut builder) => Arc::new(builder.finish()),
-            Self::Other { data_type, rows } => new_null_array(&data_type, rows),
+            Self::ShortFloat(mut builder) => Arc::new(builder.finish()),
+            Self::Other { data_type, units } => narrow::array(units, &data_type),
         }
     }
 }

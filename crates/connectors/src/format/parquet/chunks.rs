@@ -124,10 +124,14 @@ impl ChunkReader for Chunks {
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        match self.fetched_from(start) {
-            fetched if fetched.len() >= length => Ok(fetched.slice(..length)),
-            _ => Ok(self.read(start, length as u64)?),
+        let bytes = match self.fetched_from(start) {
+            fetched if fetched.len() >= length => fetched.slice(..length),
+            _ => self.read(start, length as u64)?,
+        };
+        if self.0.page_counts.lock().iter().any(|chunk| chunk.is_contradicted_by(start, &bytes)) {
+            return Err(ParquetError::General(format!("the page at byte {start} is not as its header says")));
         }
+        Ok(bytes)
     }
 }
 

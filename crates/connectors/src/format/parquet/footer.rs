@@ -61,7 +61,7 @@ impl Footer {
                 options.with_schema(ParquetMetaDataReader::decode_schema(&encoded).map_err(|error| damaged(&error))?);
             let declared = decode(&options)?;
             let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
-            let rewritten = types::with_intervals_as_bytes(declared.file_metadata().schema_descr());
+            let rewritten = types::with_packed_as_bytes(declared.file_metadata().schema_descr());
             let metadata = Arc::new(match rewritten.map_err(|error| damaged(&error))? {
                 Some(rewritten) => decode(&options.with_schema(Arc::new(rewritten)))?,
                 None => declared,

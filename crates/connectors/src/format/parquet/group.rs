@@ -109,8 +109,9 @@ impl Reading {
     pub fn open(self, file: &Arc<OpenFile>, footer: &Footer, span: Span, batch_rows: usize) -> Result<Group> {
         let (metadata, group) = (&footer.metadata, footer.metadata.row_group(span.group));
         let decoded = self.leaves.iter().map(|&leaf| group.column(leaf));
-        let chunks =
-            Chunks::new(file.clone(), self.fetch, self.screen, decoded.clone().map(PageCounts::new).collect())?;
+        let writer = metadata.file_metadata().created_by().unwrap_or_default();
+        let counts = decoded.clone().map(|chunk| PageCounts::new(chunk, writer)).collect();
+        let chunks = Chunks::new(file.clone(), self.fetch, self.screen, counts)?;
         let open = |leaf| flat::open(&chunks, group.column(leaf), span.rows.start as usize);
         let flat = Vec::from_iter(self.columns.iter().map(|(_, leaf)| leaf.and_then(open)));
         let others = self.columns.iter().zip(&flat).filter(|(_, own)| own.is_none()).map(|(column, _)| column.0);

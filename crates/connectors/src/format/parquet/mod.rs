@@ -8,6 +8,7 @@ mod flat;
 mod footer;
 mod group;
 mod page_counts;
+mod page_layout;
 mod rows;
 mod screen;
 mod types;

@@ -6,13 +6,14 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use parquet::{
     column::page::PageReader,
     errors::ParquetError,
     file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader},
 };
 
-use super::{chunks::Chunks, screen::Header};
+use super::{chunks::Chunks, page_layout::PageLayout, screen::Header};
 
 /// What the first pages of a chunk say that they hold.
 #[derive(Clone)]
@@ -22,12 +23,21 @@ pub(super) struct PageCounts {
     values: u64,
     /// `None` once there was a page of version 1, which does not count its rows.
     rows: Option<u64>,
+    layout: PageLayout,
+    /// Where the latest header ends, and what it says.
+    latest: Option<(u64, Header)>,
 }
 
 impl PageCounts {
-    pub fn new(chunk: &ColumnChunkMetaData) -> Self {
+    pub fn new(chunk: &ColumnChunkMetaData, writer: &str) -> Self {
         let (start, length) = chunk.byte_range();
-        Self { rest: start..start.saturating_add(length), values: 0, rows: Some(0) }
+        Self {
+            rest: start..start.saturating_add(length),
+            values: 0,
+            rows: Some(0),
+            layout: PageLayout::new(chunk, writer),
+            latest: None,
+        }
     }
 
     /// Whether the first page that has not been counted begins there.
@@ -38,9 +48,15 @@ impl PageCounts {
     /// Counts the next page, whose header ends at `offset`.
     pub fn add_page(&mut self, header: &Header, offset: u64) {
         self.rest.start = offset + header.compressed_bytes;
+        self.latest = Some((offset, header.clone()));
         if header.is_data() {
             self.add(header.values, header.rows);
         }
+    }
+
+    /// Whether these bytes at `offset` are those of the latest page, and are not laid out as its header says.
+    pub fn is_contradicted_by(&self, offset: u64, bytes: &Bytes) -> bool {
+        self.latest.as_ref().is_some_and(|(start, header)| *start == offset && !self.layout.fits(header, bytes))
     }
 
     fn add(&mut self, values: u64, rows: Option<u64>) {

@@ -92,7 +92,9 @@ impl Rows {
                     let Wanted { schema, columns, .. } = &self.wanted;
                     let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| match &decoded[place] {
                         (array, true) => Ok(array.clone()),
-                        (array, false) => convert(array, schema.field(column).data_type()),
+                        (array, false) => convert(array, schema.field(column).data_type()).map_err(|error| {
+                            format!("in row group {}, column `{}`: {error}", rest.group, schema.field(column).name())
+                        }),
                     });
                     let arrays = arrays.collect::<Result<_, _>>().map_err(|error| group.explain(error))?;
                     return Ok(Some(columns::batch(schema, columns, arrays, rows)));

@@ -86,6 +86,7 @@ impl Screen {
 }
 
 /// What matters of a page's header. The library does not give its own reading of it until the page is in memory.
+#[derive(Clone)]
 pub(super) struct Header {
     kind: u64,
     pub uncompressed_bytes: u64,
@@ -93,7 +94,16 @@ pub(super) struct Header {
     pub values: u64,
     /// Only a data page of version 2 says.
     pub rows: Option<u64>,
+    /// Only such a page has its levels apart from its values.
+    pub levels: Option<Levels>,
     encoding: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Levels {
+    pub nulls: usize,
+    pub definition_bytes: usize,
+    pub repetition_bytes: usize,
 }
 
 /// The type of a field in Thrift's compact protocol. A struct's fields are numbered from 1.
@@ -135,13 +145,16 @@ impl Header {
             _ => return None,
         };
         let (uncompressed_bytes, compressed_bytes) = (number(2)?, number(3)?);
-        let rows = if kind == DATA_PAGE_V2 { Some(number(83)?) } else { None };
+        let size = |path| number(path).map(|it| it as usize);
+        let levels = || Some(Levels { nulls: size(82)?, definition_bytes: size(85)?, repetition_bytes: size(86)? });
+        let (rows, levels) = if kind == DATA_PAGE_V2 { (Some(number(83)?), Some(levels()?)) } else { (None, None) };
         Some(Self {
             kind,
             uncompressed_bytes,
             compressed_bytes,
             values: number(values)?,
             rows,
+            levels,
             encoding: number(encoding)?,
         })
     }
@@ -195,8 +208,17 @@ fn byte(input: &mut impl Read) -> Option<u8> {
 #[test]
 fn a_batch_of_endless_empty_pages_goes_to_a_sandbox() {
     let mut screen = Screen::new(1, Vec::new());
-    let empty =
-        || Some(Header { kind: 0, uncompressed_bytes: 0, compressed_bytes: 0, values: 0, rows: None, encoding: 0 });
+    let empty = || {
+        Some(Header {
+            kind: 0,
+            uncompressed_bytes: 0,
+            compressed_bytes: 0,
+            values: 0,
+            rows: None,
+            levels: None,
+            encoding: 0,
+        })
+    };
     assert!(screen.admits(0, empty()));
     assert!(!(1..1_000_000).all(|offset| screen.admits(offset, empty())));
 }

@@ -18,7 +18,8 @@ use parquet::{
 
 use crate::{InputError, error::Result};
 
-const INTERVAL_BYTES: i32 = 12;
+/// Of an interval, and of an INT96.
+const PACKED_BYTES: i32 = 12;
 
 /// A file's columns.
 pub(super) struct Columns {
@@ -134,20 +135,23 @@ fn collect_hints(field: &Field, data_type: &DataType, hints: &mut Vec<DataType>)
     children.iter().try_for_each(|child| collect_hints(child, child.data_type(), hints))
 }
 
-fn decoded_leaf(plain: &DataType, column: &ColumnDescriptor, hint: &DataType) -> Result<DataType, Unsupported> {
-    Ok(match (plain, hint) {
-        // The library would drop the months. See `with_intervals_as_bytes`.
-        (DataType::Interval(_), _) => DataType::FixedSizeBinary(INTERVAL_BYTES),
-        (_, DataType::Timestamp(TimeUnit::Nanosecond, _)) => plain.clone(),
-        // Nanoseconds would wrap around outside the years 1677 to 2262, and Spark writes 9999-12-31 in this way.
-        _ if column.physical_type() == Physical::INT96 => DataType::Timestamp(TimeUnit::Microsecond, None),
-        _ => plain.clone(),
-    })
+fn decoded_leaf(plain: &DataType, column: &ColumnDescriptor, _: &DataType) -> Result<DataType, Unsupported> {
+    Ok(if is_packed(column.self_type()) { DataType::FixedSizeBinary(PACKED_BYTES) } else { plain.clone() })
+}
+
+/// Whether the library would drop a part of this leaf's values: the months or the days of an interval, or the
+/// nanoseconds of an INT96.
+fn is_packed(leaf: &Type) -> bool {
+    leaf.get_basic_info().converted_type() == ConvertedType::INTERVAL || leaf.get_physical_type() == Physical::INT96
 }
 
 fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) -> Result<DataType, Unsupported> {
     use DataType::*;
+    let is_int96 = column.physical_type() == Physical::INT96;
     let meant = match (decoded, hint) {
+        (_, Timestamp(TimeUnit::Nanosecond, _)) if is_int96 => Timestamp(TimeUnit::Nanosecond, None),
+        // Nanoseconds would wrap around outside the years 1677 to 2262, and Spark writes 9999-12-31 in this way.
+        _ if is_int96 => Timestamp(TimeUnit::Microsecond, None),
         (FixedSizeBinary(_), _) if column.converted_type() == ConvertedType::INTERVAL => {
             Interval(IntervalUnit::MonthDayNano)
         }
@@ -173,25 +177,22 @@ fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) ->
     Ok(meant)
 }
 
-/// The schema with each interval declared as twelve plain bytes, if it has any. The library can decode an interval's
-/// months or its days, and not both.
-pub(super) fn with_intervals_as_bytes(schema: &SchemaDescriptor) -> Result<Option<SchemaDescriptor>, ParquetError> {
+/// The schema with each leaf that [is packed](is_packed) declared as twelve plain bytes, if it has any.
+pub(super) fn with_packed_as_bytes(schema: &SchemaDescriptor) -> Result<Option<SchemaDescriptor>, ParquetError> {
     fn rewrite(declared: &TypePtr) -> Result<TypePtr, ParquetError> {
         Ok(match declared.as_ref() {
             Type::GroupType { basic_info, fields } => Arc::new(Type::GroupType {
                 basic_info: basic_info.clone(),
                 fields: fields.iter().map(rewrite).collect::<Result<_, _>>()?,
             }),
-            Type::PrimitiveType { basic_info, .. } if basic_info.converted_type() == ConvertedType::INTERVAL => {
+            Type::PrimitiveType { basic_info, .. } if is_packed(declared) => {
                 let bytes = Type::primitive_type_builder(basic_info.name(), Physical::FIXED_LEN_BYTE_ARRAY);
                 let id = basic_info.has_id().then(|| basic_info.id());
-                Arc::new(
-                    bytes.with_length(INTERVAL_BYTES).with_repetition(basic_info.repetition()).with_id(id).build()?,
-                )
+                Arc::new(bytes.with_length(PACKED_BYTES).with_repetition(basic_info.repetition()).with_id(id).build()?)
             }
             Type::PrimitiveType { .. } => declared.clone(),
         })
     }
-    let has_intervals = schema.columns().iter().any(|column| column.converted_type() == ConvertedType::INTERVAL);
-    has_intervals.then(|| rewrite(&schema.root_schema_ptr()).map(SchemaDescriptor::new)).transpose()
+    let has_any = schema.columns().iter().any(|column| is_packed(column.self_type()));
+    has_any.then(|| rewrite(&schema.root_schema_ptr()).map(SchemaDescriptor::new)).transpose()
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray, make_array, new_null_array},
-    compute::{CastOptions, cast_with_options},
-    datatypes::{DataType, IntervalMonthDayNano},
+    array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray, make_array, new_null_array},
+    compute::{CastOptions, cast, cast_with_options},
+    datatypes::{DataType, IntervalMonthDayNano, TimeUnit},
     error::ArrowError,
 };
 use baton_types::convert_leaves;
@@ -26,6 +26,11 @@ pub(super) fn convert(array: &ArrayRef, meant: &DataType) -> Result<ArrayRef, Ar
                 let intervals = leaf.as_fixed_size_binary().iter().map(|bytes| bytes.map(interval).transpose());
                 Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray, _>>()?)
             }
+            (FixedSizeBinary(_), Timestamp(unit, _)) => {
+                let times =
+                    leaf.as_fixed_size_binary().iter().map(|bytes| bytes.map(|it| int96(it, *unit)).transpose());
+                cast(&times.collect::<Result<Int64Array, _>>()?, meant)?
+            }
             // The integers are right as they are. A cast might take them for local times, and shift them.
             (_, Timestamp(..)) => make_array(leaf.to_data().into_builder().data_type(meant.clone()).build()?),
             _ => cast_with_options(leaf, meant, &CastOptions { safe: false, ..CastOptions::default() })?,
@@ -36,6 +41,20 @@ pub(super) fn convert(array: &ArrayRef, meant: &DataType) -> Result<ArrayRef, Ar
 fn uuid(bytes: &[u8]) -> String {
     let hex = format!("{:032x}", u128::from_be_bytes(bytes.try_into().expect("a UUID has 16 bytes")));
     [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-")
+}
+
+/// An INT96 has the nanoseconds of its day, and then the Julian day. Spark lets both wrap around for the farthest years.
+fn int96(bytes: &[u8], unit: TimeUnit) -> Result<i64, ArrowError> {
+    const JULIAN_EPOCH: i64 = 2_440_588;
+    const DAY_NANOSECONDS: i64 = 86_400_000_000_000;
+    let nanoseconds = i64::from_le_bytes(*bytes.first_chunk().expect("an INT96 has 12 bytes"));
+    let day = i32::from_le_bytes(*bytes.last_chunk().expect("an INT96 has 12 bytes"));
+    let each = if unit == TimeUnit::Nanosecond { 1 } else { 1000 };
+    if nanoseconds % each != 0 {
+        let cause = "an INT96 timestamp is finer than a microsecond; write it as a timestamp in nanoseconds";
+        return Err(ArrowError::CastError(cause.into()));
+    }
+    Ok((i64::from(day) - JULIAN_EPOCH).wrapping_mul(DAY_NANOSECONDS / each).wrapping_add(nanoseconds / each))
 }
 
 /// Parquet has months, days and milliseconds, each in four bytes without a sign.

@@ -115,7 +115,10 @@ impl<S: Store> Files<S> {
                 return Ok(Some(table));
             }
         }
-        let is_icebergs = |name: &String| name.ends_with(".metadata.json") || name.ends_with(".avro");
+        // A bucket gives only the first names, which may all be those of manifests.
+        let is_icebergs = |name: &String| {
+            name.trim_end_matches(".gz").ends_with(".metadata.json") || (self.0.is_remote() && name.ends_with(".avro"))
+        };
         Ok((child == "data" && names_in("metadata")?.iter().any(is_icebergs)).then_some(names::ICEBERG))
     }
 

@@ -10,7 +10,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     ops::Range,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
 use bytes::Bytes;
@@ -75,9 +75,12 @@ impl Store for Folder {
 
     fn locations(&self, path: &str) -> Result<Vec<String>> {
         mount::call(&self.0, path, 0, |root, path| {
-            let both = [std::path::absolute(root.join(path)), fs::canonicalize(root.join(path))];
+            let named = std::path::absolute(root.join(path));
+            // A name with `..` leads out of some of the folders that it mentions.
+            let leads_out = root.components().any(|part| part == Component::ParentDir);
+            let both = (!leads_out).then_some(named).into_iter().chain([fs::canonicalize(root.join(path))]);
             let text = |location: PathBuf| location.to_string_lossy().trim_matches('/').to_owned();
-            let locations = both.into_iter().map(|location| location.map(text)).collect::<io::Result<Vec<_>>>();
+            let locations = both.map(|location| location.map(text)).collect::<io::Result<Vec<_>>>();
             let mut locations = locations.map_err(|error| InputError::io(path, error))?;
             locations.dedup();
             Ok(locations)

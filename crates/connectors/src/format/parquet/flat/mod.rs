@@ -6,7 +6,7 @@
 
 mod narrow;
 mod pages;
-mod runs;
+pub(super) mod runs;
 mod views;
 
 use arrow::{

@@ -1,6 +1,6 @@
 //! Parquet's hybrid of run-length encoding and bit packing, in which it keeps dictionary indices and marks NULLs.
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
 
 use bytes::{Buf, Bytes};
 
@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 const GROUPS: usize = 64;
 
 /// Reads the values in one part of a page.
-pub(super) struct Runs {
+pub(in super::super) struct Runs {
     /// What has not been read yet.
     bytes: Bytes,
     width: usize,
@@ -18,10 +18,11 @@ pub(super) struct Runs {
     packed: usize,
     unpacked: Box<[[u32; 8]; GROUPS]>,
     unread: Range<usize>,
+    is_cut_short: bool,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Run<'a> {
+pub(in super::super) enum Run<'a> {
     Repeated(u32, usize),
     Values(&'a [u32]),
 }
@@ -39,7 +40,15 @@ impl Runs {
     /// Values of `width` bits. Gives `None` if there can be no such.
     pub fn new(bytes: Bytes, width: usize) -> Option<Self> {
         let unpacked = Box::new([[0; 8]; GROUPS]);
-        (width <= 32).then_some(Self { bytes, width, repeated: (0, 0), packed: 0, unpacked, unread: 0..0 })
+        (width <= 32).then_some(Self {
+            bytes,
+            width,
+            repeated: (0, 0),
+            packed: 0,
+            unpacked,
+            unread: 0..0,
+            is_cut_short: false,
+        })
     }
 
     /// The next values: at least one, and at most `most`. Gives `None` if there are no more.
@@ -55,6 +64,11 @@ impl Runs {
         let given = self.unread.start..self.unread.end.min(self.unread.start + most);
         self.unread.start = given.end;
         Some(Run::Values(&self.unpacked.as_flattened()[given]))
+    }
+
+    /// How the bytes compare with those that the runs so far should have. `Less` is a last run that is cut short.
+    pub fn compare_length(&self) -> Ordering {
+        if self.is_cut_short { Ordering::Less } else { self.bytes.len().cmp(&(self.packed / 8 * self.width)) }
     }
 
     fn begin_run(&mut self) -> Option<()> {
@@ -93,6 +107,7 @@ impl Runs {
             };
         }
         by_width!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
+        self.is_cut_short |= self.bytes.len() < length;
         self.bytes.advance(length.min(self.bytes.len()));
         (self.packed, self.unread) = (self.packed - count, 0..count);
         (count > 0).then_some(())
