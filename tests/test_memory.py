@@ -110,13 +110,13 @@ def test_large_values_on_the_way_are_made_a_few_rows_at_a_time(cluster, claims, 
     oracle.compare(tmp_path / "want", tmp_path / "got")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="N-optimizer-a-range-is-not-estimated")
-def test_a_join_holds_the_side_of_which_a_range_keeps_three_rows(tmp_path):
+@pytest.mark.parametrize("few", ["a.id < 3", "1999996 < a.id", "a.id BETWEEN 700000 AND 700002"])
+def test_a_join_holds_the_side_of_which_a_range_keeps_three_rows(tmp_path, few):
     columns = "i AS id, i % 20 AS office, i % 100000 AS amount, i % 200000 AS days, repeat(md5(i::TEXT), 4) AS note"
     duckdb.sql(f"COPY (SELECT {columns} FROM range(2000000) AS t(i)) TO '{tmp_path}/claims.parquet'")
     pairs = (
         "SELECT count(*) AS n, max(a.note || b.note) AS note FROM claims a JOIN claims b ON a.office = b.office "
-        "WHERE a.id < 3 AND b.id >= 0 AND b.office >= 0 AND b.amount >= 0 AND b.days >= 0"
+        f"WHERE {few} AND b.id >= 0 AND b.office >= 0 AND b.amount >= 0 AND b.days >= 0"
     )
     workflow = {"inputs": {"claims": "claims.parquet"}, "loop": {"iterations": 2}, "steps": {"pairs": pairs}}
     (tmp_path / "workflow.yaml").write_text(yaml.safe_dump(workflow | {"sinks": {"out": {"from": "pairs"}}}))

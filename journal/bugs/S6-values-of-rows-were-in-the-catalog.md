@@ -8,12 +8,10 @@ submission.
 **Cause.** A submission had the least and the greatest value of each column of integers, for the optimizer. Their difference
 was there too, as the column's number of values, and gave the greatest away if the least was 0.
 
-**Fix.** The two values are gone, with the estimate of `<` and `>` that used them. Rounding them would still have told about
-how large they are. Their difference stands for the number of values, and [is rounded](N-connectors-the-span-was-the-greatest-value.md).
+**Fix.** The two values are gone. Rounding them would still have told about how large they are, so a rounded one is kept
+[only where the workflow's text has a constant near it](N-optimizer-a-range-is-not-estimated.md). Their difference stands for the number of values, and [is rounded](N-connectors-the-span-was-the-greatest-value.md).
 
 **Test.** `tests/test_text.py::test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog`.
 
-**Cost.** A condition with `<` or `>` is taken to keep a fixed share of the rows, as it always was for floats and CSV files.
-So the order of joins can be worse where such a condition keeps few rows, as in TPC-H and TPC-DS. That has not been measured.
-Some runs that used to finish [are now paused](N-optimizer-a-range-is-not-estimated.md).
+**Cost.** The estimates of `<` and `>` are coarser, so the order of joins can be worse. That has not been measured.
 The format of a submission has changed.

@@ -32,6 +32,9 @@ pub struct Snapshot {
     pub rows: u64,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// For each column of integers, decimals, dates or times, two numbers that its stored values seem to lie between.
+    /// They are rounded outwards, and a submission keeps only what its workflow needs of them. The list may be empty.
+    pub ranges: Vec<Option<(i64, i64)>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
     /// Tells these files from any others by their paths and contents, but for what is in `column_fingerprints`.
@@ -134,7 +137,7 @@ pub fn digest_again(
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, sorted_columns, fingerprints } =
+    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints } =
         source::open(root)?.survey(path, &mut files)?;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
@@ -150,7 +153,7 @@ pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, 
     let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
     let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout)));
     let fingerprint = fingerprint((root, path.contains(ITERATION).then_some(path), outlines, contents));
-    Ok(Snapshot { files, rows, variety, sorted_columns, fingerprint, column_fingerprints, schema })
+    Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, schema })
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

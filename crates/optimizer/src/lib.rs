@@ -63,8 +63,20 @@ pub fn readable_columns(graph: &Graph) -> Vec<Columns> {
     analysis::Needs::of(graph).of_inputs(graph)
 }
 
+/// For each input, what is to replace its `ranges`: as little of them as will do for the conditions of this workflow.
+pub fn needed_ranges(graph: &Graph) -> Vec<Vec<Option<(i64, i64)>>> {
+    match analysis::may_need_ranges(graph) {
+        true => usual_facts(graph).needed_ranges(),
+        false => vec![Vec::new(); graph.inputs.len()],
+    }
+}
+
 /// About the most memory that one of the workflow's operators needs, in all its shards together.
 pub fn footprint_bytes(graph: &Graph) -> u64 {
+    usual_facts(graph).footprint_bytes() as u64
+}
+
+fn usual_facts(graph: &Graph) -> analysis::Facts {
     // Only the rules that go by sizes would look at the workers, and they are not applied here.
     let sizing = Sizing {
         workers: 1,
@@ -79,5 +91,5 @@ pub fn footprint_bytes(graph: &Graph) -> u64 {
         strategy: Strategy::Cheapest,
         disabled_rules: 0,
     };
-    Rewritten::new(graph, sizing).facts.footprint_bytes() as u64
+    Rewritten::new(graph, sizing).facts
 }

@@ -102,6 +102,7 @@ impl<'a> Printer<'a> {
                         column_fingerprints: _,
                         rows: _,
                         variety: _,
+                        ranges: _,
                         sorted_columns: _,
                         checked_columns: _,
                     } = &graph.inputs[*input];

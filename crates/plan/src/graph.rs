@@ -53,6 +53,9 @@ pub struct Input {
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// For each column of integers, decimals, dates or times, two numbers that its stored values seem to lie between.
+    /// Either may be far from any value. The list may be empty.
+    pub ranges: Vec<Option<(i64, i64)>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
     /// The columns that a scan decodes even if no operator reads them, because damage in them must fail the run.

@@ -67,6 +67,9 @@ pub struct InputFacts {
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// For each column of integers, decimals, dates or times, two numbers that its stored values seem to lie between.
+    /// Either may be far from any value. The list may be empty.
+    pub ranges: Vec<Option<(i64, i64)>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
     /// Tells these files from any others.

@@ -17,6 +17,7 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
             schema,
             rows: 1000,
             variety: vec![],
+            ranges: vec![],
             sorted_columns: vec![],
             column_fingerprints: vec![],
             fingerprint: 0

@@ -39,7 +39,7 @@ pub struct Plans {
     pub(crate) dry_runs: DryRuns,
     /// By the workflow's text.
     paths: Recent<OnceCell<Vec<InputPath>>>,
-    /// By the definition without its column fingerprints, which make no difference to a dry run or to compiling.
+    /// By the definition [`as_compiled`].
     compiled: Recent<Compiled>,
     /// By the whole definition, and for the first sizing that was asked for.
     planned: Recent<OnceCell<(Arc<Program>, Arc<Plan>)>>,
@@ -98,10 +98,9 @@ impl Plans {
         definition: &Definition,
         may_compile: impl FnOnce(),
     ) -> Result<Summary, Refusal> {
-        let definition = without_column_fingerprints(definition);
-        let check = self.compiled.get(key_of(&definition));
+        let check = self.compiled.get(key_of(&as_compiled(definition)));
         let dry_run = || {
-            let check = check.clone();
+            let (check, definition) = (check.clone(), without_column_fingerprints(definition));
             let compiled = move || check.may_compile.update(|may_compile| *may_compile = true);
             self.dry_runs.run(turn, move || dry_run::check(definition, compiled))
         };
@@ -121,9 +120,9 @@ impl Plans {
         }
     }
 
-    /// The workflow's graph without column fingerprints, or its diagnostics.
+    /// The workflow's graph without column fingerprints or ranges, or its diagnostics.
     async fn graph(&self, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Diagnostic>> {
-        let definition = without_column_fingerprints(definition);
+        let definition = as_compiled(definition);
         let compile = || {
             let definition = definition.clone();
             self.host.compute(turn, move || definition.compile())
@@ -146,7 +145,7 @@ impl Plans {
                 let mut graph = Graph::clone(&graph);
                 assert_eq!(graph.inputs.len(), pinned.len(), "a graph has its definition's inputs, in order");
                 for (input, pinned) in graph.inputs.iter_mut().zip(pinned) {
-                    input.column_fingerprints = pinned.column_fingerprints;
+                    (input.column_fingerprints, input.ranges) = (pinned.column_fingerprints, pinned.ranges);
                 }
                 let plan = Arc::new(baton_optimizer::replanned(graph.into(), sizing, revision));
                 (Program::new(plan.clone()), plan)
@@ -164,10 +163,19 @@ impl Plans {
     }
 
     fn forget(&self, definition: &Definition) {
-        self.compiled.forget(without_column_fingerprints(definition).digest());
+        self.compiled.forget(as_compiled(definition).digest());
     }
 }
 
+/// Compiling does not go by the ranges, which are others after the dry run than before it. For a dry run they follow
+/// from the inputs' fingerprints, which cover the footers.
+fn as_compiled(definition: &Definition) -> Definition {
+    let mut definition = without_column_fingerprints(definition);
+    definition.inputs.iter_mut().for_each(|input| input.ranges.clear());
+    definition
+}
+
+/// They make no difference to a dry run or to compiling.
 fn without_column_fingerprints(definition: &Definition) -> Definition {
     let mut definition = definition.clone();
     definition.inputs.iter_mut().for_each(|input| input.column_fingerprints.clear());

@@ -26,8 +26,8 @@ use crate::{
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
     let paths = dry_run::inputs(workflow.into())?;
     let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
-    let (definition, _) = Definition::new(workflow, data, &paths, pins)?;
-    dry_run::check(definition.clone(), || ())?;
+    let (mut definition, _) = Definition::new(workflow, data, &paths, pins)?;
+    definition.keep_needed_ranges(&dry_run::check(definition.clone(), || ())?);
     definition.compile().map_err(Refusal::Diagnostics)
 }
 
@@ -103,6 +103,11 @@ impl Definition {
         Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
     }
 
+    /// The rest must not reach the catalog.
+    fn keep_needed_ranges(&mut self, summary: &Summary) {
+        self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
+    }
+
     /// The key of whatever is made from it.
     pub fn digest(&self) -> Digest {
         Digest::of(&codec::encode(self))
@@ -142,6 +147,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         schema: input.schema(),
         rows: input.rows,
         variety: input.variety.clone(),
+        ranges: input.ranges.clone(),
         sorted_columns: input.sorted_columns.clone(),
         fingerprint: input.fingerprint,
         column_fingerprints: input.column_fingerprints.clone(),
@@ -172,6 +178,7 @@ impl Submission {
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         pinning::pin_the_rest(root, &mut definition, &mut inputs, &omitted, &summary).await?;
+        definition.keep_needed_ranges(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning);

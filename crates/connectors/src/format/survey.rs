@@ -88,6 +88,7 @@ pub(super) fn survey_each(
         schema: common.unwrap_or_else(Schema::empty),
         rows,
         variety: Vec::new(),
+        ranges: Vec::new(),
         sorted_columns: Vec::new(),
         fingerprints,
     })

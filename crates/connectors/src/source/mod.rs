@@ -52,6 +52,8 @@ pub(crate) struct Survey {
     pub rows: u64,
     /// See [`crate::Snapshot::variety`].
     pub variety: Vec<Option<u64>>,
+    /// See [`crate::Snapshot::ranges`].
+    pub ranges: Vec<Option<(i64, i64)>>,
     /// See [`crate::Snapshot::sorted_columns`].
     pub sorted_columns: Vec<usize>,
     /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.

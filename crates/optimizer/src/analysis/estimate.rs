@@ -138,12 +138,12 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
         if counted.is_some() {
             make_key_unique(graph, id, rows, &mut distinct);
         }
-        let statistics = statistics(graph, id, &all);
+        let mut statistics = statistics(graph, id, &all);
         if let (Relation::Filter(input, condition), Scope::Once, Outlook::Likely) =
             (&graph.nodes[id].relation, scoped.scopes[id], outlook)
         {
-            for (column, values) in all[*input].narrowed_by(condition) {
-                distinct[column] = values.min(rows);
+            for (column, (values, narrowed)) in all[*input].narrowed_by(condition) {
+                (distinct[column], statistics[column]) = (values.min(rows), Some(narrowed));
             }
         }
         let is_grouped = match &graph.nodes[id].relation {
@@ -166,7 +166,9 @@ fn statistics(graph: &Graph, node: NodeId, all: &[Estimate]) -> Vec<Option<Stati
     let picked =
         |input: &Estimate, exprs: &[Expr]| Vec::from_iter(exprs.iter().map(|expr| input.statistics[expr.as_column()?]));
     let mut statistics = match &graph.nodes[node].relation {
-        Relation::Input(input) => (0..graph.width(node)).map(|at| Statistics::of(&graph.inputs[*input], at)).collect(),
+        Relation::Input(input) => {
+            (0..graph.width(node)).map(|at| Statistics::of(&graph.inputs, (*input, at))).collect()
+        }
         Relation::Project(input, exprs) => picked(&all[*input], exprs),
         Relation::Aggregate(input, aggregation) => picked(&all[*input], &aggregation.keys),
         Relation::Join(left, right, join) if join.kind.gives_right_columns() => {

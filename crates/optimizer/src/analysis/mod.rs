@@ -5,6 +5,7 @@ mod domains;
 mod estimate;
 mod footprint;
 mod keys;
+mod needed_ranges;
 mod needs;
 mod partial_top_k;
 mod selectivity;
@@ -16,6 +17,7 @@ pub(crate) use baton_plan::{Fallibility, NodeName as Name};
 use baton_plan::{Graph, Limit, NodeId};
 pub(crate) use counted::Samples;
 pub(crate) use estimate::{Estimate, FLAGGED, SELECTIVITY, estimate_unscoped, is_free_text};
+pub(crate) use needed_ranges::may_need_ranges;
 pub(crate) use needs::Needs;
 pub(crate) use selectivity::KeyValues;
 

@@ -1,12 +1,13 @@
 //! Estimates from the statistics in the inputs' footers: the share of rows that pass a condition, and how many values
 //! the two sides of a join key are drawn from.
 //!
-//! Values are taken to be equally common, and columns to be independent of each other.
+//! Values are taken to be spread evenly over their range, and columns to be independent of each other.
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use baton_plan::{Expr, ExprKind, Input};
+use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use super::estimate::{Estimate, SELECTIVITY};
@@ -20,6 +21,10 @@ const LEAST_SHARE_OF_MANY: f64 = 0.01;
 /// What the files show of a column, besides its number of values.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Statistics {
+    /// Its input, and its position there.
+    pub source: (usize, usize),
+    /// What its values lie between, as multiples of the [`step`] of its type. This may be far wider than the `span`.
+    range: Option<(f64, f64)>,
     /// How many values lie between its least and its greatest, if its type has steps.
     span: Option<f64>,
     /// Whether the table has a row for each of those, or more.
@@ -27,15 +32,24 @@ pub(super) struct Statistics {
 }
 
 impl Statistics {
-    pub fn of(input: &Input, column: usize) -> Option<Self> {
+    pub fn of(inputs: &[Input], source @ (input, column): (usize, usize)) -> Option<Self> {
+        let input = &inputs[input];
         let values = input.variety.get(column).copied().flatten()?;
         let span = has_steps(input.schema.field(column).data_type()).then_some(values.max(1) as f64);
-        Some(Self { span, is_dense: span.is_some() && values <= input.rows })
+        let all = Self { source, range: None, span, is_dense: span.is_some() && values <= input.rows };
+        let range = input.ranges.get(column).copied().flatten();
+        Some(range.map_or(all, |(low, high)| all.within(low as f64, high as f64)))
+    }
+
+    /// The values are taken to lie wherever in the range the most are left, as to guess too few rows is the worse error.
+    fn within(self, least: f64, greatest: f64) -> Self {
+        let (low, high) = self.range.map_or((least, greatest), |(low, high)| (low.max(least), high.min(greatest)));
+        Self { range: Some((low, high)), span: self.span.map(|span| span.min(high - low + 1.0).max(1.0)), ..self }
     }
 }
 
 /// The columns that a condition has restricted so far, each with its number of values.
-type Narrowed = BTreeMap<usize, f64>;
+type Narrowed = BTreeMap<usize, (f64, Statistics)>;
 
 /// How many values one key of a join has.
 #[derive(Clone, Copy)]
@@ -97,31 +111,50 @@ impl Estimate {
             }
             ExprKind::IsNull(value) => self.statistics(value).map(|_| NULL_SHARE),
             ExprKind::InList(value, list) => self.among(value, list.len() as f64, narrowed),
-            ExprKind::Binary(operator, a, b) if is_constant(b) => self.compared(a, *operator, narrowed),
-            ExprKind::Binary(operator, a, b) if is_constant(a) => self.compared(b, *operator, narrowed),
+            ExprKind::Binary(operator, a, b) if is_constant(b) => self.compared(a, *operator, b, narrowed),
+            ExprKind::Binary(operator, a, b) if is_constant(a) => self.compared(b, operator.swap()?, a, narrowed),
             _ => None,
         }
+    }
+
+    fn narrowing<'a>(&self, value: &Expr, narrowed: &'a mut Narrowed) -> Option<&'a mut (f64, Statistics)> {
+        let (column, statistics) = self.statistics(value)?;
+        Some(narrowed.entry(column).or_insert((self.distinct[column], statistics)))
     }
 
     /// The share that has one of so many values.
     fn among(&self, value: &Expr, count: f64, narrowed: &mut Narrowed) -> Option<f64> {
-        let (column, _) = self.statistics(value)?;
-        let values = narrowed.entry(column).or_insert(self.distinct[column]);
+        let (values, _) = self.narrowing(value, narrowed)?;
         let before = std::mem::replace(values, values.min(count).max(1.0));
         Some(*values / before)
     }
 
-    /// No plan knows a column's least and greatest value, which are data. So nothing is known of `<` or `>`.
-    fn compared(&self, value: &Expr, operator: Operator, narrowed: &mut Narrowed) -> Option<f64> {
-        match operator {
-            Operator::Eq => self.among(value, 1.0, narrowed),
-            Operator::NotEq => Some((1.0 - self.among(value, 1.0, &mut narrowed.clone())?).max(0.5)),
-            _ => None,
-        }
+    fn compared(&self, value: &Expr, operator: Operator, constant: &Expr, narrowed: &mut Narrowed) -> Option<f64> {
+        let bound = || in_steps_of(value, constant);
+        let (least, greatest) = match operator {
+            Operator::Eq => return self.among(value, 1.0, narrowed),
+            Operator::NotEq => return Some((1.0 - self.among(value, 1.0, &mut narrowed.clone())?).max(0.5)),
+            Operator::Lt => (f64::MIN, bound()?.ceil() - 1.0),
+            Operator::LtEq => (f64::MIN, bound()?.floor()),
+            Operator::Gt => (bound()?.floor() + 1.0, f64::MAX),
+            Operator::GtEq => (bound()?.ceil(), f64::MAX),
+            _ => return None,
+        };
+        let (values, statistics) = self.narrowing(value, narrowed)?;
+        let before = statistics.range.and(statistics.span)?;
+        *statistics = statistics.within(least, greatest);
+        let share = statistics.span? / before;
+        *values = (*values * share).max(1.0);
+        Some(share)
     }
 }
 
-fn uncast(value: &Expr) -> &Expr {
+/// A `constant` as the column that is `value` would store it.
+pub(super) fn in_steps_of(value: &Expr, constant: &Expr) -> Option<f64> {
+    Some(number(constant)? / step(&uncast(value).data_type)?)
+}
+
+pub(super) fn uncast(value: &Expr) -> &Expr {
     match &value.kind {
         ExprKind::Cast(inner) if value.data_type.is_numeric() && inner.data_type.is_numeric() => uncast(inner),
         ExprKind::Cast(inner) if value.data_type.is_temporal() && inner.data_type.is_temporal() => uncast(inner),
@@ -135,4 +168,41 @@ fn is_constant(expr: &Expr) -> bool {
 
 fn has_steps(data_type: &DataType) -> bool {
     data_type.is_integer() || data_type.is_decimal() || data_type.is_temporal()
+}
+
+/// The difference between two neighbouring values of a type. Times are in days.
+fn step(data_type: &DataType) -> Option<f64> {
+    let in_a_day = |digits: f64| libm::pow(10.0, -digits) / 86_400.0;
+    match data_type {
+        DataType::Decimal128(_, scale) => Some(libm::pow(10.0, -f64::from(*scale))),
+        DataType::Timestamp(TimeUnit::Second, _) => Some(in_a_day(0.0)),
+        DataType::Timestamp(TimeUnit::Millisecond, _) => Some(in_a_day(3.0)),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => Some(in_a_day(6.0)),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => Some(in_a_day(9.0)),
+        other => (other.is_integer() || *other == DataType::Date32).then_some(1.0),
+    }
+}
+
+/// About the value of a constant number, date or time.
+fn number(constant: &Expr) -> Option<f64> {
+    use ScalarValue::*;
+    match &uncast(constant).kind {
+        ExprKind::Binary(Operator::Plus, a, b) => Some(number(a)? + number(b)?),
+        ExprKind::Binary(Operator::Minus, a, b) => Some(number(a)? - number(b)?),
+        ExprKind::Binary(Operator::Multiply, a, b) => Some(number(a)? * number(b)?),
+        ExprKind::Literal(Date32(days)) => days.map(f64::from),
+        ExprKind::Literal(IntervalMonthDayNano(span)) => span.map(|span| 30.4 * span.months as f64 + span.days as f64),
+        ExprKind::Literal(
+            time @ (TimestampSecond(ticks, _)
+            | TimestampMillisecond(ticks, _)
+            | TimestampMicrosecond(ticks, _)
+            | TimestampNanosecond(ticks, _)),
+        ) => Some((*ticks)? as f64 * step(&time.data_type())?),
+        ExprKind::Literal(value) if value.data_type().is_numeric() => match value.cast_to(&DataType::Float64).ok()? {
+            Float64(value) => value,
+            _ => None,
+        },
+        _ => None,
+    }
+    .filter(|number| number.is_finite())
 }

@@ -27,6 +27,7 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
             schema: Arc::new(table.schema()),
             rows,
             variety: vec![],
+            ranges: vec![],
             sorted_columns: vec![0],
             column_fingerprints: vec![],
             fingerprint: rows.into(),

@@ -54,6 +54,7 @@ impl Compiler<'_> {
             is_stream: definition.kind == Kind::Stream,
             rows: facts.rows,
             variety: facts.variety.clone(),
+            ranges: facts.ranges.clone(),
             sorted_columns: facts.sorted_columns.clone(),
             checked_columns: Vec::new(),
             fingerprint: facts.fingerprint,

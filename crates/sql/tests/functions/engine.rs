@@ -60,6 +60,7 @@ impl Query {
                 schema,
                 rows: 1,
                 variety: vec![],
+                ranges: vec![],
                 sorted_columns: vec![],
                 column_fingerprints: vec![],
                 fingerprint: 0,

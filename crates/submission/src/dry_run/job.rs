@@ -67,6 +67,8 @@ pub struct Summary {
     pub prepared_tables: Digest,
     /// For each input, the names of the columns that no plan of the workflow reads.
     pub unread_columns: Vec<Vec<String>>,
+    /// See [`baton_optimizer::needed_ranges`]. The trial plans were made with these.
+    pub ranges: Vec<Vec<Option<(i64, i64)>>>,
     /// The state tables and the sinks, without rows.
     pub columns: EmptyTables,
     /// See [`Workflow::destinations`].
@@ -116,8 +118,11 @@ fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Diagnostic>> {
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = Workflow::parse(&definition.workflow)?;
-    let graph = Arc::new(compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?);
+    let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
     report_progress(&codec::encode(&Progress::Compiled));
+    let ranges = baton_optimizer::needed_ranges(&graph);
+    graph.inputs.iter_mut().zip(ranges).for_each(|(input, ranges)| input.ranges = ranges);
+    let graph = Arc::new(graph);
     let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
     let prepared_tables = || demand::prepared_tables(graph.clone());
     // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
@@ -179,6 +184,7 @@ impl Summary {
         };
         Self {
             unread_columns: graph.inputs.iter().zip(baton_optimizer::readable_columns(graph)).map(unread).collect(),
+            ranges: graph.inputs.iter().map(|input| input.ranges.clone()).collect(),
             name: graph.name.clone(),
             iterations: graph.iterations,
             rows: rows.fold(0, u64::saturating_add),

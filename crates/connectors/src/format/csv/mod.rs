@@ -36,7 +36,14 @@ impl Format for Csv {
 
     fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey> {
         let (schema, rows) = survey::survey(opener, files)?;
-        Ok(Survey { schema, rows, variety: Vec::new(), sorted_columns: Vec::new(), fingerprints: None })
+        Ok(Survey {
+            schema,
+            rows,
+            variety: Vec::new(),
+            ranges: Vec::new(),
+            sorted_columns: Vec::new(),
+            fingerprints: None,
+        })
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

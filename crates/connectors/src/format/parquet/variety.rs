@@ -1,5 +1,5 @@
-//! Guesses from a footer how many different values each column has, and which columns are sorted. Only the choice of
-//! plan depends on it.
+//! Guesses from a footer how many different values each column has, where they lie, and which columns are sorted. Only
+//! the choice of plan depends on it.
 
 use std::cmp::Ordering;
 
@@ -13,6 +13,10 @@ use crate::{File, format::Opener, source::Survey};
 
 /// So many leading bits of a column's span are told.
 const SPAN_BITS: u32 = 4;
+/// A range is told in steps of which the column's span has at least so many, and fewer than twice as many.
+const RANGE_STEPS: i128 = 64;
+/// But a step is never finer than this, so that no range shows an exact value.
+const LEAST_RANGE_STEP: i128 = 4;
 /// About what an entry of a compressed dictionary takes.
 const ENTRY_BYTES: i64 = 4;
 /// A writer gives up on a dictionary when it grows large, so a large one says nothing.
@@ -35,6 +39,7 @@ pub(super) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> S
     let columns: Vec<_> = survey.schema.fields().iter().map(|field| chunks_of(field.name())).collect();
     Survey {
         variety: columns.iter().map(variety).collect(),
+        ranges: columns.iter().map(|chunks| whole_range(chunks).map(rounded_outwards)).collect(),
         sorted_columns: (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect(),
         ..survey
     }
@@ -49,6 +54,20 @@ fn range(chunk: &&ColumnChunkMetaData) -> Option<(i64, i64)> {
     }
 }
 
+fn whole_range(chunks: &[&ColumnChunkMetaData]) -> Option<(i64, i64)> {
+    chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+}
+
+/// A number below the least, and one above the greatest. The second follows from the first and the span. If it were
+/// rounded by itself, then the two could show where a column lies whose exact span is known.
+fn rounded_outwards((least, greatest): (i64, i64)) -> (i64, i64) {
+    let span = i128::from(greatest) - i128::from(least) + 1;
+    let step = 1 << (span / RANGE_STEPS).max(LEAST_RANGE_STEP).ilog2();
+    let below = (i128::from(least) - 1).div_euclid(step) * step;
+    let above = below + ((span - 1) / step + 2) * step;
+    (below.try_into().unwrap_or(i64::MIN), above.try_into().unwrap_or(i64::MAX))
+}
+
 /// Whether there are several chunks, and their ranges at most touch. The order of the files does not matter.
 fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
     let Some(mut ranges) = chunks.iter().map(range).collect::<Option<Vec<_>>>() else { return false };
@@ -59,7 +78,7 @@ fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
 /// About how many integers lie between the least and the greatest. The exact number would be the greatest value of a
 /// column that starts at 1, so it is told only if it is that of the `rows`.
 fn span(chunks: &[&ColumnChunkMetaData], rows: u64) -> Option<u64> {
-    let (least, greatest) = chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+    let (least, greatest) = whole_range(chunks)?;
     let span = greatest.abs_diff(least).saturating_add(1);
     Some(match span.cmp(&rows) {
         // Downwards, so that a foreign key does not seem to have more values than the table that it refers to.
@@ -75,4 +94,17 @@ fn entries(chunk: &ColumnChunkMetaData) -> Option<u64> {
     let bytes = chunk.data_page_offset().checked_sub(chunk.dictionary_page_offset()?)?;
     let counted = chunk.statistics().and_then(Statistics::distinct_count_opt);
     (1..MOST_DICTIONARY_BYTES).contains(&bytes).then(|| counted.unwrap_or((bytes / ENTRY_BYTES) as u64))
+}
+
+#[test]
+fn a_range_is_the_same_for_several_columns_of_one_span_and_holds_their_values() {
+    for span in [1, 2, 5, 20, 255, 256, 1000, 2_000_000] {
+        for least in -20..20 {
+            let range_from = |least: i64| rounded_outwards((least, least + span - 1));
+            let (below, above) = range_from(least);
+            assert!(below < least && least + span - 1 < above && above - below <= span + 8.max(span / 32));
+            assert!((below + 1..=below + 4).all(|other| range_from(other) == (below, above)));
+        }
+    }
+    assert_eq!(rounded_outwards((i64::MIN, i64::MAX)), (i64::MIN, i64::MAX));
 }

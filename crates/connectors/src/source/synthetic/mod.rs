@@ -63,6 +63,7 @@ impl Source for Synthetic {
             schema: contents.table.schema(),
             rows: contents.rows(&self.0),
             variety: Vec::new(),
+            ranges: Vec::new(),
             sorted_columns: vec![0],
             fingerprints: None,
         })
