@@ -9,10 +9,10 @@ sort keys, set operations, the names of output columns, and messages. They found
 
 **At random.** 1,476 new workflows of 20 queries came from `tests/generator/names.py` as it was. It skipped no query, but two
 in five had no rows. It then got windows, `QUALIFY`, `DISTINCT ON`, `ROLLUP`, semi and anti joins, left lateral joins, `t.* EXCLUDE`,
-column lists in aliases, items without an alias, computed sort keys, `NOT IN` and `ANY`. Of that kind 1,500 workflows ran, in which
-a third of the queries had no rows. DuckDB could not run 1 of the queries. 5 answers differed from DuckDB's, and agreed once its
-optimizer was switched off. None showed a bug of names. That is short of the 20,000 workflows that were asked for, and all their
-columns were `BIGINT`.
+column lists in aliases, items without an alias, computed sort keys, `NOT IN` and `ANY`. Of that kind 3,163 workflows ran, in which
+a third of the queries had no rows. DuckDB could not run 1 of the queries. Five answers differed from DuckDB's, and agreed once its
+optimizer was switched off. None showed a bug of names. That is short of the 20,000 workflows that were asked for. In 718 of them the
+tables had three different types of numbers. The generator itself has only `BIGINT`, and no structs.
 
 **Refusals that stay.** These queries used to run.
 
@@ -20,5 +20,5 @@ columns were `BIGINT`.
 - A rule set that a `WITH` hides. A rule set has always been a state table.
 - A rule in the `ORDER BY` of a `SELECT DISTINCT` that is not selected. Its predicates may name columns that a distinct row lacks.
 
-**Left as it is.** The parser refuses `x = ANY ((SELECT ...) UNION (SELECT ...))`, as it always has. A subquery with too many
+**Left as it is.** The parser refuses `x = ANY ((SELECT ...) UNION (SELECT ...))`, as it always has, which cost ten random queries. A subquery with too many
 columns is now reported at the start of its step's query, and no longer at its select list.
