@@ -149,6 +149,14 @@ def test_an_admin_whose_clock_is_slow_revokes_the_newest_token_too(secured, cach
     assert secured.request("GET", "/v1/runs", secured.token("sly")).status == 200
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-api-a-token-from-a-fast-clock-is-not-revoked")
+def test_a_token_that_was_made_by_a_fast_clock_is_revoked_too(secured, cache):
+    env = os.environ | on_host(cache, "laptop", 3600)
+    token = baton("token", "early", "--dir", secured.authority, env=env).stdout.strip()
+    secured.analyst("root", "--admin").command("revoke", "early")
+    assert secured.request("DELETE", "/v1/runs/x", token).status == 401
+
+
 def test_a_follower_is_cut_off_when_its_token_is_revoked(secured, folder):
     eve = secured.analyst("eve")
     run = FedRun(secured, folder)

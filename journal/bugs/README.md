@@ -2,9 +2,9 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 164, 120 are fixed, 44 are open.
+Of these 194, 145 are fixed, 49 are open.
 
-Independent checks tried to break the fixes: [security](attempts-security.md).
+Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
 
 ## Lost data
 
@@ -120,7 +120,7 @@ Independent checks tried to break the fixes: [security](attempts-security.md).
 | C10 | [Memory is not counted for `max` of a shared text in many groups](C10-max-of-a-shared-text-in-many-groups-fills-a-worker.md) | **open** |
 | C11 | [Memory is not counted for a compiled rule set](C11-a-compiled-rule-set-is-not-claimed.md) | **open** |
 | C12 | [Memory is not counted for the query in `until`, which has no limit of time either](C12-until-runs-with-no-limit-on-memory-or-time.md) | **open** |
-| C13 | [Memory is not counted for a state table with a repeated text](C13-a-state-table-with-a-repeated-text-fills-a-worker.md) | **open** |
+| C13 | [Memory is not counted for a state table with a repeated text](C13-a-state-table-with-a-repeated-text-fills-a-worker.md) | fixed |
 | C14 | [Memory is not counted for the argument of a window](C14-a-windows-argument-is-evaluated-for-the-whole-partition.md) | **open** |
 | C15 | [Memory is not counted for a join with a wide table of numbers](C15-a-join-with-a-wide-table-of-numbers-fills-a-worker.md) | **open** |
 | C16 | [Memory is not counted for nested `unnest` steps](C16-nested-unnests-hold-their-lists-unclaimed.md) | **open** |
@@ -190,22 +190,52 @@ Independent checks tried to break the fixes: [security](attempts-security.md).
 
 | | what happened | state |
 | --- | --- | --- |
+| api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | **open** |
 | api | [Any change whose path ended in `/forget` did without a fresh list of revocations](N-api-any-path-ending-in-forget.md) | fixed |
 | api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
+| catalog | [A backup from when the cluster had one machine is believed without the machines that joined it](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
+| catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | **open** |
+| catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
+| catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
+| catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
+| catalog | [A stray record of a forgotten term took a finished run back to version 2](N-catalog-a-stray-record-of-a-forgotten-term.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
 | catalog | [A web page can write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | **open** |
+| client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
+| client | [A follower believed a worker of another cluster](N-client-believes-another-cluster.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
+| delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
 | drain | [`drain` could leave one machine, or count on a damaged copy](N-drain-leaves-one-machine.md) | fixed |
+| errors | [An equality in a later `ON` became a key of an earlier join](N-errors-key-from-a-later-on.md) | fixed |
+| functions | [9999-12-31 still failed a run in subqueries and lists](N-functions-far-dates-in-subqueries-and-lists.md) | fixed |
+| functions | [Three more overflows gave a made-up value, and zeros ordered lists](N-functions-more-made-up-values.md) | fixed |
+| functions | [The fix of W37 cut the nanoseconds of a constant time, and refused `TIMESTAMP(9)` in `VALUES`](N-functions-nanoseconds-cut-or-refused.md) | fixed |
+| functions | [`array_position` of a struct passed `check`, and could never run](N-functions-search-for-a-struct.md) | fixed |
+| functions | [Timestamps in lists, and `AT TIME ZONE`, did not go by the clock](N-functions-zones-in-lists.md) | fixed |
+| host | [A folder's fsync could count while another thread held its error](N-host-a-folders-error-is-overtaken.md) | fixed |
 | http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
+| inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | **open** |
+| inputs | [Machines that share a second, lagging store can outvote the others](N-inputs-a-second-shared-store.md) | **open** |
+| inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
+| inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | **open** |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
+| inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
+| inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
 | inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
-| optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | **open** |
+| inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
+| optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | fixed |
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
+| sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
+| sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
+| sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |
+| sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
+| status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
+| why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |

@@ -249,3 +249,50 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_pa
 
         if (status := wait_for("an answer", answer).stdout) and json.loads(status)["phase"] != "cancelled":
             raise OrderUndone(status)
+
+
+class VersionsLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=VersionsLost, reason="a known issue: N-catalog-a-late-cancel-drops-saved-versions")
+def test_a_witness_that_returns_with_a_cancel_brings_back_the_saved_versions_too(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        back_up_running([*fleet.members, first])
+        second.start()
+        run.advance(2)
+        fleet.command("cancel", run.id)
+        kill(fleet.nodes)
+        for node in [*fleet.members, first]:
+            node.restore()
+        start([*fleet.members, first])
+        wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
+        second.start()
+        wait_for("the cancel", lambda: fleet.status(run.id)["phase"] == "cancelled")
+        if (status := fleet.status(run.id))["saved_version"] != 2:
+            raise VersionsLost(status)
+
+
+class StillWaiting(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=StillWaiting, reason="a known issue: N-catalog-a-power-cut-waits-for-a-dead-machine")
+def test_runs_go_on_after_a_power_cut_from_which_one_machine_does_not_return(tmp_path):
+    with Fleet(tmp_path, 4, members=1) as fleet:
+        dead, *others = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        kill(fleet.nodes)
+        start([*fleet.members, *others])
+        deadline = time.time() + LATE_S
+
+        def answer():
+            answer = ask(fleet, others, "status", run.id)
+            return (answer.returncode == 0 or (time.time() > deadline and dead.name in answer.stderr)) and answer
+
+        if (last := wait_for("an answer", answer)).returncode != 0:
+            raise StillWaiting(last.stderr)
+        run.finish()

@@ -249,7 +249,11 @@ def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answ
     shutil.rmtree(data)
 
 
-def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(tmp_path):
+CACHED_DIGESTS = pytest.mark.xfail(raises=AssertionError, strict=False, reason="N-inputs-cached-digests-miss-a-write")
+
+
+@pytest.mark.parametrize("settings", [{}, pytest.param({"BATON_CACHE_DIGESTS": "true"}, marks=CACHED_DIGESTS)])
+def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(settings, tmp_path):
     """Only the first write to a mapped page moves the file's times."""
     workflow, file, rows = tmp_path / "workflow.yaml", tmp_path / "data/amounts.parquet", 9_000_000
     workflow.write_text(
@@ -258,7 +262,11 @@ def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(tmp_pat
     )
     file.parent.mkdir()
     pq.write_table(pa.table({"amount": pa.arange(0, rows)}), file, compression="none", use_dictionary=False)
-    with Fleet(tmp_path, 2, members=1) as fleet, file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapped:
+    with (
+        Fleet(tmp_path, 2, members=1, **settings) as fleet,
+        file.open("r+b") as opened,
+        mmap.mmap(opened.fileno(), 0) as mapped,
+    ):
         at = mapped.find((777).to_bytes(8, "little"))
         for more in (0, 1):
             mapped[at : at + 8] = (777 + more).to_bytes(8, "little")

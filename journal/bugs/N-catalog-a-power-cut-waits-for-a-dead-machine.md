@@ -1,0 +1,16 @@
+# N: After a power cut, one dead machine holds up every run until it is forgotten
+
+**State:** open. **Against:** P24, P43.
+
+**How it showed.** Every node was killed. The catalog and four machines of five came back, and nothing was saved for the 60 s
+that were watched. The reason named the fifth machine, and after `baton forget` the run went on. The promises ask only for two
+machines and a quorum, and for no operator.
+
+**Cause.** It is the price of the fix of [L11](L11-an-old-disk-vouches-for-an-old-catalog.md). A power cut cannot be told from a
+backup that was restored, and only the absent machine would know.
+
+**Fix.** None. The fix of L11 stays, as a wait that gives its reason is less bad than an order that is undone.
+[The design](../evidence-for-the-catalog.md#what-cannot-be-had) says why both cannot be had while two machines acknowledge a change.
+
+**Test.** `tests/faults/test_forgetful_catalog.py::test_runs_go_on_after_a_power_cut_from_which_one_machine_does_not_return`,
+which is expected to fail.
