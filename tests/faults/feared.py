@@ -159,7 +159,7 @@ def kill_with_markers_in_flight(folder, phase, kill_coordinator, cache, *, worke
             run.feed(run.last)
 
             def in_flight():
-                sent = trace.events(fleet.workers, run.id, "marker_sent")
+                sent = trace.events(fleet.workers, run.id, "marker_sent", mentioning=f'"to":"{frozen.name}"')
                 return sum(event["time"] > frozen_at and event["to"] == frozen.name for event in sent)
 
             wait_for("200 markers to be in flight", lambda: in_flight() >= 200, timeout=20)
