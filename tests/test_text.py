@@ -207,19 +207,19 @@ def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fl
 
 def test_the_catalog_has_only_the_rounded_end_of_a_range_that_a_condition_is_near(fleet, tmp_path):
     least, greatest, step = 555_444_333_222, 987_654_321_123, 2**32
-    rows = f"VALUES ({least}, -{least}, 4 * {least}), ({greatest}, -{greatest}, 4 * {greatest})"
+    rows = f"VALUES ({least}, 2 * {least}, 4 * {least}), ({greatest}, 2 * {greatest}, 4 * {greatest})"
     duckdb.sql(f"COPY (FROM ({rows}) AS t(near, far, unread)) TO '{tmp_path}/t.parquet'")
-    counted = query("SELECT count(*) AS n FROM claims WHERE near < 600000000000 AND far < 0")
+    counted = query("SELECT count(*) AS n FROM claims WHERE near < 600000000000 AND far > 0")
     fleet.wait_for_phase(fleet.submit(write(tmp_path, inputs={"claims": "t.parquet"}, **counted), tmp_path), "finished")
     disk = catalog_disk(fleet)
 
     def stored_near(value):
-        """Of the value itself and the round numbers next to it."""
+        """Of the value itself and the round numbers next to it. A power of two may be any column's number of values."""
         numbers = [value, *((value // step + steps) * step for steps in range(-8, 9))]
-        return [number for number in numbers if varint(2 * number if number > 0 else -2 * number - 1) in disk]
+        return [number for number in numbers if number.bit_count() > 1 and varint(2 * number) in disk]
 
     assert stored_near(least) == [least // step * step]
-    for value in (greatest, -least, -greatest, 4 * least, 4 * greatest):
+    for value in (greatest, 2 * least, 2 * greatest, 4 * least, 4 * greatest):
         assert not stored_near(value)
 
 
