@@ -108,10 +108,11 @@ impl KeptRecords {
         }
     }
 
-    /// Whether the disk has an older record than this. While that is being written to, it is taken not to.
+    /// Whether either file may have an older record than this. While that is being written to, it is taken not to.
     pub fn has_older(&self, record: &RunRecord) -> bool {
         let Some(lock) = self.files.lock().get(&record.run.id).cloned() else { return false };
-        lock.try_lock().is_ok_and(|kept| kept.record.is_some() && is_news(kept.record.as_ref(), record))
+        lock.try_lock()
+            .is_ok_and(|kept| kept.record.is_some() && (!kept.is_in_both || is_news(kept.record.as_ref(), record)))
     }
 
     /// The ids that it has a record of, or is writing one of.

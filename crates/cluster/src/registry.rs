@@ -282,7 +282,8 @@ impl Registry {
         record
     }
 
-    /// A witness that was away for a delete still has the live run on its disk. These are all the tombstones, as just listed.
+    /// A witness still has the live run in one of its two files, or in both if it was away for the delete. These are all the
+    /// tombstones, as just listed.
     pub fn note_deletes(&self, tombstones: &[RunRecord]) {
         let missed = Vec::from_iter(tombstones.iter().filter(|record| self.witness.keeps_older(record)).cloned());
         let witness = self.witness.clone();

@@ -284,7 +284,7 @@ impl Witness {
         self.kept.scrub(position).await;
     }
 
-    /// Whether this worker's disk has missed a change that `record` shows.
+    /// Whether a file on this worker's disk may lack a change that `record` shows.
     pub fn keeps_older(&self, record: &RunRecord) -> bool {
         self.kept.has_older(record)
     }
