@@ -13,7 +13,9 @@ five new histories at it.
 
 By reading, it found that a retired worker vouched as a witness before it had enrolled again. It no longer does.
 
-It swept 1,500 new seeds of ten stories before these fixes, and none failed.
+It swept 1,500 new seeds of ten stories before these fixes, and none failed. After them it swept 200 new seeds of `failing_catalog`
+and 600 new random ones. One failed, for [a reason outside the rule](N-orders-a-repeated-order-gives-a-bare-summary.md). One changed
+check had become less strict, and had hidden [a leftover record](N-catalog-a-deleted-runs-record-stays-in-one-file.md).
 
 H8, and H14 under new names, end with `baton forget`. There the worker that cannot read or write its disk may be the only one that
 knows better, or may later recover the catalog without the others, so waiting is the only safe thing. The same holds for the tests

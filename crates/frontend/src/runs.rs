@@ -149,7 +149,7 @@ impl Worker {
             self.parts.coordinator.readings.archive(id);
         }
         self.parts.registry.confirm(&record).await.map_err(unavailable)?;
-        Ok(record.status())
+        Ok(run_errors::status_with_data(&self.parts.store, &record).await)
     }
 
     /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that a database lacks.

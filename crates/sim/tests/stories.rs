@@ -70,6 +70,11 @@ fn a_term_that_was_used_is_not_forgotten() {
 }
 
 #[test]
+fn a_repeated_order_tells_of_an_error_as_a_status_does() {
+    check("repeated_order", 10, ("orders that were repeated after the run had failed", 3));
+}
+
+#[test]
 fn a_merge_undoes_no_order() {
     check("forgotten_witness", 20, ("orders that came back with a forgotten witness", 20));
 }

@@ -28,6 +28,7 @@ mod lone_submission;
 mod long_dead;
 mod old_records;
 mod old_witness;
+mod repeated_order;
 mod replaced_witnesses;
 mod restarted_gateway;
 mod restored_backup;
@@ -98,6 +99,7 @@ const STORIES: &[(&str, Story)] = &[
     ("forgotten_witness", |cluster, seed| forgotten_witness::story(cluster, seed).boxed()),
     ("leaving_witness", |cluster, seed| leaving_witness::story(cluster, seed).boxed()),
     ("forgotten_term", |cluster, seed| forgotten_term::story(cluster, seed).boxed()),
+    ("repeated_order", |cluster, seed| repeated_order::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
