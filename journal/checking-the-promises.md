@@ -5,6 +5,42 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
+## Commit e7b72ee, after most of the fixes
+
+Each scene had 150 s of faults, on a host that other work loaded heavily. None was run twice. No record showed lost data or a
+wrong answer.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 271101 | 11 | 48 | 9,986 | no breach |
+| `tiny`, with the faults below | 271707 | 6 | 58 | 11,734 | no breach |
+| `fetching` | 271303 | 12 | 69 | 12,224 | no breach |
+| `secured` | 271404 | 11 | 61 | 9,571 | P44, by [H4](bugs/H4-a-run-whose-disks-stall-never-says-why.md): `running` for 21 s while all disks but one stalled |
+| `wide` | 271505 | 10 | 31 | 10,015 | P45, by [O1](bugs/O1-waiting-runs-give-false-reasons-in-an-outage.md): a run blamed the queue while every machine was cut off |
+
+In place of its usual faults, `tiny` had those behind known bugs:
+
+- the catalog and one machine came back old, and another time empty, while a second machine was away;
+- a machine came back empty under a new name, at its old address;
+- bits were flipped in a running member's file, and then the members restarted in turn;
+- a machine died, and then the whole catalog restarted;
+- a machine's fsyncs failed.
+
+The seventeen staged histories, with the seed 271606, showed no breach. Nor did P40, P69, P78, P89 and P97 to P99, which were
+tried one by one. In every scene each machine came back, so none met the new wait for a dead one.
+
+Of the 109 scripts that had first shown the bugs that count as fixed, 107 passed. That of C13 showed its bug, whose fix is later
+than this commit. That of [W36](bugs/W36-setting-decides-whether-a-run-fails.md) cannot reach its situation, as the switch is gone.
+
+What the fixes say that they assume was then held against the promises in their strong form. That gave four more bugs:
+
+- [a witness that returns with a cancel does not bring back the saved versions](bugs/N-catalog-a-late-cancel-drops-saved-versions.md);
+- [`BATON_CACHE_DIGESTS` can change an answer](bugs/N-inputs-cached-digests-miss-a-write.md);
+- [a token from a fast clock is not revoked](bugs/N-api-a-token-from-a-fast-clock-is-not-revoked.md);
+- [after a power cut, runs wait for a dead machine](bugs/N-catalog-a-power-cut-waits-for-a-dead-machine.md).
+
+No later commit was checked in this way, and S3 was not part of any scene.
+
 ## Commit ae3bbdf, with new seeds
 
 Each scene had 120 s of faults, on a host that other work loaded heavily. None showed a breach.

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 194, 145 are fixed, 49 are open.
+Of these 197, 148 are fixed, 49 are open.
 
 Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
 
@@ -195,6 +195,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
 | catalog | [A backup from when the cluster had one machine is believed without the machines that joined it](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
+| catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | **open** |
@@ -232,10 +233,12 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
 | optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | fixed |
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
+| orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
 | sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
+| tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
 | why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |
