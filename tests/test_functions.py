@@ -31,6 +31,8 @@ POLICY = {
     "filed_ns": pa.array([1709251200_000000001], pa.timestamp("ns")),
     "filed_text": ["2024-03-01T00:00:00.000000001"],
     "ends": [ENDS.date()],
+    "time_ns": pa.array([1], pa.time64("ns")),
+    "time_us": pa.array([1], pa.time64("us")),
     "ends_at": [ENDS],
     "ends_in_zone": pa.array([ENDS], pa.timestamp("us", NEW_YORK)),
     "ends_text": ["9999-12-31"],
@@ -79,6 +81,8 @@ def test_an_open_ended_date_works_in_subqueries_and_lists(cluster, tmp_path):
 def test_nanoseconds_are_kept_wherever_they_are(cluster, tmp_path):
     conditions = [
         "DATE '2024-03-01' + TIME '00:00:00.000000001' = filed_ns AND ends + TIME '12:00:00' > ends_at",
+        "CAST(filed AS DATE) + time_ns = filed_ns AND time_ns + DATE '2024-03-01' = filed_ns",
+        "CAST(filed AS DATE) + CAST(filed_ns AS TIME) = filed_ns AND ends + time_us > ends_at",
         "[filed_text] = [filed_ns] AND CAST([filed_text] AS TIMESTAMP(9)[])[1] = filed_ns",
         "(SELECT max(x) FROM (VALUES (TIMESTAMP(9) '2024-03-01 00:00:00.000000001'), (NULL)) v(x)) = filed_ns",
     ]
@@ -170,6 +174,27 @@ def test_extreme_arguments_give_the_true_value(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, NUMBERS, [*conditions, "(three - 4) << 63 < 0"])
 
 
+def test_rounding_keeps_every_digit_of_an_integer(cluster, tmp_path):
+    columns = {"id": [2**53 + 1], "least": [-(2**63)], "most": pa.array([2**64 - 1], pa.uint64()), "two": [2]}
+    calls = ["floor({})", "ceil({})", "round({})", "trunc({})", "trunc({}, two)", "round({}, 2)"]
+    values = [*columns, "9007199254740993"]
+    conditions = [f"CAST({call.format(it)} AS VARCHAR) = CAST({it} AS VARCHAR)" for call in calls for it in values]
+    conditions += ["trunc(id, -1) = id - 3 AND trunc(least, -two) = least + 8 AND trunc(most, least) = 0"]
+    conditions += ["trunc(id, NULL) IS NULL AND floor(NULL) IS NULL AND floor(two / 0.8) / 4 = 0.5"]
+    assert_all_true(cluster, tmp_path, columns, conditions)
+
+
+def test_a_float_is_infinite_only_if_its_number_was(cluster, tmp_path):
+    conditions = [
+        "TRY_CAST(x * 1e300 AS FLOAT) IS NULL AND TRY_CAST(-1e300 AS FLOAT) IS NULL",
+        "TRY_CAST('1e39' AS FLOAT) IS NULL AND TRY_CAST([x, x * 1e300] AS FLOAT[])[2] IS NULL",
+        "CAST(x * 1e308 AS FLOAT) > 1e308 AND CAST('-Infinity' AS FLOAT) < -1e308 AND isnan(CAST(nan AS FLOAT))",
+        "CAST(3.4028235e38 AS FLOAT) < 1e39 AND CASE WHEN x < 0 THEN CAST(1e300 AS FLOAT) END IS NULL",
+        "(SELECT count(f) FROM (SELECT x, CAST(x * 1e300 AS FLOAT) AS f FROM t) WHERE x < 0) = 0",
+    ]
+    assert_all_true(cluster, tmp_path, NUMBERS, conditions)
+
+
 @pytest.mark.parametrize(
     "expression",
     [
@@ -182,9 +207,23 @@ def test_extreme_arguments_give_the_true_value(cluster, tmp_path):
         "date_part('year', to_timestamp_seconds(far))",
         "round(three << 61, -19)",
         "CAST(far AS TIME)",
+        "CAST([far] AS TIME[])",
+        "CAST(99999999999999 AS TIME[])",
+        "CAST(1e300 AS FLOAT)",
+        "CAST(x * 1e300 AS FLOAT)",
+        "CAST({a: ['1e300']} AS STRUCT<a FLOAT[]>)",
         "to_char(arrow_cast(three << 61, 'Duration(s)'), '%H')",
     ],
 )
 def test_an_overflow_is_an_error(expression, cluster, tmp_path):
     pq.write_table(pa.table(NUMBERS), tmp_path / "t.parquet")
     assert "overflows" in refusal(cluster, tmp_path, **copy_of("t.parquet", f"SELECT {expression} AS v FROM t"))
+
+
+def test_a_null_safe_equality_in_a_later_on_is_no_key(cluster, tmp_path):
+    pairs = "t a CROSS JOIN t b JOIN t c ON (10 / a.x IS NOT DISTINCT FROM b.x)"
+    conditions = [
+        f"(SELECT count(*) FROM {pairs} AND c.x = b.x + 100) = 0",
+        f"(SELECT count(*) FROM {pairs} AND c.x = b.x AND a.x > 0) = 2",
+    ]
+    assert_all_true(cluster, tmp_path, {"x": [0, 2, 5]}, conditions)

@@ -7,7 +7,8 @@ was `<invalid>`. `map` took `-0.0` and `0.0` for two keys, and `greatest` and `a
 
 **Cause.** Missing checks in DataFusion and Arrow, and their comparison of bits.
 
-**Fix.** The first three are errors (`columns/src/plain/overflow.rs`). The others see only `0.0` (`lists.rs`).
+**Fix.** The first three are errors (`columns/src/plain/overflow.rs`). The others see only `0.0` (`lists.rs`). The cast to
+`TIME` is also checked inside lists and structs, which was missed at first.
 
 **Test.** `tests/test_functions.py::test_an_overflow_is_an_error` and `test_the_sign_of_a_zero_orders_no_lists_and_makes_no_key`.
 

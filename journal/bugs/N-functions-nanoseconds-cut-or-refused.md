@@ -1,4 +1,4 @@
-# N-functions: The fix of W37 cut the nanoseconds of a constant time, and refused `TIMESTAMP(9)` in `VALUES`
+# N-functions: The fix of W37 cut the nanoseconds of a time, and refused `TIMESTAMP(9)` in `VALUES`
 
 **State:** fixed. **Against:** P5.
 
@@ -8,12 +8,12 @@ for "inconsistent metadata". Both had worked before.
 **Cause.** The date went to microseconds, and the time followed it. The mark of a written unit is metadata, which DataFusion wants to be
 equal in all rows.
 
-**Fix.** The sum stays in nanoseconds if the constant has them. A cast to `TIMESTAMP(9)` is wrapped, so that its mark goes no further.
+**Fix.** The sum stays in nanoseconds if the time is in that unit, but for a constant that has none. A cast to `TIMESTAMP(9)` is wrapped, so that its mark goes no further.
 
 **Test.** `tests/test_functions.py::test_nanoseconds_are_kept_wherever_they_are`.
 
-**Cost.** A date plus a column of times is in microseconds, as any date that meets a timestamp is, so finer digits are cut off.
-docs/workflows.md says so.
+**Cost.** 9999-12-31 plus a column of times in nanoseconds is an overflow, as it was before W37's fix. A cast to `TIME` has that
+unit, unless it is of a constant with at most six decimals. So the sweep of functions, in which a constant must do what a column
+does, now names the unit of its times. It has also gained a time with nanoseconds.
 
-**Attempts that failed.** Keeping that sum in nanoseconds too made 9999-12-31 plus any `TIME` column an overflow again, since
-`TIME` is in nanoseconds. The sweep of functions showed that.
+**Attempts that failed.** At first only a constant kept its nanoseconds, and a column was still cut without a word.

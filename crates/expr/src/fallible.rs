@@ -126,6 +126,7 @@ fn gives_null_for_misfits(from: &DataType, to: &DataType) -> bool {
 fn always_fits(from: &DataType, to: &DataType) -> bool {
     let is_plain = from.is_integer() || from.is_floating() || *from == DataType::Boolean;
     match to {
+        DataType::Float32 if matches!(from, DataType::Float64 | DataType::Decimal256(..)) => false,
         DataType::Float32 | DataType::Float64 if from.is_numeric() => true,
         DataType::Float64 | DataType::Utf8 => is_plain,
         _ if to.is_signed_integer() && from.is_integer() => from.primitive_width() < to.primitive_width(),

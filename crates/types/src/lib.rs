@@ -8,6 +8,7 @@
 mod decimals;
 mod file;
 mod mapping;
+mod narrow_floats;
 mod nested;
 mod temporal;
 mod text;
@@ -18,6 +19,7 @@ mod zoned;
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan};
+pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
 pub use text::{Style, cast_to_text, formatter};
 pub use truncate::truncate;

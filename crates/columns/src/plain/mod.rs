@@ -28,6 +28,7 @@ use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
 use baton_types::{
     add_intervals, cast_to_text, correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, is_zoned_sum,
+    may_overflow_a_float, to_narrow_floats,
 };
 pub(crate) use cheap::is_short_search;
 pub(crate) use control::{choose, logic, rows_equal_to};
@@ -136,6 +137,11 @@ impl Call<'_> {
                 if is_float_to_decimal(&arguments[0].data_type(), self.data_type, is_try) =>
             {
                 return self.dispatch(vec![floats_to_decimals(&array()?, self.data_type, is_try)?.into()], rows);
+            }
+            Function::Cast | Function::TryCast
+                if may_overflow_a_float(&arguments[0].data_type(), self.data_type, is_try) =>
+            {
+                return self.dispatch(vec![to_narrow_floats(&array()?, self.data_type, is_try)?.into()], rows);
             }
             Function::Cast | Function::TryCast
                 if arguments[0].data_type().is_integer()

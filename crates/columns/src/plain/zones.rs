@@ -37,7 +37,7 @@ pub(super) fn by_the_clock(
 }
 
 /// The first step of a cast to a list, a struct or a map. Arrow would not go by the clock for the timestamps in those,
-/// so `cast` is given each leaf that has a zone or gets one.
+/// and would take any number for a time of day. So `cast` is given each leaf that has a zone, gets one, or becomes a time.
 pub(super) fn cast_leaves(
     values: &ArrayRef,
     to: &DataType,
@@ -46,7 +46,8 @@ pub(super) fn cast_leaves(
 ) -> Result<ArrayRef, EvalError> {
     let wanted = partly_cast(values.data_type(), to, is_try, |from, to| {
         let has_zone = |it| matches!(it, &DataType::Timestamp(_, Some(_)));
-        !from.is_null() && !from.is_nested() && !to.is_nested() && (has_zone(from) || has_zone(to))
+        let makes_a_time = from.is_integer() && matches!(to, DataType::Time32(_) | DataType::Time64(_));
+        !from.is_null() && !from.is_nested() && !to.is_nested() && (has_zone(from) || has_zone(to) || makes_a_time)
     });
     let cast_leaf = |leaf: &ArrayRef, to: &DataType| {
         let leaf = if let DataType::Timestamp(_, None) = to { times_on_the_clock(leaf)? } else { leaf.clone() };

@@ -7,7 +7,10 @@ use std::{
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
-use baton_types::{correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, unlisted_offsets};
+use baton_types::{
+    correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, may_overflow_a_float, to_narrow_floats,
+    unlisted_offsets,
+};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 use datafusion_functions::datetime::to_local_time;
@@ -111,7 +114,7 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
     // Arrow panics on a timestamp whose local time is beyond its calendar. As text, the engine has its own answer.
     // And it would take any number for a time of day.
     if let ExprKind::Literal(known) = &value.kind
-        && !(value.data_type.is_integer() && matches!(data_type, DataType::Time32(_) | DataType::Time64(_)))
+        && !(value.data_type.is_integer() && is_of_times(data_type))
         && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
         && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| cast_constant(known, data_type)))
         && (matches!(data_type, DataType::Timestamp(_, Some(_))) || !is_past_its_zones_list(known))
@@ -121,12 +124,23 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
     Expr { kind: ExprKind::Cast(Box::new(value)), data_type: data_type.clone() }
 }
 
+/// Whether it is a time of day, or a list of them.
+fn is_of_times(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item) => is_of_times(item.data_type()),
+        other => matches!(other, DataType::Time32(_) | DataType::Time64(_)),
+    }
+}
+
 /// Whether Arrow would read its clock with a wrong offset.
 fn is_past_its_zones_list(known: &ScalarValue) -> bool {
     known.to_array().is_ok_and(|array| matches!(unlisted_offsets(&array), Ok(Some(_))))
 }
 
 fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Result<ScalarValue> {
+    if may_overflow_a_float(&known.data_type(), to, false) {
+        return cast_constant(&ScalarValue::try_from_array(&to_narrow_floats(&known.to_array()?, to, false)?, 0)?, to);
+    }
     if !is_float_to_decimal(&known.data_type(), to, false) {
         let made = known.cast_to(to)?;
         if !is_past_its_zones_list(&made) {

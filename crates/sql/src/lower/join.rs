@@ -3,7 +3,7 @@
 use std::{rc::Rc, sync::Arc};
 
 use baton_plan::{Expr, ExprKind, JoinKind};
-use datafusion_expr::{self as df, JoinType, Operator};
+use datafusion_expr::{self as df, JoinType};
 
 use super::{Lowered, Lowering, Result, Scope, Site};
 use crate::{
@@ -67,11 +67,15 @@ impl Lowering<'_> {
 }
 
 /// An `ON` gives keys only to its own join. An equality between the `earlier` tables is written so that it is taken for
-/// none. The optimizer still makes a key of it where it cannot be an error.
+/// none. The optimizer still makes a key of an `=` where it cannot be an error.
 fn no_key_within(earlier: &Rel, conjunct: Expr) -> Expr {
     match &conjunct.kind {
-        ExprKind::Binary(Operator::Eq, a, b) if equates_columns(&conjunct) && earlier.covers(&conjunct) => {
-            not(test((**a).clone(), Operator::NotEq, (**b).clone()))
+        ExprKind::Binary(equal, a, b)
+            if equates_columns(&conjunct)
+                && earlier.covers(&conjunct)
+                && let Some(unequal) = equal.negate() =>
+        {
+            not(test((**a).clone(), unequal, (**b).clone()))
         }
         _ => conjunct,
     }

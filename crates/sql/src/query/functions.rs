@@ -15,6 +15,7 @@ use datafusion_expr::{
 
 use super::{
     names::{RuleCall, RuleColumn},
+    rounding::{ROUNDINGS, Rounding},
     series::Series,
 };
 
@@ -46,6 +47,9 @@ impl Registry {
         scalars.retain(|function| !["arrow_field", "arrow_metadata"].contains(&function.name()));
         for function in scalars.iter_mut().filter(|function| SERIES.contains(&function.name())) {
             *function = Arc::new(Series(function.clone()).into());
+        }
+        for function in scalars.iter_mut().filter(|function| ROUNDINGS.contains(&function.name())) {
+            *function = Arc::new(Rounding::new(function.clone()).into());
         }
         scalars.push(Arc::new(Mark(FIRST, Signature::variadic_any(Volatility::Immutable)).into()));
         let mut options = ConfigOptions::default();

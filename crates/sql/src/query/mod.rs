@@ -14,6 +14,7 @@ mod parse;
 mod parts;
 mod relations;
 mod rewrite;
+mod rounding;
 mod series;
 mod steady;
 mod survey;

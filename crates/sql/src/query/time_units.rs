@@ -117,14 +117,15 @@ fn in_microseconds(data_type: &DataType) -> DataType {
     coarser
 }
 
-/// Whether it is what coercion makes of a time of day that is added to a date, and that time is a constant with nanoseconds.
+/// Whether it is what coercion makes of a time of day that is added to a date, and that time may have nanoseconds.
 fn is_fine_time(value: &Expr) -> bool {
     let Expr::Cast(Cast { expr: count, field }) = value else { return false };
     let (Expr::Cast(Cast { expr: time, .. }), DataType::Duration(TimeUnit::Nanosecond)) = (&**count, field.data_type())
     else {
         return false;
     };
-    time.exists(|part| Ok(needs_nanoseconds(part))).unwrap_or(true)
+    let Expr::Cast(Cast { expr: text, .. }) = &**time else { return true };
+    !matches!(**text, Expr::Literal(ScalarValue::Utf8(_), _)) || needs_nanoseconds(text)
 }
 
 fn needs_nanoseconds(value: &Expr) -> bool {

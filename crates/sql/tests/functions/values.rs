@@ -42,7 +42,8 @@ const VALUES: [(&str, &str); 17] = [
     ("DATE", "'1970-01-01';'2024-02-29';'2024-03-31';'1969-12-31';'9999-12-31'"),
     ("TIMESTAMP", "'1970-01-01';'2024-02-29T23:59:59.5';'1969-12-31T12:00:00.25';'9999-12-31'"),
     ("TIMESTAMP(9)", "'1970-01-01';'2024-02-29T23:59:59.5';'1969-12-31T12:00:00.25';'2262-04-11T23:47:16.854775807'"),
-    ("TIME", "'00:00:00';'23:59:59.5'"),
+    // These name their unit, as `TIMESTAMP(9)` does. A bare text's digits decide the unit of its sum with a date.
+    ("TIME", "arrow_cast('00:00:00', 'Time64(ns)');arrow_cast('23:59:59.5', 'Time64(ns)');'00:00:00.000000001'"),
     ("INTERVAL", "'0 days';'1 month';'-400 days';'9000 hours'"),
     ("BIGINT[]", "[];[1];[3, 1, NULL, 1];[-1, 2, 7];[NULL]"),
     ("DOUBLE[]", "[];[0.0];[-0.0];[2.5, -0.0, 0.0, NULL];[CAST('NaN' AS DOUBLE), 1.0]"),

@@ -107,7 +107,7 @@ fn monotone(expr: &Expr, bounds: impl Fn(usize) -> Option<[Expr; 2]>) -> Option<
     match &expr.kind {
         ExprKind::Not(_) => Some(falling(bounds(0)?.map(|end| not(&end)))),
         _ if !expr.data_type.is_floating() => None,
-        ExprKind::Cast(value) if value.data_type.is_numeric() => rising(0),
+        ExprKind::Cast(value) if value.data_type.is_numeric() && expr.is_total() => rising(0),
         ExprKind::Binary(Plus | Minus | Multiply | Divide, _, right) if is_moderate(right) => rising(0),
         ExprKind::Binary(Plus | Multiply, left, _) if is_moderate(left) => rising(1),
         ExprKind::Binary(Minus, left, _) if is_moderate(left) => rising(1).map(falling),
