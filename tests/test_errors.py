@@ -108,8 +108,11 @@ def assert_saved_every_way(saved, iterations, workflow, data, clusters):
         assert (status["saved_version"] or 0) == saved, status
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-damaged-footer-is-believed")
-def test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed(cluster, tmp_path):
+UNKNOWN_WRITER = pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-damaged-footer-is-believed")
+
+
+@pytest.mark.parametrize("writer", [b"parquet-cpp", pytest.param(b"another-one", marks=UNKNOWN_WRITER)])
+def test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed(writer, cluster, tmp_path):
     workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/flags.parquet"
     workflow.write_text(
         "inputs: {t: flags.parquet}\nloop: {iterations: 1}\nsteps: {s: SELECT * FROM t}\nsinks: {s: {from: s}}\n"
@@ -118,6 +121,7 @@ def test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed(clus
     table = pa.table({"paid": [None if row % 5 == 1 else row % 3 == 0 for row in range(20)]})
     pq.write_table(table, file, data_page_version="1.0", write_page_checksum=True, store_schema=False)
     file.write_bytes(file.read_bytes().replace(b"\x25\x02\x18\x04paid", b"\x25\x00\x18\x04paid"))
+    file.write_bytes(file.read_bytes().replace(b"parquet-cpp", writer))
     said = cluster.run(workflow, file.parent, tmp_path / "out", check=False).output
     assert "is damaged" in said, said
 

@@ -8,9 +8,24 @@ or of lists then had other values, although the pages' checksums were right. Six
 **Cause.** Parquet has no checksum for a footer. The library then decodes the levels wrongly, and does not mind bytes
 that are left over in a page.
 
-**Why it is open.** [The check of a page's layout](N-inputs-wrong-length-of-levels.md) finds this in pages of version 2.
-In version 1 the levels are compressed with the values, which the library does out of its sight, and some writers pad
-their pages. A footer whose damage leaves a valid file, such as one with another scale, cannot be found by any reader.
+**Fix, for the usual writers.** `format/parquet/nesting.rs` takes apart the first page with values that is read of each
+column chunk. The file is damaged if that page does not fit the footer, and exactly fits one with a level more or less.
+In files of pyarrow, pandas, Polars and DuckDB, all 432 flips between optional and required are now refused.
 
-**Test.** `tests/test_errors.py::test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed`, which is
-expected to fail.
+**Why it is open.** Three kinds of damage are left.
+
+- The file is from a writer other than Arrow's, parquet-mr, DuckDB and Polars. The check was first written for all
+  writers, but a padded page can exactly fit another footer, so that a sound file would be refused. For example, with
+  eight bytes of padding, four of levels and their length, and two NULLs, a page of doubles has just the size that it
+  would have without NULLs.
+- The page has a delta encoding, or levels in the obsolete bit packing, whose lengths are not worked out. It is then
+  refused only if the library stumbles.
+- The damage leaves a valid file, such as one with another scale. No reader can find that.
+
+**Test.** `a_footer_that_is_wrong_about_what_may_be_null_gives_the_rows_or_an_error` in
+`crates/connectors/tests/inputs/parquet.rs`;
+`tests/test_errors.py::test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed`, which is expected to
+fail for an unknown writer.
+
+**Cost.** That page is decompressed twice, by each reader of a part of the chunk. Where a chunk has only one page, as is
+usual with DuckDB, that is all of its data. The time has not been measured.

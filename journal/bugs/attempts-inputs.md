@@ -16,3 +16,21 @@ W35, O8 and H23 to H25 got no new cases.
 W27 was judged from the code. While the catalog is silent, a version does read its batch before the digest is durable.
 But its rows reach a client only once the version is saved, with the digest of that batch. If the epoch ends first, they
 are dropped, and the run is where it would be had the version waited. So no client gets two answers for one version.
+
+## A second check
+
+It aimed at the fixes above, and at the rows that had got no new cases. It found no new bug in the code.
+
+| what was tried | cases | what it found |
+| --- | --- | --- |
+| sound files of pyarrow, pandas, Polars and DuckDB: 17 columns, nested and not, five patterns of NULLs, both versions of pages, six codecs, INT96, rare encodings | 300 | no refusal; the values of 13 were compared, and were right |
+| Apache's `parquet-testing` | 64 | six refusals, none by the checks of a page's layout or levels |
+| a field flipped between optional and required | 432 | all refused, since [the footer is checked](N-inputs-a-damaged-footer-is-believed.md) |
+| five of eleven machines on a second store | 1 | a wrong answer, [now fixed](N-inputs-a-second-shared-store.md) |
+| W26: a CSV file, as an input and as a batch, written through a mapping | 6 | nothing |
+| W35: three ways to break ties, with and without a damaged column, in both orders | 12 | nothing |
+| O8: an object deleted or overwritten, with versioning off, turned on or suspended | 3 | nothing |
+| H25: odd keys, at submission and in a later batch | 8 | nothing; the test's store could not list one of them |
+| H23 and H24: a removed folder, and a change after most machines were forgotten | 2 | both fail the run, which `docs/guarantees.md` did not say of the first |
+
+The fixes for CSV values and for tables with a log were only read.

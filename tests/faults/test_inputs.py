@@ -276,6 +276,19 @@ def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(setting
     file.unlink()
 
 
+def test_five_machines_that_share_a_partial_store_do_not_outvote_six_by_answering_first(tmp_path):
+    """The five need not read their files to agree. Each submission asks the others in another order."""
+    with mounted_fleet(tmp_path, 11) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        run.finish()
+        partial = bad_copy("partial", tmp_path)
+        for worker in fleet.workers[:5]:
+            mount(worker, partial)
+        for turn in range(16):
+            Client(fleet.workers[0].address, fleet.width).run(run.workflow, ROOT, tmp_path / f"again-{turn}")
+            oracle.compare(run.want, tmp_path / f"again-{turn}")
+
+
 SECOND_STORE = pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-second-shared-store")
 
 

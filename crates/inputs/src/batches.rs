@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Answer, Asking, DataRoot, InputScope, Question, digests,
-    pin::{FIRST_VOTERS, Listing, VOTE_TIMEOUT, digest_of, pin_batch, voters},
-    tally::shared_quorum,
+    pin::{Listing, VOTE_TIMEOUT, digest_of, pin_batch, voters},
+    tally::{first_voters, needed_voters},
 };
 
 /// Further machines are asked if the first have not answered in this time.
@@ -83,7 +83,7 @@ async fn pin_undisputed(
 /// The first answers, of as many `voters` as make a quorum with this worker. Those that seem to be down are left to the
 /// full vote.
 async fn quorum_of_answers(root: DataRoot<'_>, voters: &[&Member], question: Question) -> Option<Vec<Vec<Digest>>> {
-    let needed = shared_quorum(voters.len() + 1) - 1;
+    let needed = needed_voters(voters.len());
     let alive = voters.iter().filter(|voter| !root.inputs.fleet.is_suspect(voter));
     let ask = |(place, &voter): (usize, &&Member)| {
         let (question, voter) = (question.clone(), voter.clone());
@@ -94,7 +94,8 @@ async fn quorum_of_answers(root: DataRoot<'_>, voters: &[&Member], question: Que
             root.ask(&voter, question).await
         }
     };
-    let mut calls = FuturesUnordered::from_iter(Vec::from_iter(alive.take(FIRST_VOTERS).enumerate().map(ask)));
+    let mut calls =
+        FuturesUnordered::from_iter(Vec::from_iter(alive.take(first_voters(voters.len())).enumerate().map(ask)));
     let mut answers = Vec::new();
     while answers.len() < needed {
         (answers.len() + calls.len() >= needed).then_some(())?;

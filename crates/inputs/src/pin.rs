@@ -13,10 +13,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{Answer, DataRoot, Question, digests, tally::Tally};
+use crate::{
+    Answer, DataRoot, Question, digests,
+    tally::{Tally, first_voters},
+};
 
-/// So many machines are asked at once. On shared storage they settle it.
-pub(crate) const FIRST_VOTERS: usize = 8;
 /// So many are asked about a batch that this worker does not see yet.
 const FIRST_LOOKS: usize = 2;
 /// A machine whose last call has failed is taken to be down if it does not answer in this time.
@@ -191,7 +192,7 @@ async fn majority<'a>(
     }
     let (mut own_view, mut silent) = (None, 0);
     let is_early = |tally: &Tally<_, _>| tally.groups.is_empty() && *own == Ok(None);
-    let first = if is_early(&tally) { FIRST_LOOKS } else { FIRST_VOTERS };
+    let first = if is_early(&tally) { FIRST_LOOKS } else { first_voters(voters.len()) };
     let (first, mut more) = voters.split_at(voters.len().min(first));
     let mut votes = FuturesUnordered::from_iter(first.iter().map(ask));
     let mut awaited = voters.to_vec();

@@ -2,16 +2,21 @@
 //!
 //! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines, but
 //! for those that have said that they see nothing. One that is slow or down counts against it. On shared storage there
-//! is only one view to be had. So as long as all who answer see the very same files, fewer will do.
+//! is only one view to be had. So as long as all who answer see the very same files, those that are down are left out.
 
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
 
-/// So many machines that see the very same files are enough in a fleet of any size, if none that has answered differs.
-const SHARED_VOTES: usize = 5;
+/// So many machines are asked beside those that a majority needs, so that a slow one holds up nothing.
+const SPARE_VOTERS: usize = 4;
 
-/// How many of so many machines must see the very same files, for the others not to be waited for.
-pub(crate) fn shared_quorum(machines: usize) -> usize {
-    (machines / 2 + 1).min(SHARED_VOTES)
+/// How many of so many `others` must agree with this machine, for the rest not to be waited for.
+pub(crate) fn needed_voters(others: usize) -> usize {
+    others.div_ceil(2)
+}
+
+/// How many of so many `others` are asked at once. On shared storage they settle it.
+pub(crate) fn first_voters(others: usize) -> usize {
+    needed_voters(others) + SPARE_VOTERS
 }
 
 /// The votes so far, of voters of the type `T`.
@@ -45,11 +50,7 @@ impl<View: PartialEq, T> Tally<View, T> {
     pub fn is_decided(&self, others_are_down: bool) -> bool {
         let Some(((_, largest), others)) = self.groups.split_first() else { return false };
         let is_shared = others.is_empty() && largest.iter().all(|(_, listing)| *listing == largest[0].1);
-        let needed = match is_shared {
-            true if others_are_down => DURABLE_COPIES,
-            true => shared_quorum(self.machines),
-            false => self.machines / 2 + 1,
-        };
+        let needed = if is_shared && others_are_down { DURABLE_COPIES } else { self.machines / 2 + 1 };
         self.is_alone || largest.len() >= needed.max(DURABLE_COPIES)
     }
 }
@@ -82,6 +83,15 @@ mod tests {
     #[test]
     fn shared_storage_does_without_machines_that_are_down_but_not_without_slow_ones() {
         assert!(is_decided(5, "aa", true) && !is_decided(5, "aa", false) && !is_decided(5, "a", true));
-        assert!(is_decided(300, "aaaaa", false) && !is_decided(300, "aaaaab", false));
+        assert!(is_decided(300, "aaaaa", true) && !is_decided(300, "aaaaab", false));
+    }
+
+    #[test]
+    fn machines_that_share_a_second_store_do_not_win_by_answering_first() {
+        for machines in [2, 9, 10, 11, 300] {
+            let votes = "a".repeat(1 + needed_voters(machines - 1));
+            assert!(is_decided(machines, &votes, false) && 2 * votes.len() > machines);
+            assert!(!is_decided(machines, &"a".repeat(machines / 2), false), "half of {machines}");
+        }
     }
 }

@@ -297,3 +297,45 @@ fn nested_parts_without_a_type_take_that_of_other_files() {
     data.write("t/3.parquet", nested(Arc::new(Int32Array::from(vec![7])), nulls(1)));
     assert_fails(data.pin("t"), &["t/3.parquet", "`codes` is List(Int32), not List(Int64)"]);
 }
+
+#[test]
+fn a_footer_that_is_wrong_about_what_may_be_null_gives_the_rows_or_an_error() {
+    let data = Data::new();
+    let number = |id: i32| (id >= 25 && id % 4 != 1).then_some(id * id % 13);
+    let lists = |is_nullable| {
+        let offsets = OffsetBuffer::from_lengths((0..60).map(|id| usize::from(id >= 30) * 2));
+        Arc::new(ListArray::new(
+            Arc::new(Field::new("name", DataType::Int64, is_nullable)),
+            offsets,
+            longs(0..60),
+            None,
+        ))
+    };
+    let columns: [(&str, ArrayRef); 6] = [
+        ("name", longs(0..60)),
+        ("name", Arc::new(Int32Array::from_iter((0..60).map(number)))),
+        ("name", Arc::new(StringArray::from_iter_values((0..60).map(|id| format!("text {id}"))))),
+        ("name", Arc::new(arrow::array::BooleanArray::from_iter((0..60).map(|id| number(id).map(|it| it > 3))))),
+        ("outer", lists(true)),
+        ("outer", lists(false)),
+    ];
+    for (column, way) in columns.iter().flat_map(|column| (0..4).map(move |way| (column, way))) {
+        let version = [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0][way % 2];
+        let properties = WriterProperties::builder().set_writer_version(version).set_dictionary_enabled(way < 2);
+        let properties = properties.set_encoding(Encoding::PLAIN).set_write_batch_size(20);
+        let properties =
+            properties.set_data_page_row_count_limit(20).set_compression(::parquet::basic::Compression::SNAPPY);
+        let mut file = encode(std::slice::from_ref(column), Some(properties.build()));
+        data.write("t.parquet", &file);
+        let wanted = data.rows("t.parquet", 1 << 20).unwrap();
+        // A field's repetition comes just before its name.
+        let place = file.windows(6).position(|bytes| bytes == b"\x18\x04name").unwrap() - 1;
+        assert!(matches!(file[place], 0 | 2));
+        file[place] ^= 2;
+        data.write("t.parquet", &file);
+        for piece_bytes in [1 << 20, 100] {
+            let got = data.rows("t.parquet", piece_bytes).ok();
+            assert!(got.is_none_or(|rows| rows == wanted), "{} in way {way}", column.1.data_type());
+        }
+    }
+}

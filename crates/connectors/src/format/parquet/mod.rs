@@ -7,6 +7,7 @@ mod fetch;
 mod flat;
 mod footer;
 mod group;
+mod nesting;
 mod page_counts;
 mod page_layout;
 mod rows;

@@ -6,10 +6,7 @@
 use bytes::Bytes;
 use parquet::{basic::Compression, file::metadata::ColumnChunkMetaData};
 
-use super::{
-    flat::runs::{Run, Runs},
-    screen::Header,
-};
+use super::{flat::runs::Runs, screen::Header};
 
 /// These always fill the last group of eight levels, as the format demands. Some others cut it short.
 const EXACT_WRITERS: [&str; 3] = ["parquet-cpp", "parquet-mr", "parquet-rs"];
@@ -52,18 +49,7 @@ impl PageLayout {
             return Some(0);
         }
         let mut runs = Runs::new(bytes, (u32::BITS - highest.leading_zeros()) as usize)?;
-        let (mut left, mut below) = (levels, 0);
-        while left > 0 {
-            let run = runs.next(left)?;
-            left -= run.len();
-            below += match run {
-                Run::Repeated(level, count) if level <= highest => count * usize::from(level < highest),
-                Run::Values(levels) if levels.iter().all(|&level| level <= highest) => {
-                    levels.iter().filter(|&&level| level < highest).count()
-                }
-                _ => return None,
-            };
-        }
+        let below = runs.count_below(highest, levels)?;
         let length = runs.compare_length();
         (length.is_eq() || (length.is_lt() && !self.has_whole_groups)).then_some(below)
     }

@@ -66,6 +66,23 @@ impl Runs {
         Some(Run::Values(&self.unpacked.as_flattened()[given]))
     }
 
+    /// How many of the next so many `levels` are below the `highest`. Gives `None` if one is higher, or missing.
+    pub fn count_below(&mut self, highest: u32, levels: usize) -> Option<usize> {
+        let (mut left, mut below) = (levels, 0);
+        while left > 0 {
+            let run = self.next(left)?;
+            left -= run.len();
+            below += match run {
+                Run::Repeated(level, count) if level <= highest => count * usize::from(level < highest),
+                Run::Values(levels) if levels.iter().all(|&level| level <= highest) => {
+                    levels.iter().filter(|&&level| level < highest).count()
+                }
+                _ => return None,
+            };
+        }
+        Some(below)
+    }
+
     /// How the bytes compare with those that the runs so far should have. `Less` is a last run that is cut short.
     pub fn compare_length(&self) -> Ordering {
         if self.is_cut_short { Ordering::Less } else { self.bytes.len().cmp(&(self.packed / 8 * self.width)) }

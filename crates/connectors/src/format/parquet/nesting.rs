@@ -1,0 +1,110 @@
+//! Checks what the footer says about a column's NULLs and lists against a page, which may have a checksum.
+//!
+//! Only the footer says which levels a page has. If it is wrong about that, the library takes levels for values, or
+//! values for NULLs, and does not mind the bytes that are left over. So that no sound file is refused, a footer is only
+//! contradicted by a page that does not fit it, and that exactly fits a slightly different footer.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use parquet::{
+    basic::{Encoding, Type},
+    column::page::{Page, PageReader},
+    file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader},
+};
+
+use super::flat::runs::Runs;
+
+/// Whether the pages of this `writer` are known to end with their last value. Padding can look like values.
+pub(super) fn can_judge(writer: &str) -> bool {
+    ["parquet-cpp", "parquet-mr", "parquet-rs", "DuckDB", "Polars"].iter().any(|name| writer.starts_with(name))
+}
+
+pub(super) enum Verdict {
+    Contradicted,
+    /// The page has no values, and the levels of NULLs may fit many footers. So a later page must tell.
+    Undecided,
+    Believed,
+}
+
+/// `stored` is a data page of the `chunk`, with its header.
+pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes) -> Verdict {
+    // If the page cannot be read, the decoder will say why.
+    let Some(page) = decompress(chunk, stored) else { return Verdict::Believed };
+    let (repetition, definition) = (chunk.column_descr().max_rep_level(), chunk.column_descr().max_def_level());
+    // Only the oldest writers have another encoding for their levels.
+    if definition > 0
+        && matches!(page, Page::DataPage { def_level_encoding, .. } if def_level_encoding != Encoding::RLE)
+    {
+        return Verdict::Believed;
+    }
+    let values_with = |repetition, definition| exact_values(chunk, &page, repetition, definition);
+    let near = |highest: i16| (highest - 1).max(0)..=highest + 1;
+    match values_with(repetition, definition) {
+        Some(0) => Verdict::Undecided,
+        None if near(definition).any(|other| near(repetition).any(|it| values_with(it, other).is_some())) => {
+            Verdict::Contradicted
+        }
+        _ => Verdict::Believed,
+    }
+}
+
+fn decompress(chunk: &ColumnChunkMetaData, stored: Bytes) -> Option<Page> {
+    let alone = chunk.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(0);
+    let alone = alone.set_total_compressed_size(stored.len() as i64).build().ok()?;
+    SerializedPageReader::new(Arc::new(stored), &alone, 0, None).ok()?.get_next_page().ok()?
+}
+
+/// How many values that are not NULL the page has with these highest levels, if that accounts for all of its bytes.
+fn exact_values(chunk: &ColumnChunkMetaData, page: &Page, repetition: i16, definition: i16) -> Option<usize> {
+    let (mut rest, count) = (page.buffer().clone(), page.num_values() as usize);
+    let lengths = match page {
+        Page::DataPageV2 { rep_levels_byte_len: first, def_levels_byte_len: second, .. } => {
+            [Some(*first), Some(*second)]
+        }
+        _ => [None; 2],
+    };
+    let mut values = count;
+    for (highest, length) in [repetition, definition].into_iter().zip(lengths) {
+        let length = length.or_else(|| if highest == 0 { Some(0) } else { rest.try_get_u32_le().ok() })?;
+        let levels = (length as usize <= rest.len()).then(|| rest.split_to(length as usize))?;
+        let width = (i16::BITS - highest.leading_zeros()) as usize;
+        values = if highest == 0 { count } else { count_highest(levels, width, highest as u32, count)? };
+    }
+    holds_exactly(chunk, page.encoding(), rest, values)?.then_some(values)
+}
+
+/// Whether `bytes` are so many `values`, and nothing else. Most of the rarer encodings are given the benefit of the doubt.
+fn holds_exactly(chunk: &ColumnChunkMetaData, encoding: Encoding, mut bytes: Bytes, values: usize) -> Option<bool> {
+    let are_runs = |bytes, width| count_highest(bytes, width, u32::MAX, values).is_some();
+    let bits = match (encoding, chunk.column_type()) {
+        _ if bytes.is_empty() => return Some(values == 0),
+        (Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY, _) => {
+            let width = bytes.try_get_u8().ok()?;
+            return Some(are_runs(bytes, width.into()));
+        }
+        (Encoding::RLE, _) => return Some(bytes.try_get_u32_le().ok()? as usize == bytes.len() && are_runs(bytes, 1)),
+        (Encoding::PLAIN, Type::BYTE_ARRAY) => {
+            for _ in 0..values {
+                let length = bytes.try_get_u32_le().ok()? as usize;
+                (length <= bytes.len()).then(|| bytes.advance(length))?;
+            }
+            return Some(bytes.is_empty());
+        }
+        (Encoding::PLAIN | Encoding::BYTE_STREAM_SPLIT, physical) => match physical {
+            Type::BOOLEAN => 1,
+            Type::INT32 | Type::FLOAT => 32,
+            Type::INT64 | Type::DOUBLE => 64,
+            _ => 8 * usize::try_from(chunk.column_descr().type_length()).ok()?,
+        },
+        _ => return Some(true),
+    };
+    Some(values.checked_mul(bits)?.div_ceil(8) == bytes.len())
+}
+
+/// How many are the `highest`, if `bytes` are runs of `count` numbers of which none is higher, and nothing else.
+fn count_highest(bytes: Bytes, width: usize, highest: u32, count: usize) -> Option<usize> {
+    let mut runs = Runs::new(bytes, width)?;
+    let below = runs.count_below(highest, count)?;
+    runs.compare_length().is_le().then_some(count - below)
+}
