@@ -370,6 +370,16 @@ def test_no_run_makes_a_table_that_hides_another(database, cluster, tmp_path):
     assert database.query("SELECT id FROM public.z ORDER BY id") == [(1,), (4,)]
 
 
+def test_the_index_of_a_new_table_is_in_no_other_tables_way(database, cluster, tmp_path):
+    assert outcome(cluster, send(cluster, tmp_path, "w_pkey", "SELECT 1 AS id")) is None
+    database.query("CREATE SCHEMA baton")
+    for table in ("baton.w", "w_pkey", "v", "v_pkey"):
+        assert outcome(cluster, send(cluster, tmp_path, table, "SELECT 2 AS id")) is None, table
+    assert database.query("SELECT id FROM public.w_pkey ORDER BY id") == [(1,), (2,)]
+    database.query("ALTER TABLE v RENAME TO archived")
+    assert outcome(cluster, send(cluster, tmp_path, "v", "SELECT 3 AS id")) is None
+
+
 def test_a_table_that_is_dropped_in_mid_run_is_made_again(database, cluster, tmp_path):
     run = fed_run(cluster, tmp_path)
     run.advance(2)

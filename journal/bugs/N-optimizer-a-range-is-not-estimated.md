@@ -31,3 +31,9 @@ two rounded shares say nothing of a narrow `BETWEEN`.
 the rows may be taken to keep all. Another is off by up to a step or two, and by the rounding of the span. The dry run of a workflow
 with a `<` or `>` over Parquet files rewrites it once more, within the same limits. That has not been timed. The format of a
 submission has changed.
+
+**An independent check** searched the catalog's disk after 30 runs: three conditions on each of ten columns, among them one row, a
+constant, three neighbours, round numbers, negative and unsigned ones, and floats. No least or greatest value was there. But whoever
+knows that a column's values are coarser than the step, such as whole thousands, can tell the end from its bound, and docs/security.md
+now says so. A file that was replaced by one with another range, and the same span, got its own range on a warm cluster. Every worker
+plans from the stored ranges alone.

@@ -17,3 +17,7 @@ assertions are the same. The race with the detector is inherent in the test, and
 **Test.** That test itself.
 
 **Cost.** None.
+
+**An independent check** read the change, and found the test as strict as before. The filter only leaves lines out, and the test's
+own condition on `to` is still applied to the rest, so the count cannot be higher than it was. If the trace's spelling changed, the
+count would be 0 and the test would fail. No other caller passes a filter.

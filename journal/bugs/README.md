@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 197, 148 are fixed, 49 are open.
+Of these 201, 151 are fixed, 50 are open.
 
 Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
 
@@ -212,12 +212,15 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | client | [A follower believed a worker of another cluster](N-client-believes-another-cluster.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
+| delivery | [The index of a new table hid another run's table](N-delivery-an-index-hides-a-table.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
 | drain | [`drain` could leave one machine, or count on a damaged copy](N-drain-leaves-one-machine.md) | fixed |
 | errors | [An equality in a later `ON` became a key of an earlier join](N-errors-key-from-a-later-on.md) | fixed |
+| functions | [A cast to `FLOAT` made an infinity of a large number](N-functions-a-float-became-infinite.md) | fixed |
 | functions | [9999-12-31 still failed a run in subqueries and lists](N-functions-far-dates-in-subqueries-and-lists.md) | fixed |
 | functions | [Three more overflows gave a made-up value, and zeros ordered lists](N-functions-more-made-up-values.md) | fixed |
-| functions | [The fix of W37 cut the nanoseconds of a constant time, and refused `TIMESTAMP(9)` in `VALUES`](N-functions-nanoseconds-cut-or-refused.md) | fixed |
+| functions | [The fix of W37 cut the nanoseconds of a time, and refused `TIMESTAMP(9)` in `VALUES`](N-functions-nanoseconds-cut-or-refused.md) | fixed |
+| functions | [`floor`, `ceil` and `trunc` changed a large integer](N-functions-rounding-changed-an-integer.md) | fixed |
 | functions | [`array_position` of a struct passed `check`, and could never run](N-functions-search-for-a-struct.md) | fixed |
 | functions | [Timestamps in lists, and `AT TIME ZONE`, did not go by the clock](N-functions-zones-in-lists.md) | fixed |
 | host | [A folder's fsync could count while another thread held its error](N-host-a-folders-error-is-overtaken.md) | fixed |
@@ -234,6 +237,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | fixed |
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
 | orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
+| runtime | [A large state holds up heartbeats, and so ends epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | **open** |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
 | sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |

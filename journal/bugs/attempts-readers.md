@@ -12,11 +12,14 @@ An independent check tried these cases of its own.
 H9, H17, H19, O5, O6 and W52 to W57 were checked by reading their fixes, and by their own tests. The answer to a fetch of over 512 MiB was
 not tried.
 
-These were seen, and left as they are.
+These were seen too.
 
-- A state of 540 MB or more is still decoded, digested and framed on the thread that sends heartbeats. On a loaded host its workers were
-  taken for lost, and such runs finished only in their second to sixth epoch. At their peak they took about ten times the state each,
-  where about seven times is claimed. None of them passed its budget.
-- The index of a new table `baton.w` hides a table `public.w_pkey`. Deliveries to `w_pkey` then wait, with the reason that it is an index.
+- [A large state holds up heartbeats](N-runtime-a-large-state-holds-up-heartbeats.md), which is open. At their peak the workers took about
+  ten times the state each, where about seven times is claimed. None of them passed its budget.
+- [The index of a new table hid another table](N-delivery-an-index-hides-a-table.md), which has been fixed since.
 - A number counts as unchanged if the column shows it with the same digits. So `real` takes the decimal 9999990000, and `numeric` takes a
   float by its shortest text.
+
+A second independent check tried the new checks of output files. `results` carried on in a copied folder, beside hidden and other
+files that are not Parquet, after a last file that was read-only, rewritten by pyarrow or removed, and after a table's folder was
+removed. It refused only a stray Parquet file. pyarrow, DuckDB and Polars read the files.

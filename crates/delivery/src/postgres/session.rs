@@ -29,6 +29,9 @@ const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 /// Whatever the database's own settings are, a NULL in an array must be read as one, and a time's text must read back
 /// as that time. Other styles name a zone by letters that several zones share.
 const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO";
+/// An index can hide a table, or take its name, so it gets a name that no sink's table can have. The number is new each
+/// time, as a table that has been renamed keeps its index.
+const INDEX_NAME_IF_MISSING: &str = "SELECT 'baton key ' || txid_current() WHERE to_regclass($1) IS NULL";
 
 /// Dropping it closes the socket, which rolls back what was not committed.
 pub struct PostgresSession {
@@ -61,20 +64,21 @@ impl Session for PostgresSession {
 
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
     async fn prepare(&self, run: &Run, sinks: &[(&Delivery, SchemaRef)]) -> Result<()> {
-        let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, \
-                        PRIMARY KEY (uid, connection)";
-        let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned())];
+        let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, ";
+        let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned(), "uid, connection")];
         for (sink, schema) in sinks {
             let typed = |field: &FieldRef| format!("{} {}, ", quote(field.name()), column_type(field.data_type()));
             let own: String = schema.fields().iter().map(typed).collect();
             let added = "_run text NOT NULL, _uid text, _version bigint, _row bigint";
-            tables.push((table_name(sink), format!("{added}, {own}PRIMARY KEY (_uid, _version, _row)")));
+            tables.push((table_name(sink), format!("{added}, {own}"), "_uid, _version, _row"));
         }
         let mut script = format!("{LOCK_TIMEOUT};");
-        for (table, columns) in tables {
+        for (table, columns, key) in tables {
             // `IF NOT EXISTS` alone needs the right to create tables.
-            if promptly(self.client.query_one("SELECT to_regclass($1) IS NULL", &[&table])).await?.try_get(0)? {
-                script += &creation(&table, &columns);
+            let missing = promptly(self.client.query_opt(INDEX_NAME_IF_MISSING, &[&table])).await?;
+            if let Some(row) = missing {
+                let index = quote(row.try_get(0)?);
+                script += &creation(&table, &format!("{columns}CONSTRAINT {index} PRIMARY KEY ({key})"));
             }
         }
         // None of these three can hold a quote.
