@@ -18,7 +18,8 @@ A member's database can part from the others only where a transaction compares. 
 key's revision. If that is damaged, the member skips this swap and all later ones, and so the damaged record stays, and
 every read of the key shows it. A creation compares the versions of both of the key's records, so one bad bit cannot make
 it succeed. What is left is a read that fails once and is right afterwards. Only the comparison with the other members
-finds that, and until it has, the member may serve an old value.
+finds that, and until it has, the member may serve an old value. That is
+[an open bug](bugs/N-catalog-an-old-value-after-damage-that-vanishes.md).
 
 A damaged member leaves only if the others have a quorum without it, or if all are present, when the launchers rebuild the
 cluster from the disks that are left. Otherwise it stays, as its log is sound and its answers are checked.

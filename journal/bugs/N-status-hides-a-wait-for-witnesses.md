@@ -11,6 +11,7 @@ had its version cut back to the watermark, but kept the reason of the run itself
 **Fix.** A running run whose version is cut back says why, and what ends the wait (`RunStatus::up_to`). The rule for
 witnesses is unchanged.
 
-**Test.** `tests/faults/test_evidence.py::test_a_run_whose_new_machine_does_not_count_yet_says_what_it_waits_for`.
+**Test.** `tests/faults/test_evidence.py::test_a_run_whose_new_machine_does_not_count_yet_says_what_it_waits_for`. It replaces the
+machine once, as [the first newcomer now waits too](N-catalog-a-newcomer-known-to-one-disk.md).
 
 **Cost.** None known.

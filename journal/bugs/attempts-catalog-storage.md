@@ -13,3 +13,7 @@ An independent check tried to break the fixes of L13, L15, W51, H16, O4 and the 
 
 One existing test failed under load, and showed [a list that is buried under its copies](N-catalog-a-long-list-is-buried-under-its-copies.md).
 O4 was fixed only in part, and is open again.
+
+A second check read the fixes of the first, and found no fault. A slow member is not taken to be out of step: all three reads of the
+count of writes are linearizable, and one that fails or is late counts for nothing. One case showed
+[an old value after damage that vanishes](N-catalog-an-old-value-after-damage-that-vanishes.md).

@@ -31,6 +31,9 @@ is enough to pass that story, and so is repair's short wait, so it notices only 
 - L2's script may say that three files were kept although their fsync had failed. They had been written and fsynced before
   the fault. What failed was a later fsync that had nothing to write.
 - A worker that drains removes files without changing its stamp, but it answers no question about files any more.
-- If the node that serves a `drain` dies between its two writes, the client asks again. If the client is gone too, the
-  worker counts as leaving until it restarts or is drained, so another drain may be refused, and none is wrongly allowed.
 - Evidence that is 2 s old can count a machine that has just died. That is the same as a death just after the commit.
+
+**A second check** tried the fixes of the first. A follower went on after a power cut in which one worker's disk was emptied and the
+catalog was restored or emptied (two cases, now tests). The wait for an overlapping fsync was only read, and no fault was found. Two
+more cases showed [a drain that died halfway](N-drain-an-abandoned-request-refuses-others.md) and
+[a death that hides a folder's error](N-host-a-death-hides-a-folders-error.md).

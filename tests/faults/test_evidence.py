@@ -1,5 +1,7 @@
 """A copy counts only on the word of a sound disk, and of a node that is the one that was meant."""
 
+import base64
+import contextlib
 import json
 import subprocess
 
@@ -10,6 +12,8 @@ from harness import wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, preloaded, start
+from .test_forgetful_catalog import back_up_running
+from .test_large_fleet import call_etcd, write_entries
 
 
 def listed(fleet, worker):
@@ -38,6 +42,40 @@ def test_what_a_disk_has_failed_to_take_cannot_be_found_and_believed_later(faili
         assert fleet.status(run.id)["saved_version"] == 4
         flag.unlink()
         run.finish()
+
+
+class Believed(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=Believed, strict=False, reason="a known issue: N-host-a-death-hides-a-folders-error")
+def test_nor_can_it_if_the_worker_dies_of_the_failure(cache, tmp_path):
+    flag = tmp_path / "failing"
+    fleet = Fleet(tmp_path, 2, members=1, **preloaded(cache, "fail_fsync"))
+    worker = fleet.workers[1]
+    worker.variables |= {"FAIL_FSYNC_WHILE": str(flag), "FAIL_FSYNC_KILLS": "1"}
+
+    def inodes():
+        """That of a file changes when it is written again."""
+        found = set()
+        for file in worker.files():
+            with contextlib.suppress(FileNotFoundError):
+                found.add((file, file.stat().st_ino))
+        return found
+
+    with fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(4)
+        flag.touch()
+        run.feed(5)
+        wait_for("the worker to die", lambda: worker.process.poll() is not None)
+        in_doubt = {it for it in inodes() if "@" in it[0].parent.name and int(it[0].name.split("-")[2]) > 4}
+        flag.unlink()
+        worker.process = None
+        worker.start()
+        fleet.wait_for_status(run.id, "version 5", lambda it: it["saved_version"] == 5)
+        if believed := in_doubt & inodes():
+            raise Believed(believed)
 
 
 def test_a_worker_of_another_cluster_at_a_dead_workers_address_is_a_stranger(tmp_path):
@@ -84,19 +122,17 @@ def test_a_follower_does_not_believe_another_clusters_worker_at_an_address_that_
 
 
 def test_a_run_whose_new_machine_does_not_count_yet_says_what_it_waits_for(tmp_path):
-    with Fleet(tmp_path, 2, spares=2, members=1) as fleet:
-        _, first, second, third = fleet.workers
+    with Fleet(tmp_path, 2, spares=1, members=1) as fleet:
+        _, first, second = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         run.advance(1)
         first.kill()
         second.start()
-        run.advance(2)
-        second.kill()
-        third.start()
-        run.feed(3)
-        status = fleet.wait_for_status(run.id, "the advice", lambda it: "`baton forget`" in (it["reason"] or ""))
-        assert status["saved_version"] == 2
-        fleet.command("forget", first.name, second.name)
+        run.feed(2)
+        advice = "before it is shown. A new one may not count"
+        status = fleet.wait_for_status(run.id, "the advice", lambda it: advice in (it["reason"] or ""))
+        assert status["saved_version"] == 1 and "`baton forget`" in status["reason"]
+        fleet.command("forget", first.name)
         run.finish()
 
 
@@ -118,3 +154,40 @@ def test_a_drain_goes_on_after_its_worker_has_restarted(tmp_path):
             finally:
                 drain.kill()
         assert drain.returncode == 0 and listed(fleet, leaver)["drained"]
+
+
+def test_a_drain_whose_request_has_died_halfway_does_not_keep_others_refused(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        abandoned, leaver, last = fleet.workers
+        fleet.command("status")
+        key = base64.b64encode(f"baton/value/members/{abandoned.name}".encode()).decode()
+        record = base64.b64decode(call_etcd(fleet, "range", {"key": key})["kvs"][0]["value"])
+        # The first of that request's two writes.
+        write_entries(fleet, {"drains": json.dumps({abandoned.name: json.loads(record[8:-4])["life"]})})
+
+        fleet.command("drain", leaver.name)
+        assert not listed(fleet, abandoned)["draining"]
+        for worker in (abandoned, last):
+            assert "fewer than two machines" in fleet.command("drain", worker.name, check=False).stderr
+
+
+@pytest.mark.parametrize("how", ["restore", "wipe"])
+def test_a_follower_knows_its_cluster_again_after_a_power_cut_with_an_old_or_empty_catalog(how, tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        catalog, got = fleet.members[0], tmp_path / "got"
+        back_up_running([catalog])
+        run = FedRun(fleet, tmp_path / "run")
+        command = [fleet.binary, "results", run.id, "--follow", "--out", got, "--cluster", fleet.addresses]
+        with subprocess.Popen(command) as follower:
+            try:
+                wait_for("the first version", lambda: any(got.glob("sinks/*/*.parquet")))
+                kill(fleet.nodes)
+                getattr(catalog, how)()
+                fleet.workers[0].wipe()
+                start(fleet.nodes)
+                run.feed(run.last)
+                wait_for("the follower to end", lambda: follower.poll() is not None)
+            finally:
+                follower.kill()
+        assert follower.returncode == 0
+        oracle.compare(run.want, got)

@@ -21,8 +21,14 @@ def crc32c(data):
     return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
 
 
-def list_drained_workers(fleet, count):
-    """Writes entries as crates/catalog/src/etcd/record.rs describes them."""
+def call_etcd(fleet, method, request):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{fleet.members[0].address}/v3/kv/{method}", json.dumps(request).encode()) as answer:
+        return json.load(answer)
+
+
+def write_entries(fleet, entries):
+    """Writes them in order, as crates/catalog/src/etcd/record.rs describes them."""
 
     def entry(key, value):
         return put(f"baton/value/{key}", value), put(f"baton/revision/{key}", "")
@@ -32,18 +38,19 @@ def list_drained_workers(fleet, count):
         key, value = (base64.b64encode(data).decode() for data in (key, value + crc32c(key + value)))
         return {"request_put": {"key": key, "value": value}}
 
+    puts = itertools.chain(*itertools.starmap(entry, entries.items()))
+    while batch := list(itertools.islice(puts, 100)):
+        call_etcd(fleet, "txn", {"success": batch})
+
+
+def list_drained_workers(fleet, count):
     def listing(name):
         place = {"name": name, "machine": name, "host": name, "address": "127.0.0.1:1"}
-        return entry(
-            f"members/{name}", json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True})
-        )
+        return json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True})
 
     # The cluster is founded first, or it would wait for them. The roster tells workers that the list has changed.
     fleet.command("status")
-    puts = itertools.chain(*(listing(f"x{number}") for number in range(count)), entry("roster", ""))
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    while batch := list(itertools.islice(puts, 100)):
-        opener.open(f"http://{fleet.members[0].address}/v3/kv/txn", json.dumps({"success": batch}).encode()).close()
+    write_entries(fleet, {f"members/x{number}": listing(f"x{number}") for number in range(count)} | {"roster": ""})
 
 
 def test_a_small_run_does_not_bear_silence_for_as_long_as_the_whole_fleet_would(tmp_path):

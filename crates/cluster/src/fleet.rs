@@ -202,6 +202,10 @@ impl Fleet {
                 break;
             }
         }
+        self.change_roster().await
+    }
+
+    async fn change_roster(&self) -> Result<(), Unavailable> {
         // If this is refused, another has written it since the change, which does as well.
         let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
         self.catalog.swap(ROSTER, roster, Default::default()).await.map(drop)
@@ -227,9 +231,20 @@ impl Fleet {
         if listed.as_ref() == Some(&me) { Ok(()) } else { self.register(&me).await }
     }
 
-    /// Lists a worker as asked to hand over its work and its files.
-    pub(crate) async fn drain(&self, member: &Member) -> Result<(), Unavailable> {
-        self.register(&Member { draining: true, ..member.clone() }).await
+    /// A member as the catalog lists it, or else as it is given, and the revision of its entry.
+    pub(crate) async fn entry(&self, member: &Member) -> Result<(Member, Option<Revision>), Unavailable> {
+        let entry = self.catalog.get(&format!("{PREFIX}{}", member.name)).await?;
+        let listed = entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok());
+        Ok((listed.unwrap_or_else(|| member.clone()), entry.map(|entry| entry.revision)))
+    }
+
+    /// Writes a member's entry, unless that has been written since it had this revision.
+    pub(crate) async fn swap_entry(&self, member: &Member, revision: Option<Revision>) -> Result<bool, Unavailable> {
+        let value = serde_json::to_vec(member).expect("a member is plain data");
+        if self.catalog.swap(&format!("{PREFIX}{}", member.name), revision, value.into()).await?.is_none() {
+            return Ok(false);
+        }
+        self.change_roster().await.map(|()| true)
     }
 
     /// Lists a worker as gone for good. If it is running after all, it soon undoes that.

@@ -101,6 +101,24 @@ async fn so_is_one_that_has_skipped_the_last_write_of_all() {
     until("the member has the write", async || value_at(&cluster, 1, "key").await.filter(|it| it == "new")).await;
 }
 
+/// A known issue, and so expected to fail: journal/bugs/N-catalog-an-old-value-after-damage-that-vanishes.md.
+#[tokio::test]
+#[should_panic(expected = "a member served an old value")]
+async fn nor_does_it_serve_the_old_value_until_it_is_replaced() {
+    // The bug does not show if a comparison comes first, or if etcd copies the damaged page.
+    for _ in 0..30 {
+        let cluster = Cluster::etcd(3).await;
+        let undo = skip_a_write(&cluster).await;
+        cluster.answers(1).await;
+        undo();
+        // Each client asks a random member first.
+        for _ in 0..40 {
+            let entry = cluster.client().get("key").await.ok().flatten();
+            assert!(entry.is_none_or(|entry| entry.value == "new"), "a member served an old value");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_rolling_restart_does_not_spread_the_leaders_damage() {
     let mut cluster = Cluster::etcd(3).await;
