@@ -64,7 +64,6 @@ way is taken, and not the rows.
 | --- | --- | --- | --- |
 | prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split; but see "Still open" |
 | columns of inputs (the same file) | the same | the input's fingerprint, the whole split, and the column's position, name, type and [own fingerprint](pins-by-column.md) | exact |
-| digests of large input files (`connectors/src/store/folder/digest_cache.rs`) | the process | the data root, the path, the columns that were left out, the size of a block, and the file's inode, size and times | [trusts the file system](../docs/guarantees.md#inputs); readers still check every block |
 | fetched matches (`runtime/src/memory/cache/matches.rs`) | the process | the fingerprints of the table's rows, of its key and of each column; the digest of a batch's keys | exact |
 | waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |

@@ -32,7 +32,7 @@ def test_no_other_code_reads_the_environment():
         ("BATON_SIMD", "avx", "baseline, avx2, avx512"),
         ("BATON_LARGE_RUNS", "0", "from 1"),
         ("BATON_CREDIT_BYTES", "lots", "give a size"),
-        ("BATON_CACHE_DIGESTS", "flase", "boolean"),
+        ("BATON_CACHE_DIGESTS", "true", "baton config"),
         ("BATON_LOG", "debgu", "debug"),
         ("BATON_INSECURE", "flase", "true or false"),
     ],

@@ -9,6 +9,7 @@ was still accepted for a change.
 and a worker accepts a token whose date has not yet come.
 
 **Fix.** None has been tried. If a token were refused until its date, every token that had ever worked would be covered by a
-later revocation, as far as the workers' clocks agree.
+later revocation, as far as the workers' clocks agree. But the token of this history would come to life an hour after its
+revocation, so that would only make the test pass.
 
 **Test.** `tests/test_security.py::test_a_token_that_was_made_by_a_fast_clock_is_revoked_too`, which is expected to fail.

@@ -4,7 +4,7 @@
 
 **How it showed.** A cluster has one machine, because it was founded so or the others were forgotten. Its disk and the catalog are
 backed up. A second machine joins, and a cancel is acknowledged. The backup is restored while the second machine is away, and the
-run goes on. The cancel is carried out when that machine returns, [but at the old version](N-catalog-a-late-cancel-drops-saved-versions.md).
+run goes on. The cancel is carried out when that machine returns, [with its saved versions](N-catalog-a-late-cancel-drops-saved-versions.md).
 Until then the status and the list show that old version, a deleted run is back, and a revoked token is served.
 
 **Cause.** No disk that the recovery can hear has the second machine's name. So it is whenever all the machines that have noted a

@@ -1,6 +1,6 @@
 # N: A witness that returns with a cancel does not bring back the versions that were saved before it
 
-**State:** open. **Against:** P18, P38, P53.
+**State:** fixed. **Against:** P18, P38, P53.
 
 **How it showed.** In [the history of a backup from when the cluster had one machine](N-catalog-a-backup-of-a-cluster-of-one-machine.md),
 a run had been cancelled at version 533. The second machine returned with a sound disk, and the run was then cancelled at
@@ -10,8 +10,9 @@ witness returns that was forgotten.
 **Cause.** The returning record is superseded by that of the later term. `RunRecord::with_order_of` in `protocol/src/record.rs`
 takes only the order from it, and carries that out at the later record's saved version, even if that is lower.
 
-**Fix.** None has been tried. Unlike the first half of that history, this one can be told: the returning record has the higher
-version, and its files are on the same disk.
+**Fix.** If the returning record is cancelled or paused at a higher saved version, it is taken whole. A run's output depends only
+on its workflow and its input, so that record's versions include the other's. A run that was going on saves them again by itself.
 
-**Test.** `tests/faults/test_forgetful_catalog.py::test_a_witness_that_returns_with_a_cancel_brings_back_the_saved_versions_too`,
-which is expected to fail.
+**Test.** `tests/faults/test_forgetful_catalog.py::test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too`.
+
+**Cost.** None known.

@@ -14,3 +14,5 @@ mapped page.
 **Cost.** A warm submission reads the columns that its workflow may need. [An earlier
 measurement](../inputs-by-content.md#what-it-costs) had 0.043 s against 0.032 s until acceptance, from the page cache
 and with a faster hash. From disks or a network it has not been measured.
+
+The setting [was later removed](N-inputs-cached-digests-miss-a-write.md) altogether.

@@ -251,28 +251,28 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_pa
             raise OrderUndone(status)
 
 
-class VersionsLost(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=VersionsLost, reason="a known issue: N-catalog-a-late-cancel-drops-saved-versions")
-def test_a_witness_that_returns_with_a_cancel_brings_back_the_saved_versions_too(tmp_path):
+@pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])
+def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too(order, phase, tmp_path):
     with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
         first, second = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         back_up_running([*fleet.members, first])
         second.start()
         run.advance(2)
-        fleet.command("cancel", run.id)
+        orders = json.loads(fleet.command(order, run.id, "--json").stdout)["orders"]
+        released = oracle.read_output(run.results().rename(tmp_path / "before"))
         kill(fleet.nodes)
         for node in [*fleet.members, first]:
             node.restore()
         start([*fleet.members, first])
         wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         second.start()
-        wait_for("the cancel", lambda: fleet.status(run.id)["phase"] == "cancelled")
-        if (status := fleet.status(run.id))["saved_version"] != 2:
-            raise VersionsLost(status)
+        status = wait_for("the order", lambda: (it := fleet.status(run.id))["orders"] >= orders and it)
+        assert (status["phase"], status["saved_version"]) == (phase, 2)
+        assert oracle.read_output(run.results()) == released
+        if order == "pause":
+            fleet.command("resume", run.id)
+            run.finish()
 
 
 class StillWaiting(Exception):

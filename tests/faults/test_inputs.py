@@ -225,7 +225,7 @@ def test_a_changed_batch_is_found_out_though_it_has_only_reached_a_carried_table
         assert status["saved_version"] == 4
 
 
-@pytest.mark.parametrize("rows", [5000, 1_500_000], ids=["small", "large_enough_to_be_cached"])
+@pytest.mark.parametrize("rows", [5000, 1_500_000], ids=["small", "large_enough_to_be_shared_out"])
 def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answer(rows, tmp_path):
     workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
     workflow.write_text(
@@ -241,7 +241,7 @@ def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answ
         fleet.run(workflow, data, tmp_path / name)
         return oracle.read_output(tmp_path / name)["sinks/total"]["total"][0].as_py()
 
-    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DIGESTS="true") as fleet:
+    with Fleet(tmp_path, 3, members=1) as fleet:
         before = total("cold")
         assert total("warm") == before
         rewrite(data / "amounts/4.parquet", *(value.to_bytes(8, "little") for value in (777, 778)))
@@ -249,11 +249,7 @@ def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answ
     shutil.rmtree(data)
 
 
-CACHED_DIGESTS = pytest.mark.xfail(raises=AssertionError, strict=False, reason="N-inputs-cached-digests-miss-a-write")
-
-
-@pytest.mark.parametrize("settings", [{}, pytest.param({"BATON_CACHE_DIGESTS": "true"}, marks=CACHED_DIGESTS)])
-def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(settings, tmp_path):
+def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(tmp_path):
     """Only the first write to a mapped page moves the file's times."""
     workflow, file, rows = tmp_path / "workflow.yaml", tmp_path / "data/amounts.parquet", 9_000_000
     workflow.write_text(
@@ -263,7 +259,7 @@ def test_a_write_through_a_memory_mapping_gives_a_new_run_the_new_answer(setting
     file.parent.mkdir()
     pq.write_table(pa.table({"amount": pa.arange(0, rows)}), file, compression="none", use_dictionary=False)
     with (
-        Fleet(tmp_path, 2, members=1, **settings) as fleet,
+        Fleet(tmp_path, 2, members=1) as fleet,
         file.open("r+b") as opened,
         mmap.mmap(opened.fileno(), 0) as mapped,
     ):

@@ -51,11 +51,6 @@ pub struct Config {
     #[arg(long, env = "BATON_LARGE_RUNS", value_name = "N", help_heading = NODES)]
     #[arg(default_value_t = Policy::default().large_slots, value_parser = parse_count)]
     large_runs: usize,
-    /// Whether a large input file is taken to be unchanged if its inode, size and times are. That spares a warm run
-    /// from reading it, but misses a write through a memory mapping
-    #[arg(long, env = "BATON_CACHE_DIGESTS", help_heading = NODES, default_value_t = Tuning::default().caches_digests)]
-    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
-    cache_digests: bool,
     /// How much of a worker's memory the cached columns of inputs may take, or `0` to cache none. They always make way
     /// for runs. Left out, it is all the memory for tables; but `0` in `baton run`, whose workers serve only one run
     #[arg(long, env = "BATON_CACHE_MEMORY", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
@@ -209,7 +204,6 @@ impl Config {
             pace_time: Duration::from_millis(self.pace_ms),
             wave_bytes: self.wave_bytes,
             min_split_bytes: self.split_bytes,
-            caches_digests: self.cache_digests,
             admission: Policy { large_slots: self.large_runs, ..defaults.admission },
             ..defaults
         }

@@ -44,12 +44,11 @@ pub use probe::Probe;
 pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, poll_gap, resolve_root};
 pub use snapshot::{
-    Snapshot, batch_stamp, digest, digest_again, list, list_batch, list_batches, omissible_columns, pin, preview,
-    survey,
+    Snapshot, batch_stamp, digest, list, list_batch, list_batches, omissible_columns, pin, preview, survey,
 };
 pub use split::{Split, split};
 pub use store::{
-    folder::{DigestCache, block_bytes, watch_mounts},
+    folder::{block_bytes, watch_mounts},
     s3::{S3Traffic, s3_traffic},
 };
 

@@ -113,24 +113,13 @@ pub fn omissible_columns(root: &str, listed: &[File]) -> Vec<String> {
 ///
 /// Bytes that belong only to the `omitted` columns may be left out. Reading those columns is then an error.
 pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) -> Result<Vec<File>, InputError> {
-    digest_again(root, files, block_bytes, omitted, |_| Vec::new())
-}
-
-/// The same, but the blocks that a file's `earlier` pins have are not read. Those must be of the same contents.
-pub fn digest_again(
-    root: &str,
-    files: &[File],
-    block_bytes: u64,
-    omitted: &[String],
-    earlier: impl Fn(&File) -> Vec<File> + Sync,
-) -> Result<Vec<File>, InputError> {
     let source = source::open(root)?;
     let Some(store) = source.store() else { return Ok(files.into()) };
     let ranges = |file: &File| {
         let format = format::of(&file.path).filter(|_| !omitted.is_empty() && file.may_omit_columns())?;
         format.ranges_without(&store.open_listed(file)?, omitted)
     };
-    let covered = |file: &File| (file.clone(), Coverage { ranges: ranges(file), earlier: earlier(file) });
+    let covered = |file: &File| (file.clone(), Coverage { ranges: ranges(file) });
     store.digest(&parallel::map(files, 32, covered), block_bytes)
 }
 

@@ -1,17 +1,17 @@
-//! Gets the digests of listed files. A small input is simply read, each time. A large one is shared out over the
-//! workers by its files' paths, so that whoever takes a submission asks the same workers, who have the digests cached.
+//! Gets the digests of listed files, by reading them each time: no time or size shows that a file is unchanged. A large
+//! input is shared out over the workers by its files' paths, so that the same ones are asked, who may have it in memory.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_connectors::{DigestCache, File, InputError};
+use baton_connectors::{File, InputError};
 use baton_protocol::{Digest, copies::Member};
 use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Answer, DataRoot, Question};
 
-/// Reading this much takes about as long as a file's stamp needs to settle, so the cache would gain nothing.
+/// So much is read without help.
 const SMALL_BYTES: u64 = 64 << 20;
 /// One job on a compute thread reads about this much, so that other runs get the thread in between.
 const JOB_BYTES: u64 = 256 << 20;
@@ -28,17 +28,12 @@ fn bytes_of(files: &[File]) -> u64 {
 }
 
 /// The `listed` files, pinned. Only a worker that sees those very files can help, and this one reads what is left.
-pub(crate) async fn digest(
-    root: DataRoot<'_>,
-    listed: Vec<File>,
-    omitted: &[String],
-    may_cache: bool,
-) -> Result<Vec<File>, InputError> {
+pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, omitted: &[String]) -> Result<Vec<File>, InputError> {
     let block_bytes = baton_connectors::block_bytes(&listed);
     if !listed.iter().any(File::needs_digest) {
         return Ok(listed);
     } else if is_small(&listed) {
-        return digest_here(root, listed, block_bytes, omitted, false).await;
+        return digest_here(root, listed, block_bytes, omitted).await;
     }
     let fleet = &root.inputs.fleet;
     let mut helpers = fleet.known().to_vec();
@@ -51,7 +46,7 @@ pub(crate) async fn digest(
         }
         let ask = async |(helper, listed): (usize, Vec<File>)| {
             let time_limit = TIMEOUT + Duration::from_secs(bytes_of(&listed) / SLOWEST_BYTES_PER_S);
-            let question = Question::Digest { listed: listed.clone(), block_bytes, omitted: omitted.into(), may_cache };
+            let question = Question::Digest { listed: listed.clone(), block_bytes, omitted: omitted.into() };
             (helper, listed, timeout(time_limit, root.ask(&helpers[helper], question)).await)
         };
         let asked = Vec::from_iter(share_out(std::mem::take(&mut left), &helpers).into_iter().map(ask));
@@ -65,7 +60,7 @@ pub(crate) async fn digest(
             }
         }
     }
-    pinned.extend(digest_here(root, left, block_bytes, omitted, may_cache).await?);
+    pinned.extend(digest_here(root, left, block_bytes, omitted).await?);
     pinned.sort_unstable_by(|a, b| a.path.cmp(&b.path));
     Ok(pinned)
 }
@@ -80,9 +75,9 @@ pub(crate) async fn digest_batches(root: DataRoot<'_>, batches: Vec<(Vec<File>, 
     let kinds = Vec::from_iter(small.keys().copied());
     // Every small input has the smallest blocks, however many are read together.
     let block_bytes = baton_connectors::block_bytes(&[]);
-    let small = small.into_iter().map(|(omitted, files)| digest_here(root, files, block_bytes, omitted, false));
+    let small = small.into_iter().map(|(omitted, files)| digest_here(root, files, block_bytes, omitted));
     let large = batches.iter().filter(|(files, _)| !is_small(files));
-    let large = large.map(|(files, omitted)| digest(root, files.clone(), omitted, false));
+    let large = large.map(|(files, omitted)| digest(root, files.clone(), omitted));
     let (small, large) = join(join_all(Vec::from_iter(small)), join_all(Vec::from_iter(large))).await;
     let mut small = BTreeMap::from_iter(kinds.into_iter().zip(small.into_iter().map(|read| read.map(Vec::into_iter))));
     let mut large = large.into_iter();
@@ -106,39 +101,17 @@ fn share_out(files: Vec<File>, helpers: &[Member]) -> BTreeMap<usize, Vec<File>>
     executors
 }
 
-/// Pins the files on this worker. Those that were cached come first, and the others keep their order.
+/// Pins the files on this worker.
 pub(crate) async fn digest_here(
     root: DataRoot<'_>,
     listed: Vec<File>,
     block_bytes: u64,
     omitted: &[String],
-    may_cache: bool,
 ) -> Result<Vec<File>, InputError> {
-    let (cache, may_cache) = (&root.inputs.digests, may_cache && root.inputs.caches_digests);
-    let (mut pinned, mut unread) = (Vec::new(), Vec::new());
-    for file in listed {
-        match cache.get(root.name, &file, block_bytes, omitted).filter(|_| may_cache) {
-            Some(known) => pinned.push(known),
-            None => unread.push(file),
-        }
-    }
-    if may_cache && !unread.is_empty() {
-        let listed = unread.clone();
-        let wait = root.with(move |root| DigestCache::settling_time(root, &listed)).await;
-        if !wait.is_zero() {
-            sleep(wait).await;
-        }
-    }
-    for job in baton_protocol::checkpoint::pack(unread, JOB_BYTES as usize, |file| file.bytes as usize) {
-        let (listed, columns) = (job.clone(), omitted.to_vec());
-        let (inputs, name) = (root.inputs.clone(), root.name.to_owned());
-        let earlier = move |file: &File| if may_cache { inputs.digests.earlier_pins(&name, file) } else { Vec::new() };
-        let read =
-            root.with(move |root| baton_connectors::digest_again(root, &job, block_bytes, &columns, earlier)).await?;
-        if may_cache {
-            listed.iter().zip(&read).for_each(|(listed, pinned)| cache.insert(root.name, listed, omitted, pinned));
-        }
-        pinned.extend(read);
+    let mut pinned = Vec::new();
+    for job in baton_protocol::checkpoint::pack(listed, JOB_BYTES as usize, |file| file.bytes as usize) {
+        let columns = omitted.to_vec();
+        pinned.extend(root.with(move |root| baton_connectors::digest(root, &job, block_bytes, &columns)).await?);
     }
     Ok(pinned)
 }

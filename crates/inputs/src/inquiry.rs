@@ -86,11 +86,8 @@ async fn try_everywhere(root: DataRoot<'_>, probe: &Probe) -> Verdict {
 pub(crate) async fn check(root: DataRoot<'_>, probe: Probe, scope: Option<String>) -> Result<(), InputError> {
     let tried = probe.clone();
     let outcome = root.with(move |root| tried.check(root)).await;
-    if let Err(error) = &outcome {
-        root.inputs.digests.forget(root.name, probe.path());
-        if let Some(scope) = scope {
-            outages::note_failed(root.inputs, root.name, probe, (!error.is_local()).then_some(scope));
-        }
+    if let (Err(error), Some(scope)) = (&outcome, scope) {
+        outages::note_failed(root.inputs, root.name, probe, (!error.is_local()).then_some(scope));
     }
     outcome
 }

@@ -22,7 +22,7 @@ mod tally;
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_cluster::{Fleet, rpc::Rpc};
-use baton_connectors::{DigestCache, File, InputError, Probe};
+use baton_connectors::{File, InputError, Probe};
 use baton_host::{
     Host, Turn,
     crash::{attribute_future, current_tag},
@@ -43,16 +43,13 @@ pub use crate::{
 pub struct Inputs {
     host: Host,
     fleet: Arc<Fleet>,
-    digests: DigestCache,
-    /// Whether a large file whose inode, size and times have not changed is taken to have the same contents.
-    caches_digests: bool,
     outages: Mutex<BTreeSet<String>>,
 }
 
 impl Inputs {
-    /// Without `caches_digests`, every submission reads all of its inputs.
-    pub fn new(host: Host, fleet: Arc<Fleet>, caches_digests: bool) -> Arc<Self> {
-        Arc::new(Self { host, fleet, digests: DigestCache::default(), caches_digests, outages: Mutex::default() })
+    /// The view of a worker that has just started.
+    pub fn new(host: Host, fleet: Arc<Fleet>) -> Arc<Self> {
+        Arc::new(Self { host, fleet, outages: Mutex::default() })
     }
 
     /// Answers another worker.
@@ -93,7 +90,7 @@ pub(crate) enum Question {
     /// Pin it, if your listing still has this digest. Gets [`Answer::Pinned`] or [`Answer::Changed`].
     Pin(Source, Digest),
     /// Read these files, or recall their digests. Gets [`Answer::Digested`].
-    Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String>, may_cache: bool },
+    Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String> },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
     Check { probe: Probe, scope: Option<String> },
     /// What are the digests of your listings of these streams' batches? Gets [`Answer::Listed`].
@@ -140,8 +137,8 @@ impl DataRoot<'_> {
             Question::View(source, listing) => pin::view(self, &source, listing).await,
             Question::List { paths, version } => Answer::Listed(batches::listing_digests(self, paths, version).await),
             Question::Pin(source, voted) => pin::pin_as_voted(self, &source, voted).await,
-            Question::Digest { listed, block_bytes, omitted, may_cache } => {
-                Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted, may_cache).await)
+            Question::Digest { listed, block_bytes, omitted } => {
+                Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)
             }
             Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
         }

@@ -279,7 +279,7 @@ fn has_vote(root: DataRoot<'_>, listing: &Listing) -> bool {
 async fn view_of(root: DataRoot<'_>, source: &Source, listing: Listing) -> View {
     let of_files = |files: Vec<File>| View::Files(Digest(baton_connectors::identity(&files)));
     match listing {
-        Ok(Some(files)) => digests::digest(root, files, &source.omitted, true).await.map_or(View::Unknown, of_files),
+        Ok(Some(files)) => digests::digest(root, files, &source.omitted).await.map_or(View::Unknown, of_files),
         Err(error) if error.is_transient() => View::Unknown,
         Err(ref error) if has_vote(root, &listing) => View::Refused(error.clone()),
         Ok(None) | Err(_) => View::Nothing,
@@ -306,16 +306,13 @@ async fn list(root: DataRoot<'_>, source: &Source) -> Listing {
 
 async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Result<Pinned, InputError> {
     let Some(listed) = listing? else { return Ok(Pinned::Batch(None)) };
-    let files = digests::digest(root, listed, &source.omitted, source.batch.is_none()).await?;
+    let files = digests::digest(root, listed, &source.omitted).await?;
     if source.batch.is_some() {
         return Ok(Pinned::Batch(Some(files)));
     }
     let path = source.path.clone();
     match root.with(move |root| baton_connectors::survey(root, &path, files)).await {
-        Err(InputError::Changed { path, .. }) => {
-            root.inputs.digests.forget(root.name, &path);
-            Err(InputError::unsettled(&path, CHANGED))
-        }
+        Err(InputError::Changed { path, .. }) => Err(InputError::unsettled(&path, CHANGED)),
         surveyed => surveyed.map(Pinned::Input),
     }
 }

@@ -80,7 +80,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
 
     let cluster = Cluster::new(me, &host, peers, catalog.clone(), config.bootstrap_expect);
     let Cluster { fleet, registry, store, .. } = &*cluster;
-    let inputs = Inputs::new(host.clone(), fleet.clone(), tuning.caches_digests);
+    let inputs = Inputs::new(host.clone(), fleet.clone());
     let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));
     let queue = AdmissionQueue::new(tuning.admission, fleet.clone(), registry.clone());
     let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);

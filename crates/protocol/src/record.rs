@@ -390,6 +390,9 @@ impl RunRecord {
             return (late.run > self.run).then(whole);
         } else if late.is_deleted() || self.is_deleted() {
             return late.is_deleted().then(whole);
+        } else if (late.held || late.phase == Phase::Cancelled) && late.saved_version() > self.saved_version() {
+            // The run will not save these versions again, and clients have seen them.
+            return Some(Self { epoch: self.epoch.max(late.epoch), ..whole() });
         }
         let control = match late.phase {
             Phase::Cancelled => Control::Cancel,

@@ -57,9 +57,6 @@ pub struct Tuning {
     pub file_bytes: usize,
     /// However small a worker's budget, its operators may hold this much before a run is paused.
     pub least_operator_bytes: u64,
-    /// Whether a large file whose inode, size and times are the same as when it was last read is taken to be unchanged.
-    /// Each worker goes by its own.
-    pub caches_digests: bool,
     /// How many runs go at once. The scheduler's counts.
     pub admission: Policy,
 }
@@ -87,7 +84,6 @@ impl Default for Tuning {
             sink_bytes_per_worker: 4 << 20,
             file_bytes: 8 << 20,
             least_operator_bytes: 512 << 20,
-            caches_digests: false,
             admission: Policy::default(),
         }
     }

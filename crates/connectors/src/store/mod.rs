@@ -21,8 +21,6 @@ pub(crate) const REQUESTS_AT_ONCE: usize = 128;
 pub(crate) struct Coverage {
     /// `None` stands for all of it.
     pub ranges: Option<Vec<Range<u64>>>,
-    /// Other pins of the same contents. What they have need not be read again.
-    pub earlier: Vec<File>,
 }
 
 /// A data root that has files. Paths are relative to it, and have been checked not to lead out of it.

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use baton_connectors::{DigestCache, Probe, digest_again, list, omissible_columns, survey};
+use baton_connectors::{Probe, list, omissible_columns, survey};
 
 use crate::*;
 
@@ -70,20 +70,6 @@ fn a_removed_file_is_told_from_a_missing_mount_and_another_machine_can_repeat_th
 }
 
 #[test]
-fn a_cached_digest_does_not_outlive_a_write_that_keeps_the_modification_time() {
-    let (data, cache) = (Data::new(), DigestCache::default());
-    let path = data.write("t.csv", "a\n1\n");
-    let listed = list(data.root(), "t.csv").unwrap();
-    std::thread::sleep(DigestCache::settling_time(data.root(), &listed));
-    let pinned = digest(data.root(), &listed, block_bytes(&listed), &[]).unwrap().remove(0);
-    cache.insert(data.root(), &listed[0], &[], &pinned);
-    let cached = || cache.get(data.root(), &list(data.root(), "t.csv").unwrap()[0], block_bytes(&listed), &[]);
-    assert_eq!(cached(), Some(pinned));
-    flip(&path, 2);
-    assert_eq!(cached(), None);
-}
-
-#[test]
 fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_error() {
     let notes = arrow::array::StringArray::from_iter_values((0..30_000).map(|id| format!("{id:0100}")));
     let plain = WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(9000));
@@ -118,16 +104,14 @@ fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_err
 
 #[test]
 fn a_column_has_one_fingerprint_whichever_others_are_pinned_and_another_once_it_has_changed() {
-    let (data, cache) = (Data::new(), DigestCache::default());
+    let data = Data::new();
     let plain = || Some(WriterProperties::builder().set_dictionary_enabled(false).build());
     let [a, b, c] = ["a", "b", "c"].map(|name| (name, longs(0..100_000)));
     data.write("t/1.parquet", encode(&[a.clone(), b.clone(), c.clone()], plain()));
     let path = data.write("t/2.parquet", encode(&[c, a, b], plain()));
-    let pin = |omitted: &str, may_reuse: bool| {
+    let pin = |omitted: &str| {
         let (listed, omitted) = (list(data.root(), "t").unwrap(), [omitted.to_owned()]);
-        let earlier = |file: &_| if may_reuse { cache.earlier_pins(data.root(), file) } else { Vec::new() };
-        let pinned = digest_again(data.root(), &listed, block_bytes(&listed), &omitted, earlier).unwrap();
-        listed.iter().zip(&pinned).for_each(|(listed, pinned)| cache.insert(data.root(), listed, &omitted, pinned));
+        let pinned = digest(data.root(), &listed, block_bytes(&listed), &omitted).unwrap();
         survey(data.root(), "t", pinned).unwrap()
     };
     let (whole, mut previewed) = (data.pin("t").unwrap(), baton_connectors::preview(data.root(), "t").unwrap());
@@ -137,21 +121,10 @@ fn a_column_has_one_fingerprint_whichever_others_are_pinned_and_another_once_it_
         assert_eq!(other.fingerprint, whole.fingerprint);
         [0, 1, 2].map(|column| other.column_fingerprints[column] == whole.column_fingerprints[column])
     };
-    std::thread::sleep(DigestCache::settling_time(data.root(), &list(data.root(), "t").unwrap()));
-    assert_eq!(equal_columns(&pin("a", true)), [false, true, true]);
-    let without_b = pin("b", true);
+    assert_eq!(equal_columns(&pin("a")), [false, true, true]);
+    let without_b = pin("b");
     assert_eq!(equal_columns(&without_b), [true, false, true]);
-    assert_eq!(without_b, pin("b", false));
+    assert_eq!(without_b, pin("b"));
     flip(&path, 400_000);
-    assert_eq!(equal_columns(&pin("none", true)), [true, true, false], "`c` comes first in that file");
-}
-
-#[test]
-fn a_stamp_that_was_made_just_now_has_to_settle() {
-    let data = Data::new();
-    let began = std::time::Instant::now();
-    data.write("t.csv", "a\n1\n");
-    let wait = DigestCache::settling_time(data.root(), &list(data.root(), "t.csv").unwrap());
-    // The stamp is from a clock that lags by up to 10 ms.
-    assert!((began.elapsed() + wait).as_millis() >= 10);
+    assert_eq!(equal_columns(&pin("none")), [true, true, false], "`c` comes first in that file");
 }

@@ -132,14 +132,6 @@ fn segments(file: &File, coverage: &Coverage, block_bytes: u64) -> Vec<Segment> 
     for range in coverage.ranges.iter().flatten().chain([&(0..1)]) {
         known[touched(range, block_bytes, blocks)].fill(None);
     }
-    for earlier in &coverage.earlier {
-        let Revision::Contents(digests) = &earlier.revision else { continue };
-        for (entry, digest) in known.iter_mut().zip(digests.list.as_chunks().0) {
-            if entry.is_none() && *digest != OMITTED && digests.block_bytes == block_bytes {
-                *entry = Some(*digest);
-            }
-        }
-    }
     let mut parts = known.chunks((SEGMENT_BYTES / block_bytes) as usize);
     let segment = |start| Segment { file: file.clone(), start, known: parts.next().unwrap_or_default().into() };
     (0..file.bytes.max(1)).step_by(SEGMENT_BYTES as usize).map(segment).collect()

@@ -1,6 +1,5 @@
 //! Files in a folder that every worker sees at the same path. They are pinned by digests of their contents.
 
-mod digest_cache;
 mod digests;
 mod listed_file;
 mod local_file;
@@ -17,7 +16,7 @@ use bytes::Bytes;
 
 pub(crate) use self::digests::Digests;
 use self::local_file::LocalFile;
-pub use self::{digest_cache::DigestCache, digests::block_bytes, mount::watch_mounts};
+pub use self::{digests::block_bytes, mount::watch_mounts};
 use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store};
 use crate::{
     File, InputError, confine,
