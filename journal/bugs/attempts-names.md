@@ -22,3 +22,14 @@ tables had three different types of numbers. The generator itself has only `BIGI
 
 **Left as it is.** The parser refuses `x = ANY ((SELECT ...) UNION (SELECT ...))`, as it always has, which cost ten random queries. A subquery with too many
 columns is now reported at the start of its step's query, and no longer at its select list.
+
+## A check of those fixes
+
+Another independent check ran 160 new queries by hand, on DuckDB, on the new code and on the code before the binding. They had an alias
+that shadows a column in each clause, and fields against tables. It found [a sort key in another spelling](N-sql-sort-key-in-another-spelling.md),
+with a refusal after `DISTINCT ON`, and [a map's key](N-sql-key-of-a-map-taken-for-an-outer-column.md). It tried no rules.
+
+**Left as it is.** Inside a sort key's expression a name means the selected column, as has always been documented, where DuckDB
+takes the column of the `FROM`. The old code strayed from that rule, and so agreed with DuckDB, in two forms:
+`SELECT -g AS g ... GROUP BY 1 ORDER BY -g * 2`, and `SELECT DISTINCT ON (g) -k AS k ... ORDER BY g, k + 0`. Both now follow the rule,
+so their order has changed. The changelog says so.

@@ -10,6 +10,9 @@ steps:
   repeated_key: |
     SELECT amount / 2000 AS amount, count(*) AS n FROM claims GROUP BY amount / 2000 ORDER BY amount / 2000 DESC LIMIT 2
   repeated_on: SELECT DISTINCT ON (day / 2) day / 2 AS day, id FROM claims ORDER BY day / 2, id DESC
+  respelt: |
+    SELECT abs(day - 2) AS day, count(*) AS n FROM claims GROUP BY 1 ORDER BY ABS((Day) - 2) LIMIT 1
+  distinct_key: SELECT DISTINCT ON (day % 2) day + 1 AS day, id FROM claims ORDER BY day % 2, id DESC
   in_window: |
     SELECT c.provider, id FROM claims c JOIN providers p ON c.provider = p.provider
     QUALIFY row_number() OVER (PARTITION BY provider ORDER BY amount) = 1
@@ -26,6 +29,8 @@ sinks:
   repeated: {from: repeated}
   repeated_key: {from: repeated_key}
   repeated_on: {from: repeated_on}
+  respelt: {from: respelt}
+  distinct_key: {from: distinct_key}
   in_window: {from: in_window}
   in_grouping: {from: in_grouping}
   right_side: {from: right_side}

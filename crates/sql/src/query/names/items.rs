@@ -11,6 +11,7 @@ use super::{
     Resolver, Result,
     path::path_of,
     scope::{Column, Scope},
+    spelling::Spelling,
 };
 use crate::{
     query::{bare, folded, folded_path, quoted},
@@ -25,7 +26,7 @@ pub struct Item {
     pub column: Option<Column>,
     pub output: Column,
     /// Its expression before the names were bound, unless it is part of a `*`.
-    pub written: Option<ast::Expr>,
+    pub written: Option<Spelling>,
 }
 
 impl Item {
@@ -101,7 +102,7 @@ impl Resolver<'_> {
             (None, _) => value.to_string(),
         });
         let column = column.filter(|_| fields.is_empty()).cloned();
-        let written = Some(bare(&value).clone());
+        let written = Some(Spelling::of(&value));
         let structs = self.values(&mut value, scope)?;
         let mut item = self.computed_item(value, name);
         item.output.structs = column.as_ref().map_or(structs, |column| column.structs);

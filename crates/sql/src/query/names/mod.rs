@@ -13,6 +13,7 @@ mod path;
 mod scope;
 mod select;
 mod sets;
+mod spelling;
 mod structs;
 mod syntax;
 

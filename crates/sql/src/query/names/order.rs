@@ -17,6 +17,7 @@ use super::{
     items::Item,
     scope::{Column, Scope},
     select::item_meant_by,
+    spelling::Spelling,
     syntax,
 };
 use crate::{
@@ -41,7 +42,8 @@ impl Resolver<'_> {
         scope: Scope,
     ) -> Result<Option<&'k mut ast::Expr>> {
         // In `SELECT x / 2 AS x ... ORDER BY x / 2`, the key is the item, and not half of it.
-        let repeated = || items.iter().position(|item| item.written.as_ref() == Some(bare(key)));
+        let written = Some(Spelling::of(key));
+        let repeated = || items.iter().position(|item| item.written == written);
         let mut position = item_meant_by(key, items, scope)?.or_else(repeated);
         if position.is_none() {
             self.expressions(key, scope)?;

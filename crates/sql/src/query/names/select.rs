@@ -8,6 +8,7 @@ use super::{
     Resolver, Result,
     items::Item,
     scope::{Clause, Column, Scope, find_bare},
+    spelling::Spelling,
 };
 use crate::{
     query::{bare, folded, group_keys::tell_group_keys_apart, number, parts::Parts},
@@ -49,18 +50,10 @@ impl Resolver<'_> {
         }
         self.expressions(&mut select.having, scope)?;
         self.expressions(&mut select.qualify, scope)?;
-        if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
-            for key in keys {
-                match item_meant_by(key, &items, scope)? {
-                    Some(at) => *key = items[at].value.clone(),
-                    None => self.expressions(key, scope)?,
-                }
-            }
-        }
         self.finish(select, order_by, &items, &columns, scope)
     }
 
-    /// Binds the `ORDER BY`, and puts `items` into the select list.
+    /// Binds the `DISTINCT ON` and the `ORDER BY`, and puts `items` into the select list.
     pub(super) fn finish(
         &mut self,
         select: &mut ast::Select,
@@ -69,14 +62,26 @@ impl Resolver<'_> {
         columns: &[Column],
         scope: Scope,
     ) -> Result<Vec<Column>> {
+        let mut distinct_keys = vec![];
+        if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
+            for key in keys {
+                distinct_keys.push(Spelling::of(key));
+                match item_meant_by(key, items, scope)? {
+                    Some(at) => *key = items[at].value.clone(),
+                    None => self.expressions(key, scope)?,
+                }
+            }
+        }
         let keys = match order_by.as_deref_mut().map(|order_by| &mut order_by.kind) {
             Some(ast::OrderByKind::Expressions(keys)) => keys.iter_mut().map(|key| &mut key.expr).collect(),
             _ => vec![],
         };
         let is_early = matches!(select.distinct, Some(ast::Distinct::On(_)));
-        let scope = scope.with_items(items, if is_early { Clause::EarlyOrderBy } else { Clause::OrderBy });
+        let sorting = scope.with_items(items, if is_early { Clause::EarlyOrderBy } else { Clause::OrderBy });
         let mut computed = vec![];
         for key in keys {
+            // A key of the `DISTINCT ON` means the same where the `ORDER BY` repeats it.
+            let scope = if distinct_keys.contains(&Spelling::of(key)) { scope } else { sorting };
             if let Some(key) = self.sort_key(key, items, scope)? {
                 computed.push(key);
             }

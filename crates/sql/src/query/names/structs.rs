@@ -2,7 +2,7 @@
 //!
 //! In a subquery, `a.b` is a field if that query has a struct `a`, even though a query further out has a table `a`. The
 //! types of computed columns are not known yet, so each that is computed from any struct counts as one. If it is none,
-//! the query is refused, and no other column is taken in silence.
+//! the query is refused, and no other column is taken in silence. A map counts as a struct, for `a.b` reads its key.
 
 use arrow::datatypes::DataType;
 use datafusion_sql::sqlparser::ast;
@@ -23,19 +23,18 @@ impl Structs {
     pub fn of(data_type: &DataType) -> Self {
         use DataType::*;
         match data_type {
-            Struct(_) => Self::Possibly,
-            List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => {
-                Self::of(item.data_type()).min(Self::Within)
-            }
+            Struct(_) | Map(..) => Self::Possibly,
+            List(item) | LargeList(item) | FixedSizeList(item, _) => Self::of(item.data_type()).min(Self::Within),
             _ => Self::None,
         }
     }
 }
 
 pub fn makes_struct(expr: &ast::Expr) -> bool {
-    const FUNCTIONS: [&str; 6] = ["struct", "row", "named_struct", "arrays_zip", "list_zip", "map_entries"];
+    const FUNCTIONS: [&str; 8] =
+        ["struct", "row", "named_struct", "arrays_zip", "list_zip", "map", "make_map", "map_entries"];
     match expr {
-        ast::Expr::Dictionary(_) | ast::Expr::Struct { .. } | ast::Expr::Tuple(_) => true,
+        ast::Expr::Dictionary(_) | ast::Expr::Struct { .. } | ast::Expr::Tuple(_) | ast::Expr::Map(_) => true,
         ast::Expr::Cast { data_type, .. } => matches!(data_type, ast::DataType::Struct(..)),
         ast::Expr::Function(function) => FUNCTIONS.contains(&&*folded_path(&function.name)),
         _ => false,
