@@ -37,8 +37,8 @@ could not reach inputs at all, because connectors did not go through `Host`.
 | The Parquet footer | It has each column chunk's size, least and greatest value. A value between those can change and leave the footer as it was; the test does so. Page checksums are optional, and are in the pages, so they change with them. |
 | A digest of each range when it is first read, saved before anything made from it is released | Reads only the needed columns, and prevents mixed answers. But it cannot see a change between submission and the first read, which for a queued run is minutes. A warm run reads nothing, so it would still rest on times. Not built, so not measured. |
 | A digest of each whole file at submission | A reader would have to read all columns to check one. Not built. |
-| Digests of blocks at submission, every time | Assumes nothing of the file system. A warm run reads everything. It is `BATON_CACHE_DIGESTS=false`. |
-| The same, cached by inode, size, `mtime` and `ctime` | **Chosen.** Only the cache trusts the file system, and if it is wrong, a run still cannot mix two contents. |
+| Digests of blocks at submission, every time | Assumes nothing of the file system. A warm run reads everything. **Chosen in the end.** |
+| The same, cached by inode, size, `mtime` and `ctime` | Chosen at first, and [removed](bugs/N-inputs-cached-digests-miss-a-write.md), as it missed some writes. |
 
 To promise anything about the bytes at submission, someone has to read them then. So the price of the choice is one
 reading of all columns, the first time that a file is submitted to a worker process that has not seen it. That reading

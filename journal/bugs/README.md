@@ -2,9 +2,9 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 201, 151 are fixed, 50 are open.
+Of these 207, 156 are fixed, 51 are open.
 
-Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
+Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [last](attempts-last.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
 
 ## Lost data
 
@@ -198,7 +198,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
-| catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | **open** |
+| catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
@@ -206,6 +206,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
 | catalog | [A stray record of a forgotten term took a finished run back to version 2](N-catalog-a-stray-record-of-a-forgotten-term.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
+| catalog | [A member can serve an old value after damage that has vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | **open** |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
 | catalog | [A web page can write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | **open** |
 | client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
@@ -214,6 +215,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
 | delivery | [The index of a new table hid another run's table](N-delivery-an-index-hides-a-table.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
+| drain | [A `drain` that died halfway kept other drains refused](N-drain-an-abandoned-request-refuses-others.md) | fixed |
 | drain | [`drain` could leave one machine, or count on a damaged copy](N-drain-leaves-one-machine.md) | fixed |
 | errors | [An equality in a later `ON` became a key of an earlier join](N-errors-key-from-a-later-on.md) | fixed |
 | functions | [A cast to `FLOAT` made an infinity of a large number](N-functions-a-float-became-infinite.md) | fixed |
@@ -223,12 +225,14 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | functions | [`floor`, `ceil` and `trunc` changed a large integer](N-functions-rounding-changed-an-integer.md) | fixed |
 | functions | [`array_position` of a struct passed `check`, and could never run](N-functions-search-for-a-struct.md) | fixed |
 | functions | [Timestamps in lists, and `AT TIME ZONE`, did not go by the clock](N-functions-zones-in-lists.md) | fixed |
+| host | [A worker that dies of a folder's failed fsync leaves a file that its successor believes](N-host-a-death-hides-a-folders-error.md) | **open** |
 | host | [A folder's fsync could count while another thread held its error](N-host-a-folders-error-is-overtaken.md) | fixed |
 | http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
 | inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | **open** |
-| inputs | [Machines that share a second, lagging store can outvote the others](N-inputs-a-second-shared-store.md) | **open** |
+| inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | **open** |
+| inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | **open** |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
-| inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | **open** |
+| inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
 | inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
 | inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
@@ -239,8 +243,10 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
 | runtime | [A large state holds up heartbeats, and so ends epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | **open** |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
+| sql | [A key of a map was taken for a column of an outer table](N-sql-key-of-a-map-taken-for-an-outer-column.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
 | sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |
+| sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |

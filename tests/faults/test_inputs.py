@@ -126,6 +126,25 @@ def test_a_run_waits_and_says_why_while_no_machine_has_its_mount(tmp_path):
         run.finish()
 
 
+class RunFailed(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=RunFailed, reason="a known issue: N-inputs-a-missing-mount-inside-the-root-fails-a-run")
+def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_path):
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE)
+        run.advance(3)
+        kill(fleet.workers)
+        (run.data / "amounts").rename(tmp_path / "unmounted")
+        start(fleet.workers)
+        status = fleet.wait_for_status(run.id, "a verdict", lambda it: it["phase"] in ("paused", "failed"))
+        if status["phase"] == "failed":
+            raise RunFailed(status["reason"])
+        (tmp_path / "unmounted").rename(run.data / "amounts")
+        run.finish()
+
+
 def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
     fleet = Fleet(tmp_path)
     (tmp_path / "empty").mkdir()
