@@ -33,3 +33,14 @@ with a refusal after `DISTINCT ON`, and [a map's key](N-sql-key-of-a-map-taken-f
 takes the column of the `FROM`. The old code strayed from that rule, and so agreed with DuckDB, in two forms:
 `SELECT -g AS g ... GROUP BY 1 ORDER BY -g * 2`, and `SELECT DISTINCT ON (g) -k AS k ... ORDER BY g, k + 0`. Both now follow the rule,
 so their order has changed. The changelog says so.
+
+## A check of the spellings, and of rules
+
+A third independent check ran about 240 new queries by hand against DuckDB, and those that differed on the code before the binding too.
+They had sort keys that differ from an item only in a literal's case, a quoted name or precedence; maps; `DISTINCT ON`; rules in every clause,
+with `USING`, subqueries, set operations and fields; `next`, `update` and `until`; mixed-case names; and `EXCLUDE` and `REPLACE`.
+It found [a field that was taken for a column](N-sql-field-and-column-taken-for-one-sort-key.md).
+
+**Left as it is.** In `a JOIN b USING (k), c`, where `c` has a `k` too, a rule's bare `k` is now ambiguous, as it always was in `WHERE`.
+It used to mean the shared column. `(SELECT -v AS v ...) ORDER BY -v` now sorts by the item, as in DuckDB and as without the parentheses.
+After `a JOIN b USING (k)`, `* EXCLUDE (a.k)` leaves no `k`, where DuckDB shows `b.k`.

@@ -16,6 +16,9 @@ steps:
   a_count: |
     SELECT id FROM claims c WHERE EXISTS (SELECT 1 FROM (SELECT count(*) AS c FROM visits) v WHERE c.id = v.c)
   a_list: SELECT id FROM claims items WHERE EXISTS (SELECT 1 FROM visits WHERE items.id = n)
+  sorted: |
+    SELECT n, (s).ids[1] AS field FROM (SELECT n, named_struct('ids', [n]) AS s, [-n] AS ids FROM visits) s
+    ORDER BY s.ids[1] LIMIT 1
 sinks:
   element: {from: element}
   unnested: {from: unnested}
@@ -24,6 +27,7 @@ sinks:
   made_map: {from: made_map}
   a_count: {from: a_count}
   a_list: {from: a_list}
+  sorted: {from: sorted}
 ---
 data:
   claims/: SELECT i AS id FROM range(4) t(i)
@@ -37,3 +41,4 @@ oracle_steps:
   made_map: SELECT id FROM claims
   a_count: SELECT id FROM claims WHERE id = 2
   a_list: SELECT id FROM claims WHERE id < 2
+  sorted: SELECT n, n AS field FROM visits WHERE n = 1

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectNamePart};
 
+use super::path::separate_path;
 use crate::query::{folded, quoted, take};
 
 /// An expression without what makes no difference in SQL: parentheses, and the case and the quotes of names.
@@ -14,6 +15,11 @@ impl Spelling {
     pub fn of(expr: &ast::Expr) -> Self {
         let fold = |name: &mut Ident| *name = quoted(&folded(name));
         let mut expr = expr.clone();
+        // Parentheses do matter in `(s).list[1]`, which is a field even if `s.list[1]` is of a table.
+        _ = ast::visit_expressions_mut(&mut expr, |part| {
+            separate_path(part);
+            ControlFlow::<()>::Continue(())
+        });
         _ = ast::visit_expressions_mut(&mut expr, |part| {
             match part {
                 ast::Expr::Nested(inner) => *part = take(inner),
