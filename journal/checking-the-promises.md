@@ -5,6 +5,36 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
+## Commit 9795525, the last that was checked
+
+Each scene had 120 s of faults, on a host that other work loaded heavily. A first start, with the same seeds, was stopped after about
+a minute, before `plain`, `secured` or the staged histories had any verdict. The check was then run once, to its end. No scene's record
+showed lost data or a wrong answer.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 272101 | 13 | 139 | 17,188 | no breach |
+| `tiny` | 272202 | 8 | 61 | 10,679 | no breach |
+| `fetching` | 272303 | 7 | 67 | 12,529 | no breach |
+| `secured` | 272404 | 12 | 86 | 12,541 | P24 and P85 |
+| `wide` | 272505 | 10 | 48 | 11,186 | no breach |
+
+- **P24.** One machine's disk stalled, and another's worker was killed. The next epoch began at once, and saved nothing until the stall
+  ended 25 s later. That is the history and the symptom of [H1](bugs/H1-a-stalled-disk-hangs-the-next-epoch.md). The logs do not show
+  which read waited.
+- **P85.** [A worker without a quorum gave a run's status to a revoked token](bugs/N-api-a-revoked-token-reads-without-a-quorum.md),
+  which is a new bug.
+
+The seventeen staged histories, with the seed 272606, showed no breach. Of the 88 scripts for lost data, wrong answers, security and C1,
+87 passed. That of W36 cannot reach its situation, as before. The scripts of the other fixed bugs were not run again, nor were the
+promises that had been tried one by one.
+
+One more history was staged, in which a user acts while
+[a backup from when the cluster had one machine](bugs/N-catalog-a-backup-of-a-cluster-of-one-machine.md) is believed. **It lost saved
+versions for good,** and showed that this open bug also breaks P18, P50, P53 and P55.
+
+The fixes to sort keys and the keys of maps are later than this commit. S3 was not part of any scene.
+
 ## Commit e7b72ee, after most of the fixes
 
 Each scene had 150 s of faults, on a host that other work loaded heavily. None was run twice. No record showed lost data or a
@@ -39,7 +69,7 @@ What the fixes say that they assume was then held against the promises in their 
 - [a token from a fast clock is not revoked](bugs/N-api-a-token-from-a-fast-clock-is-not-revoked.md);
 - [after a power cut, runs wait for a dead machine](bugs/N-catalog-a-power-cut-waits-for-a-dead-machine.md).
 
-No later commit was checked in this way, and S3 was not part of any scene.
+S3 was not part of any scene.
 
 ## Commit ae3bbdf, with new seeds
 

@@ -2,7 +2,7 @@
 
 Partly superseded: columns that a workflow cannot read are now [left out of its pins](pins-by-column.md), and files on a local disk
 [need no wait](a-cold-start.md#pinning-only-what-can-be-read). A vote now needs [a true majority](bugs/W25-two-partial-copies-outvote-three-whole-ones.md),
-and the cache of digests is [off by default](bugs/W26-mapped-write-gives-the-old-answer.md).
+and the cache of digests is [gone](bugs/N-inputs-cached-digests-miss-a-write.md).
 
 A run must read the same bytes every time that it reads an input: after a crash, on another machine, and when a later
 run reuses its prepared tables. This entry is about how Baton knows that, and about who is believed when machines

@@ -195,6 +195,26 @@ def test_without_a_quorum_an_analyst_is_still_told_why(tmp_path):
         run.finish()
 
 
+class RevokedTokenServed(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=RevokedTokenServed, reason="a known issue: N-api-a-revoked-token-reads-without-a-quorum")
+def test_without_a_quorum_a_revoked_token_is_told_nothing_of_a_run(tmp_path):
+    with SecuredCluster(tmp_path, 5) as cluster:
+        eve, admin = cluster.token("eve"), cluster.analyst("root", "--admin")
+        admin.addresses = cluster.workers()[0]
+        run = FedRun(admin, cluster.data / "run")
+        run.advance(2)
+        admin.command("revoke", "eve")
+        os.kill(cluster.nodes("catalog")[0]["pid"], signal.SIGKILL)
+        admin.wait_for_phase(run.id, "paused")
+        time.sleep(1)
+        codes = [cluster.request("GET", f"/v1/runs/{run.id}", eve, worker=worker).status for worker in range(5)]
+        if 200 in codes:
+            raise RevokedTokenServed(codes)
+
+
 def test_a_client_and_a_worker_that_disagree_about_tls(secured, cluster, stranger):
     def ask(address, **variables):
         variables = {f"BATON_{name}": str(value) for name, value in variables.items()}

@@ -1,6 +1,6 @@
 # N: A missing mount inside the data root fails a run, if its mount point is absent
 
-**State:** open. **Against:** P59.
+**State:** open. **Against:** P14, P59.
 
 **How it showed.** An input's folder was a dangling link, as into a disk that is not mounted, and the data root also held the stream's
 folder. All three machines restarted like that, and the run failed for good with "it is no longer in". So it did where the folder

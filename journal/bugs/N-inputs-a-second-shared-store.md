@@ -1,6 +1,6 @@
 # N-inputs-a-second-shared-store: Machines that share a second, lagging store are believed while all others are down
 
-**State:** open. **Against:** P2, P58, P62.
+**State:** open. **Against:** P2, P58, P60, P62.
 
 **How it showed.** Two of five machines shared a store that lacked a batch's file, and the other three were down. The
 run finished without the file's rows. Five such machines also won in a fleet of ten or more if they answered first.

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 207, 156 are fixed, 51 are open.
+Of these 209, 157 are fixed, 52 are open.
 
 Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [last](attempts-last.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
 
@@ -190,6 +190,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 
 | | what happened | state |
 | --- | --- | --- |
+| api | [Without a catalog quorum, a revoked token can still read a run's status](N-api-a-revoked-token-reads-without-a-quorum.md) | **open** |
 | api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | **open** |
 | api | [Any change whose path ended in `/forget` did without a fresh list of revocations](N-api-any-path-ending-in-forget.md) | fixed |
 | api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
@@ -242,6 +243,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
 | orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
 | runtime | [A large state holds up heartbeats, and so ends epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | **open** |
+| sql | [A struct's field and a table's column were taken for one sort key](N-sql-field-and-column-taken-for-one-sort-key.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
 | sql | [A key of a map was taken for a column of an outer table](N-sql-key-of-a-map-taken-for-an-outer-column.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |

@@ -251,6 +251,34 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_pa
             raise OrderUndone(status)
 
 
+class VersionsLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=VersionsLost, reason="a known issue: N-catalog-a-backup-of-a-cluster-of-one-machine")
+def test_saved_versions_outlive_a_cancel_that_is_given_while_the_second_machine_is_away(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        run, control = FedRun(fleet, tmp_path / "run"), FedRun(fleet, tmp_path / "control")
+        back_up_running([*fleet.members, first])
+        second.start()
+        run.advance(2)
+        control.advance(2)
+        fleet.command("cancel", control.id)
+        kill(fleet.nodes)
+        for node in [*fleet.members, first]:
+            node.restore()
+        start([*fleet.members, first])
+        wait_for("the cancel", lambda: ask(fleet, [first], "cancel", run.id).returncode == 0)
+        second.start()
+        # The other run's cancel is on the second machine alone, so it shows when that machine's records have been read.
+        wait_for("its records", lambda: fleet.status(control.id)["phase"] == "cancelled")
+        deadline = time.time() + 3
+        wait_for("the versions", lambda: fleet.status(run.id)["saved_version"] == 2 or time.time() > deadline)
+        if (status := fleet.status(run.id))["saved_version"] != 2:
+            raise VersionsLost(status)
+
+
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])
 def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too(order, phase, tmp_path):
     with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
