@@ -1,6 +1,6 @@
 # N: A worker that dies of a folder's failed fsync leaves a file that its successor believes
 
-**State:** open. **Against:** P16.
+**State:** fixed. **Against:** P16.
 
 **How it showed.** A worker was killed between the failed fsync of a run's folder and taking the new file's name back. Its successor
 found the file and fsynced it and the folder. The version was then saved on two machines, though the name had not been written again.
@@ -9,13 +9,15 @@ found the file and fsynced it and the folder. The version was then saved on two 
 [L2](L2-failed-fsync-is-believed.md). The copy is lost if the file system goes on after such an error without writing the name, and
 the machine then loses power.
 
-**Fix.** None yet. No fix has been built, and none has been shown to be impossible. These were considered:
+**Fix.** Before a name is changed, a note of it is left among the temporary files, and it is removed before the write is
+acknowledged (`host/src/pending_name.rs`). A successor takes back each name that has a note, with the folders that are then empty,
+as the dead process would have. The note has the kernel's boot id, and counts only until the machine restarts. While the note of a
+failed write cannot be removed, no other write counts.
 
-- A note of each name that is under way would let the successor take it back. But a power cut can bring back the note of a write
-  that was acknowledged, and the successor would then remove a copy that counts.
-- The successor could write again every file that it finds. A restart would then rewrite the whole store, and a full disk could vouch
-  for nothing.
-- It could write again only the files that are noted. That is safe, and is the fix to try. It must also write again the name of a
-  new folder, which takes an atomic exchange of two folders.
+**Test.** `tests/faults/test_evidence.py::test_nor_can_it_if_the_worker_dies_of_the_failure`;
+`names_that_were_pending_at_a_death_are_taken_back_unless_the_machine_has_restarted` in `host/src/disk.rs`.
 
-**Test.** `tests/faults/test_evidence.py::test_nor_can_it_if_the_worker_dies_of_the_failure`, which is expected to fail.
+**Cost.** Four more system calls for each durable write, and no more fsyncs. The time has not been measured.
+
+**Attempts that failed.** Two were weighed and not built. A note without the boot id can come back after a power cut, and would remove
+a copy that counts. To write again every file that is found would rewrite the whole store at each restart.

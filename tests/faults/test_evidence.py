@@ -44,11 +44,6 @@ def test_what_a_disk_has_failed_to_take_cannot_be_found_and_believed_later(faili
         run.finish()
 
 
-class Believed(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=Believed, strict=False, reason="a known issue: N-host-a-death-hides-a-folders-error")
 def test_nor_can_it_if_the_worker_dies_of_the_failure(cache, tmp_path):
     flag = tmp_path / "failing"
     fleet = Fleet(tmp_path, 2, members=1, **preloaded(cache, "fail_fsync"))
@@ -70,12 +65,14 @@ def test_nor_can_it_if_the_worker_dies_of_the_failure(cache, tmp_path):
         run.feed(5)
         wait_for("the worker to die", lambda: worker.process.poll() is not None)
         in_doubt = {it for it in inodes() if "@" in it[0].parent.name and int(it[0].name.split("-")[2]) > 4}
+        # So that no new file gets the same inode.
+        for file, inode in in_doubt:
+            (tmp_path / f"inode-{inode}").hardlink_to(file)
         flag.unlink()
         worker.process = None
         worker.start()
         fleet.wait_for_status(run.id, "version 5", lambda it: it["saved_version"] == 5)
-        if believed := in_doubt & inodes():
-            raise Believed(believed)
+        assert in_doubt and not in_doubt & inodes()
 
 
 def test_a_worker_of_another_cluster_at_a_dead_workers_address_is_a_stranger(tmp_path):

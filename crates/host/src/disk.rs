@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Disk, Space, Spilled, idle,
     naming::Namings,
+    pending_name::{self, PendingName},
     spill::{self, SpillFiles},
 };
 
@@ -35,6 +36,8 @@ struct Files {
     layout: RwLock<()>,
     writes: AtomicU64,
     namings: Namings,
+    /// Those of failed writes, until their notes have been removed.
+    failed_names: Mutex<Vec<PendingName>>,
     spill: SpillFiles,
 }
 
@@ -62,11 +65,16 @@ pub fn claim_folder(root: &Path) -> io::Result<File> {
 impl Folder {
     pub fn open(root: &Path) -> io::Result<Folder> {
         let lock = Mutex::new(claim_folder(root)?);
-        unless_absent(fs::remove_dir_all(root.join(INCOMING)))?;
         let root = std::path::absolute(root)?;
         let spill = SpillFiles::new(root.join(SPILL));
-        let (layout, writes, namings) = Default::default();
-        Ok(Folder(Arc::new(Files { root, spill, lock, layout, writes, namings })))
+        let (layout, writes, namings, failed_names) = Default::default();
+        let files = Files { root, spill, lock, layout, writes, namings, failed_names };
+        let incoming = files.root.join(INCOMING);
+        for name in unless_absent(pending_name::left_in(&incoming, &files.root))?.into_iter().flatten() {
+            files.take_back(&name)?;
+        }
+        unless_absent(fs::remove_dir_all(incoming))?;
+        Ok(Folder(Arc::new(files)))
     }
 
     /// Does `work` on a thread that may block.
@@ -118,6 +126,7 @@ impl Disk for Folder {
 
     async fn sync(&self, path: &str) -> io::Result<()> {
         self.at(path, |files, path| {
+            files.close_notes()?;
             File::open(path)?.sync_all()?;
             files.namings.begin()?.sync(files.folders_of(path))
         })
@@ -186,16 +195,30 @@ impl Files {
 
     /// A name that the disk has failed to take is taken back, or a later process would find it and believe it.
     fn move_in_durably(&self, temporary: &Path, path: &Path) -> io::Result<()> {
-        let (naming, former) = (self.namings.begin()?, temporary.with_extension("former"));
-        let kept = fs::hard_link(path, &former);
+        let naming = self.namings.begin()?;
+        self.close_notes()?;
+        let name = PendingName::note(temporary, path, &self.root)?;
         let outcome = self.move_in(temporary, path).and_then(|()| naming.sync(self.folders_of(path)));
-        let _ = match &kept {
-            Ok(()) if outcome.is_err() => fs::rename(&former, path),
-            Err(error) if outcome.is_err() && error.kind() == ErrorKind::NotFound => self.remove(path),
-            _ => Ok(()),
-        };
-        let _ = kept.and_then(|()| fs::remove_file(&former));
-        outcome
+        outcome.and_then(|()| name.close()).inspect_err(|_| {
+            let _ = self.take_back(&name);
+            self.failed_names.lock().push(name);
+            let _ = self.close_notes();
+        })
+    }
+
+    /// A note that stayed would have the next process take back a later file of that name.
+    fn close_notes(&self) -> io::Result<()> {
+        let mut names = self.failed_names.lock();
+        names.iter().try_for_each(|name| unless_absent(name.close()).map(drop))?;
+        names.clear();
+        Ok(())
+    }
+
+    fn take_back(&self, name: &PendingName) -> io::Result<()> {
+        match &name.former {
+            Some(former) => unless_absent(fs::rename(former, &name.path)).map(drop),
+            None => self.remove(&name.path),
+        }
     }
 
     fn folders_of<'a>(&self, path: &'a Path) -> impl Iterator<Item = &'a Path> {
@@ -269,6 +292,29 @@ mod tests {
         assert!(disk.list("runs/b").await.unwrap().is_empty());
         assert_eq!(disk.sync("runs/b/2").await.unwrap_err().kind(), ErrorKind::NotFound);
         assert_eq!(disk.read("runs/../../x").await.unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+
+    #[tokio::test]
+    async fn names_that_were_pending_at_a_death_are_taken_back_unless_the_machine_has_restarted() {
+        for has_restarted in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let disk = Folder::open(dir.path()).unwrap();
+            disk.write_durably("a/old", "first".into()).await.unwrap();
+            for (number, path) in [("8", "a/old"), ("9", "b/new")] {
+                let (temporary, path) = (dir.path().join(INCOMING).join(number), dir.path().join(path));
+                fs::write(&temporary, "second").unwrap();
+                PendingName::note(&temporary, &path, dir.path()).unwrap();
+                disk.0.move_in(&temporary, &path).unwrap();
+                let note = temporary.with_extension("note");
+                if has_restarted {
+                    fs::write(&note, format!("another{}", fs::read_to_string(&note).unwrap())).unwrap();
+                }
+            }
+            drop(disk);
+            let disk = Folder::open(dir.path()).unwrap();
+            assert_eq!(disk.read("a/old").await.unwrap(), if has_restarted { "second" } else { "first" });
+            assert_eq!(dir.path().join("b").exists(), has_restarted);
+        }
     }
 
     #[tokio::test]

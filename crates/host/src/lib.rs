@@ -9,6 +9,7 @@ pub mod crash;
 mod disk;
 mod idle;
 mod naming;
+mod pending_name;
 mod pool;
 mod port;
 mod real;
