@@ -126,11 +126,6 @@ def test_a_run_waits_and_says_why_while_no_machine_has_its_mount(tmp_path):
         run.finish()
 
 
-class RunFailed(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=RunFailed, reason="a known issue: N-inputs-a-missing-mount-inside-the-root-fails-a-run")
 def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_path):
     with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE)
@@ -139,8 +134,7 @@ def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_p
         (run.data / "amounts").rename(tmp_path / "unmounted")
         start(fleet.workers)
         status = fleet.wait_for_status(run.id, "a verdict", lambda it: it["phase"] in ("paused", "failed"))
-        if status["phase"] == "failed":
-            raise RunFailed(status["reason"])
+        assert status["phase"] == "paused", status["reason"]
         (tmp_path / "unmounted").rename(run.data / "amounts")
         run.finish()
 

@@ -27,6 +27,8 @@ use crate::{
 
 /// So many files are looked at in one call to the mount.
 const FILES_PER_CALL: usize = 32;
+/// The kernel follows no longer chain of links.
+const MAX_LINKS: usize = 41;
 
 pub(crate) struct Folder(PathBuf);
 
@@ -133,13 +135,23 @@ pub(crate) fn on_one_helper<T: Send + 'static>(
 }
 
 /// The error for a pinned file that is not there. A mount point with nothing mounted on it is empty or absent, so the
-/// file counts as removed only if the nearest folder above it has other things in it.
+/// file counts as removed only if its own folder has other things in it. For a link, that is the folder it leads into.
 fn absence(root: &Path, path: &str) -> InputError {
-    let nearest = Path::new(path).ancestors().skip(1).find_map(|it| confine::with(root.join(it), has_entries).ok());
-    match nearest {
-        Some(true) => InputError::changed(path, 0, format!("it is no longer in {}", root.display())),
-        _ => InputError::missing(path, format!("is not in {}, nor is anything else; is it mounted?", root.display())),
+    let file = root.join(path);
+    if is_removed(&file) {
+        InputError::changed(path, 0, format!("it is no longer in {}", root.display()))
+    } else {
+        let root = root.display();
+        InputError::missing(path, format!("is not in {root}, nor is anything else of its folder; is it mounted?"))
     }
+}
+
+/// Of a file that cannot be found.
+fn is_removed(file: &Path) -> bool {
+    let beside = |name: &Path, target| Some(name.parent()?.join::<PathBuf>(target));
+    let links = std::iter::successors(Some(file.to_owned()), |name| beside(name, fs::read_link(name).ok()?));
+    let folder = links.take(MAX_LINKS).last().and_then(|end| Some(end.parent()?.to_owned()));
+    folder.is_some_and(|folder| confine::with(folder, has_entries).unwrap_or(false))
 }
 
 /// The outer error is that of a mount that hangs.
@@ -167,9 +179,7 @@ fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
 /// Whether a link certainly leads to nothing. If the folder that it leads into is empty or absent, that may be a mount
 /// which only this machine lacks.
 fn is_dangling(link: &Path) -> bool {
-    let is_absent = fs::metadata(link).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-    let folder = || Some(link.parent()?.join(fs::read_link(link).ok()?.parent()?));
-    is_absent && folder().is_some_and(|folder| confine::with(folder, has_entries).unwrap_or(false))
+    fs::metadata(link).is_err_and(|error| error.kind() == ErrorKind::NotFound) && is_removed(link)
 }
 
 fn has_entries(folder: PathBuf) -> io::Result<bool> {
