@@ -149,11 +149,22 @@ def test_an_admin_whose_clock_is_slow_revokes_the_newest_token_too(secured, cach
     assert secured.request("GET", "/v1/runs", secured.token("sly")).status == 200
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-api-a-token-from-a-fast-clock-is-not-revoked")
 def test_a_token_that_was_made_by_a_fast_clock_is_revoked_too(secured, cache):
     env = os.environ | on_host(cache, "laptop", 3600)
     token = baton("token", "early", "--dir", secured.authority, env=env).stdout.strip()
     secured.analyst("root", "--admin").command("revoke", "early")
+    assert secured.request("DELETE", "/v1/runs/x", token).status == 401
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="a known issue: N-api-a-token-from-a-fast-clock-is-not-revoked"
+)
+def test_nor_does_it_come_to_life_at_its_date(secured, cache):
+    admin = secured.analyst("root", "--admin")
+    env = os.environ | on_host(cache, "laptop", 8)
+    token = baton("token", "earlier", "--dir", secured.authority, env=env).stdout.strip()
+    admin.command("revoke", "earlier")
+    time.sleep(8)
     assert secured.request("DELETE", "/v1/runs/x", token).status == 401
 
 
@@ -195,12 +206,8 @@ def test_without_a_quorum_an_analyst_is_still_told_why(tmp_path):
         run.finish()
 
 
-class RevokedTokenServed(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=RevokedTokenServed, reason="a known issue: N-api-a-revoked-token-reads-without-a-quorum")
-def test_without_a_quorum_a_revoked_token_is_told_nothing_of_a_run(tmp_path):
+@pytest.mark.parametrize("dead", [(), (0, 1), (0, 1, 2, 3)], ids=str)
+def test_without_a_quorum_a_revoked_token_is_told_nothing_of_a_run(dead, tmp_path):
     with SecuredCluster(tmp_path, 5) as cluster:
         eve, admin = cluster.token("eve"), cluster.analyst("root", "--admin")
         admin.addresses = cluster.workers()[0]
@@ -209,10 +216,12 @@ def test_without_a_quorum_a_revoked_token_is_told_nothing_of_a_run(tmp_path):
         admin.command("revoke", "eve")
         os.kill(cluster.nodes("catalog")[0]["pid"], signal.SIGKILL)
         admin.wait_for_phase(run.id, "paused")
+        for worker in dead:
+            os.kill(cluster.nodes("worker")[worker]["pid"], signal.SIGKILL)
         time.sleep(1)
-        codes = [cluster.request("GET", f"/v1/runs/{run.id}", eve, worker=worker).status for worker in range(5)]
-        if 200 in codes:
-            raise RevokedTokenServed(codes)
+        for worker in sorted(set(range(5)) - set(dead)):
+            answer = cluster.request("GET", f"/v1/runs/{run.id}", eve, worker=worker)
+            assert answer.status == 401 or (answer.status == 503 and "quorum" in str(answer.json))
 
 
 def test_a_client_and_a_worker_that_disagree_about_tls(secured, cluster, stranger):

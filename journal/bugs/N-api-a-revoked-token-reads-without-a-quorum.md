@@ -1,20 +1,20 @@
 # N: Without a catalog quorum, a revoked token can still read a run's status
 
-**State:** open. **Against:** P85.
+**State:** fixed. **Against:** P85.
 
 **How it showed.** In the scene `secured` of [an independent check](../checking-the-promises.md), a revocation was acknowledged, and
 the catalog then lost its quorum. 1.2 s after the acknowledgement, a worker gave the revoked token a run's status, with its owner,
-phase and saved version. No state and no rows were given, and nothing was changed. docs/security.md admits this, but the promise does not.
+phase and saved version. No state and no rows were given, and nothing was changed.
 
-**Cause.** A revocation is acknowledged once the catalog and two machines have it. The other workers learn of it from the catalog,
-when they are next asked something, or within a minute. Without a quorum they cannot, and `with_fresh_list` in `api/src/guard.rs`
-then lets an old list do for an answer that needs no catalog, so that analysts are still told why their runs have paused (P42).
-That lasts as long as the quorum is lost.
+**Cause.** A revocation is acknowledged once the catalog and two machines have it. The other workers learn of it from the catalog.
+Without a quorum they could not, and `with_fresh_list` in `api/src/guard.rs` let an old list do for an answer that needs no catalog.
 
-**Fix.** None yet. No fix has been built, and none has been shown to be impossible. These were considered:
+**Fix.** An old list never does. Such a worker asks the others for their lists, and has every revocation once all machines but one have
+answered (`Registry::canvass_revocations`). Otherwise it says only what is wrong with the catalog.
 
-- A worker that cannot reach the catalog could ask its peers for their lists. That leaves a worker that is cut off from the witnesses too.
-- A worker whose list is stale could say only that there is no quorum, and nothing of any run. That should close it, and is the fix to
-  try. In a secured fleet it costs the status that the last machine gives (P39) while there is no quorum.
+**Test.** `tests/test_security.py::test_without_a_quorum_a_revoked_token_is_told_nothing_of_a_run`, with none, two and four of five
+workers dead.
 
-**Test.** `tests/test_security.py::test_without_a_quorum_a_revoked_token_is_told_nothing_of_a_run`, which is expected to fail.
+**Cost.** Availability, in a secured fleet without a catalog quorum. If two machines are silent too, or the fleet has over 64 workers,
+a status and the metrics are refused with "no quorum", where they used to be given. A worker that is alone cannot know whether a token
+was revoked a moment before it was cut off, so both cannot be had.

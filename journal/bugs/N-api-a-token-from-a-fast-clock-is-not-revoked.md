@@ -6,10 +6,16 @@
 was still accepted for a change.
 
 **Cause.** A revocation covers the tokens that are dated up to [the later of two clocks](N-api-revocation-by-a-slow-clock.md),
-and a worker accepts a token whose date has not yet come.
+and a worker accepted a token whose date had not yet come.
 
-**Fix.** None has been tried. If a token were refused until its date, every token that had ever worked would be covered by a
-later revocation, as far as the workers' clocks agree. But the token of this history would come to life an hour after its
-revocation, so that would only make the test pass.
+**Fix, for every token that has ever worked.** A token is refused until its date. So a revocation covers all that have been accepted
+before it, as far as the workers' clocks agree.
 
-**Test.** `tests/test_security.py::test_a_token_that_was_made_by_a_fast_clock_is_revoked_too`, which is expected to fail.
+**Why it is open.** A token that is revoked before its date has come begins to work at that date. No worker can prevent that: tokens are
+made offline, so it is the very token that a true clock would make at that date, and a new token must work after a revocation. To tell
+them apart, `baton token` would have to ask the cluster.
+
+**Test.** In `tests/test_security.py`, `test_a_token_that_was_made_by_a_fast_clock_is_revoked_too`, and
+`test_nor_does_it_come_to_life_at_its_date`, which is expected to fail.
+
+**Cost.** A new token is refused, with that reason, for as long as its maker's clock is ahead of the worker's.

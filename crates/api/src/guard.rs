@@ -117,7 +117,8 @@ impl Guard {
             }
             return Ok(response);
         }
-        let answer = with_fresh_list(next.run(request), || self.revoked.refresh_if_stale()).await;
+        let answer =
+            with_fresh_list(next.run(request), || self.revoked.refresh_if_stale(), self.revoked.canvass()).await;
         self.revoked.check(bearer)?;
         answer
     }
@@ -132,21 +133,25 @@ fn needs_fresh_list(route: &str) -> bool {
 #[derive(Clone, Copy)]
 pub(crate) struct WithoutCatalog;
 
-/// Gives a read's response once the list of revocations is fresh. Only for one that needed no catalog must an old list
-/// do, as analysts are owed the reason for a pause.
+/// Gives a read's response once the list of revocations is fresh. For one that needed no catalog, such as the reason
+/// for a pause, the other workers can stand in for it.
 async fn with_fresh_list<F: Future<Output = Result<(), Refusal>>>(
     read: impl Future<Output = Response>,
     refresh_if_stale: impl Fn() -> F,
+    canvass: impl Future<Output = bool>,
 ) -> Result<Response, Refusal> {
     // Side by side, so that a token costs a follower no time.
     let (response, refreshed) = tokio::join!(read, refresh_if_stale());
     // The read may have waited long, or have found a catalog that was out of reach or recovering a moment before.
     if response.status().is_success() && response.extensions().get::<WithoutCatalog>().is_none() {
         refresh_if_stale().await?;
-    } else if refreshed.is_ok() {
-        let _ = refresh_if_stale().await;
+        return Ok(response);
     }
-    Ok(response)
+    let refreshed = if refreshed.is_ok() { refresh_if_stale().await } else { refreshed };
+    match refreshed {
+        Err(refusal) if response.status().is_success() && !canvass.await => Err(refusal),
+        _ => Ok(response),
+    }
 }
 
 impl Gate {
@@ -224,9 +229,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_read_that_meets_the_end_of_a_recovery_waits_for_the_revocations() {
-        for (is_from_catalog, failures, is_given, refreshes) in
-            [(true, 1, true, 2), (true, 2, false, 2), (false, 2, true, 1)]
-        {
+        for (is_from_catalog, failures, do_others_answer, is_given, refreshes) in [
+            (true, 1, true, true, 2),
+            (true, 2, true, false, 2),
+            (false, 2, true, true, 1),
+            (false, 2, false, false, 1),
+        ] {
             let mut response = Response::default();
             if !is_from_catalog {
                 response.extensions_mut().insert(WithoutCatalog);
@@ -236,7 +244,7 @@ mod tests {
                 true => Err(Refusal::Unavailable("the catalog is recovering".into())),
                 false => Ok(()),
             };
-            let answer = with_fresh_list(async { response }, refresh).await;
+            let answer = with_fresh_list(async { response }, refresh, async { do_others_answer }).await;
             assert_eq!((answer.is_ok(), calls.get()), (is_given, refreshes));
         }
     }

@@ -81,6 +81,13 @@ impl Revoked {
         refreshed.map(|()| *self.fresh_at.lock() = Some(began))
     }
 
+    /// Whether the other workers could bring the list up to date, where the catalog cannot.
+    pub async fn canvass(&self) -> bool {
+        let is_complete = self.worker.canvass_revocations().await;
+        self.copy_list().await;
+        is_complete
+    }
+
     /// Another task may have copied a newer list meanwhile, so no moment is moved back.
     async fn copy_list(&self) {
         let known = self.worker.known_revocations().await;

@@ -6,10 +6,17 @@
 use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{
     codec::{seal, unseal},
+    copies::{DURABLE_COPIES, Member},
     recovery::Revocations,
 };
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
 
-use crate::{Registry, Reply, Request, witness_state::StoredState};
+use crate::{
+    Registry, Reply, Request, machines,
+    witness::{MAX_CANVASSED, WITNESS_TIMEOUT},
+    witness_state::StoredState,
+};
 
 /// The list is sealed there, as a flipped bit must not come to lock someone out of the whole fleet.
 const KEY: &str = "revoked";
@@ -30,6 +37,31 @@ impl Registry {
                 return Ok(());
             }
         }
+    }
+
+    /// The same without the catalog, if it can be done. Two machines have each revocation, so all but one must answer.
+    pub async fn canvass_revocations(&self) -> bool {
+        let members = self.fleet.known();
+        if members.len() > MAX_CANVASSED {
+            return false;
+        }
+        let mut unheard = Vec::from_iter(members.iter().filter(|member| !member.gone));
+        let copies = machines(unheard.iter().copied()).min(DURABLE_COPIES);
+        let is_known = |other: &Member| other.gone || members.iter().any(|member| member.name == other.name);
+        let ask = async |member| (member, timeout(WITNESS_TIMEOUT, self.fleet.call(member, &Request::Inquire)).await);
+        let mut replies = FuturesUnordered::from_iter(unheard.iter().copied().map(ask));
+        while let Some((member, reply)) = replies.next().await {
+            let Ok(Ok(Reply::State { state, .. })) = reply else { continue };
+            self.witness.state.note_revocations(&state.revoked).await;
+            // A blank disk proves nothing, and members that have joined since may be the two.
+            if state.is_enrolled && state.members.iter().all(is_known) {
+                unheard.retain(|other| other.name != member.name);
+            }
+            if machines(unheard.iter().copied()) < copies {
+                return true;
+            }
+        }
+        false
     }
 
     /// Revokes the tokens that were made for `name` up to that moment.

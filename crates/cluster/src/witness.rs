@@ -38,7 +38,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A worker whose disk is slower than this may be declared gone, though it answers.
 const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A larger fleet is not called in full for one client.
-const MAX_CANVASSED: usize = 64;
+pub(crate) const MAX_CANVASSED: usize = 64;
 
 /// The records that this worker has seen, and those that it keeps on disk.
 pub struct Witness {

@@ -15,6 +15,11 @@ impl Worker {
         self.parts.registry.refresh_revocations().await.map_err(unavailable)
     }
 
+    /// Whether it could hear of them all from the other workers, without the catalog.
+    pub async fn canvass_revocations(&self) -> bool {
+        self.parts.registry.canvass_revocations().await
+    }
+
     /// Revokes the tokens that were made for `name` up to that moment.
     pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Refusal> {
         self.parts.registry.revoke(name, up_to_ms).await.map_err(unavailable)

@@ -37,6 +37,9 @@ pub enum BadToken {
     /// Too old.
     #[error("the token has expired; ask the operator for a new one")]
     Expired,
+    /// Dated in the future, where no revocation would reach it.
+    #[error("the token's date has not come yet; check the clock of the machine that made it, and this worker's")]
+    Early,
 }
 
 impl Bearer {
@@ -53,6 +56,9 @@ impl Bearer {
             serde_json::from_slice::<Self>(&BASE64.decode(signed.strip_prefix(PREFIX)?).ok()?).ok()
         };
         let bearer = read().ok_or(BadToken::Foreign)?;
+        if now_ms < bearer.issued_at_ms {
+            return Err(BadToken::Early);
+        }
         bearer.check_expiry(now_ms).map(|()| bearer)
     }
 
@@ -85,6 +91,7 @@ mod tests {
             Bearer { name: "ann".into(), admin: false, groups: vec!["siu".into()], issued_at_ms: 5, expires_at_ms: 10 };
         let (token, public) = (bearer.sign(&key), key.public_key().as_ref());
         assert_eq!(Bearer::verify(&token, public, 9), Ok(bearer));
+        assert_eq!(Bearer::verify(&token, public, 4), Err(BadToken::Early));
         assert_eq!(Bearer::verify(&token, public, 10), Err(BadToken::Expired));
         assert_eq!(Bearer::verify(&token, other.public_key().as_ref(), 9), Err(BadToken::Foreign));
         assert!(!is_valid_name(&token));
