@@ -27,7 +27,7 @@ use commands::{
 use show::Format;
 
 #[global_allocator]
-static ALLOCATOR: baton_columns::Allocator = baton_columns::Allocator;
+static ALLOCATOR: baton_sandbox::Charging<baton_columns::Allocator> = baton_sandbox::Charging(baton_columns::Allocator);
 
 /// Runs iterative SQL workflows on a cluster, and gives the same answer whatever fails on the way.
 #[derive(Parser)]

@@ -86,8 +86,8 @@ impl Reader {
             && let Some(piece) = self.pieces.front().filter(|piece| piece.file.is_object()).cloned()
         {
             let (source, wanted, tag) = (self.source.clone(), self.wanted.clone(), crash::current_tag());
-            let bytes = piece.end.saturating_sub(piece.start);
-            let work = move || crash::attribute(tag, || open(&*source, &piece, wanted));
+            let (bytes, payer) = (piece.end.saturating_sub(piece.start), baton_sandbox::Payer::current());
+            let work = move || crash::attribute(tag, || payer.charge(|| open(&*source, &piece, wanted)));
             // If the system has no thread to spare, the piece is opened when its turn comes.
             let Ok(opening) = thread::Builder::new().name("baton-open".into()).spawn(work) else { return };
             self.opening.push_back((bytes, opening));

@@ -1,6 +1,7 @@
 //! Why a query could not be evaluated.
 
 use arrow::error::ArrowError;
+use baton_sandbox::Shortage;
 use datafusion_common::DataFusionError;
 
 /// Why an operator stopped. Whether that fails the run is decided by a plan that tracks errors: see
@@ -46,6 +47,12 @@ impl EvalError {
     /// Whether it is the workflow's or its data's, and not the plan's or the worker's.
     pub fn is_of_workflow(&self) -> bool {
         matches!(self, Self::Invalid(_) | Self::Carried(_))
+    }
+}
+
+impl From<Shortage> for EvalError {
+    fn from(shortage: Shortage) -> Self {
+        Self::NoRoom(shortage.to_string())
     }
 }
 

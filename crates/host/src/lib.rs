@@ -26,6 +26,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use baton_sandbox::Payer;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -64,13 +65,13 @@ impl Host {
     }
 
     /// Runs `work` on a compute thread, so that a busy node still answers its peers. If the future is dropped first,
-    /// work that has not begun is skipped.
+    /// work that has not begun is skipped. Its memory is charged to whoever pays for the caller's.
     pub async fn compute<T: Send + 'static>(&self, turn: Turn, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let tag = crash::current_tag();
+        let (tag, payer) = (crash::current_tag(), Payer::current());
         let job = move || {
             if !sender.is_closed() {
-                let _ = sender.send(crash::attribute(tag, work));
+                let _ = sender.send(crash::attribute(tag, || payer.charge(work)));
             }
         };
         self.runtime.compute(turn, Box::new(job));

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::{
     executor::Executor,
     isolation::{CrashScope, Isolation, Permit},
-    memory::{Memory, rest_when_idle, write_when_idle},
+    memory::{Memory, guard, rest_when_idle, write_when_idle},
     message::{Forecast, Message, Reply, Request},
     meter::{Meters, Reading, Survey, gather},
 };
@@ -76,8 +76,10 @@ impl Executors {
         })
     }
 
-    /// Starts the tasks that give memory back, and write the cache to disk, while there are no executors.
+    /// Starts the tasks that give memory back, and write the cache to disk, while there are no executors; and the guard
+    /// of the budget.
     pub fn start(self: &Arc<Self>, registry: Arc<Registry>) {
+        guard(self);
         self.host.spawn(rest_when_idle(self.clone()));
         self.host.spawn(write_when_idle(self.clone(), registry));
     }
@@ -120,7 +122,9 @@ impl Executors {
     /// Takes a one-way message. That of an epoch which this worker has left, or was never in, is dropped.
     pub fn receive(&self, Message { fence, from, body }: Message) {
         if let Some(executor) = self.get(fence) {
-            attribute(executor.start.crash_scope.tag, || executor.receive(from, body));
+            attribute(executor.start.crash_scope.tag, || {
+                executor.account.payer().charge(|| executor.receive(from, body))
+            });
         }
     }
 
@@ -158,7 +162,8 @@ impl Executors {
             }
             Request::Adopt(fence, owner, part) => {
                 let executor = self.get(fence)?;
-                attribute_future(executor.start.crash_scope.tag, executor.adopt(owner, part)).await?;
+                let adopting = executor.account.payer().charge_future(executor.clone().adopt(owner, part));
+                attribute_future(executor.start.crash_scope.tag, adopting).await?;
                 Reply::Yes
             }
             Request::Rows { fence, table, part, from_batch } => {

@@ -10,23 +10,30 @@
 //!
 //! The sandbox contains accidents. It is no security boundary: it runs as the same user as its parent.
 //!
-//! Work that stays in the process has two lighter guards: [`catch_panic`], and the count of [`thread_bytes`].
+//! Work that stays in the process has lighter guards: [`catch_panic`], the count of [`thread_bytes`], and the
+//! [`Account`] that its memory is charged to.
 
+mod account;
 mod child;
 mod frame;
+mod guard;
 mod job;
 mod meter;
+mod pages;
 mod pool;
 mod supervisor;
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     time::Duration,
 };
 
+pub use account::{Account, Payer, Shortage, check_memory, ensure_memory};
 pub use child::{ask, init, is_available, report_progress};
+pub use guard::{Guarded, start_guard};
 pub use job::{Event, Job, Reply, call, call_with_progress};
 pub use meter::{Metered, thread_bytes};
+pub use pages::Charging;
 pub use supervisor::Supervisor;
 
 /// Something that a sandbox can do.
@@ -71,9 +78,12 @@ pub enum Stop {
 }
 
 /// Runs `work` here, and gives the start of the message if it panics. The caller must then drop whatever `work` may
-/// have left half changed.
+/// have left half changed. A [`Shortage`] is no fault of the work's, and goes on to [`Account::run`].
 pub fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
+        if panic.is::<Shortage>() {
+            resume_unwind(panic);
+        }
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         format!("{:.300}", message.unwrap_or("no reason given"))
     })

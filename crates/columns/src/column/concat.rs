@@ -5,7 +5,9 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, StringViewArray},
     buffer::{BooleanBuffer, NullBuffer},
+    datatypes::DataType,
 };
+use baton_sandbox::ensure_memory;
 
 use super::{Column, Dictionary, Ints, Values, compact::detached_text, convert, dictionary::DictionaryBuilder, gather};
 
@@ -26,6 +28,9 @@ impl Column {
         {
             return Self::constant(value.clone(), rows);
         }
+        // Texts may stay where they are.
+        let is_copied = |part: &&&Column| data_type != &DataType::Utf8 && part.as_unread_hits().is_none();
+        ensure_memory(filled.iter().filter(is_copied).map(|part| part.bytes()).sum());
         Self::concat_hits(&filled, rows)
             .unwrap_or_else(|| Self::new(data_type.clone(), values(&filled, rows), nulls(&filled, rows)))
     }

@@ -7,7 +7,7 @@ use arrow::{
     datatypes::DataType,
 };
 use baton_expr::EvalError;
-use baton_sandbox::Supervisor;
+use baton_sandbox::{Supervisor, ensure_memory};
 use datafusion_common::ScalarValue;
 
 use super::{Column, Int, Values};
@@ -85,7 +85,8 @@ impl Column {
     /// the job, which pauses the run.
     pub(super) fn check_writable(&self) {
         if self.data_type() == &DataType::Utf8 || !is_unbounded(self.data_type()) {
-            return;
+            // How many bytes a number is stored in depends on its size, and texts are shared.
+            return ensure_memory(self.rows());
         }
         let source_bytes = self.as_unread_take().map_or(0, |(from, _)| from.bytes());
         let (bytes, most) = (self.pending_bytes(), TEXT_FACTOR * most_bytes(self.rows()) + 2 * source_bytes);
@@ -93,6 +94,7 @@ impl Column {
             let cause = format!("a large value is in so many rows that their copies would take {} MiB", bytes >> 20);
             std::panic::resume_unwind(Box::new(EvalError::NoRoom(cause)));
         }
+        ensure_memory(bytes);
     }
 
     fn nested_bytes(&self) -> usize {

@@ -164,10 +164,14 @@ impl Call<'_> {
     }
 }
 
-/// Fails once nobody waits for the result. One batch can take minutes, so this is also where other runs get the thread.
+/// Fails once nobody waits for the result, or the worker has no room for it. One batch can take minutes, so this is also
+/// where other runs get the thread.
 pub(crate) fn check_wanted() -> Result<(), EvalError> {
     Supervisor::yield_if_due();
-    if Supervisor::is_cancelled() { Err(EvalError::Interrupted("its epoch is over".into())) } else { Ok(()) }
+    if Supervisor::is_cancelled() {
+        return Err(EvalError::Interrupted("its epoch is over".into()));
+    }
+    Ok(baton_sandbox::check_memory(0)?)
 }
 
 fn argument(column: &Column, is_literal: bool) -> Result<ColumnarValue, EvalError> {

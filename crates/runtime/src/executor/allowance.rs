@@ -2,6 +2,7 @@
 //!
 //! Rows at rest can go to disk, but what an operator holds cannot, and no estimate foresees an exploding join. So lanes
 //! say what they hold as they go. A run that needs more than the worker has is paused, and the worker lives.
+//! What no claim covers is still charged to the run's account, which the worker stops as a last defence.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -14,7 +15,8 @@ use std::{
 
 use baton_host::Host;
 use baton_plan::EvalError;
-use baton_sandbox::Supervisor;
+use baton_protocol::BEFORE_LOOP;
+use baton_sandbox::{Shortage, Supervisor, check_memory};
 
 use super::Executor;
 use crate::{memory::Memory, message::Start};
@@ -24,6 +26,9 @@ const TABLE_FACTOR: u64 = 8;
 
 /// The processor time that a run's sandboxed functions may take on one worker, beyond what their rows earn.
 const SPARE_FUNCTION_TIME: Duration = Duration::from_secs(5);
+
+/// A stopped run reports that by itself after so long. A lane that is at work is sooner, and can name its step.
+const SHORTAGE_DELAY: Duration = Duration::from_millis(200);
 
 /// The limits of a run's sandboxes on this worker.
 pub(super) fn sandbox_supervisor(host: &Host, memory: &Memory, start: &Start) -> Arc<Supervisor> {
@@ -37,6 +42,10 @@ pub(super) fn sandbox_supervisor(host: &Host, memory: &Memory, start: &Start) ->
 /// and what it leaves half done is dropped with the epoch.
 pub(super) fn contain<T, E: From<EvalError>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let panic = match panic.downcast::<Shortage>() {
+            Ok(shortage) => return Err(EvalError::from(*shortage).into()),
+            Err(panic) => panic,
+        };
         // A column that is too large to write out unwinds with its error. Any other message may quote data.
         let crash = |_| EvalError::Halted("the work on its rows crashed, and a worker's log says where".into());
         Err(panic.downcast().map_or_else(crash, |error| *error).into())
@@ -61,6 +70,7 @@ impl Claim {
         let Executor { executors, host, fleet, memory, .. } = &*self.executor;
         // About half of a claim is for what the operator will need at its end.
         memory.make_room(own / 2);
+        check_memory(0)?;
         let least_bytes = self.executor.start.tuning.least_operator_bytes;
         if growth == 0 || own <= least_bytes / 8 {
             return Ok(());
@@ -76,8 +86,7 @@ impl Claim {
         if resident.is_some_and(|resident| resident + growth.max(own / 2) <= budget) {
             return Ok(());
         }
-        let (own, name, budget) = (own >> 20, &fleet.me.name, memory.budget_bytes >> 20);
-        Err(EvalError::NoRoom(format!("it has come to about {own} MiB at once, and {name} has {budget} MiB in all")))
+        Err(EvalError::NoRoom(memory.lack_of_room(own, &fleet.me.name)))
     }
 
     /// The same, for so many bytes more.
@@ -99,6 +108,20 @@ impl Drop for Claim {
 }
 
 impl Executor {
+    /// Has the epoch end if its account is stopped, even if all its work is waiting then.
+    pub(super) fn report_shortage(self: &Arc<Self>) {
+        let executor = Arc::downgrade(self);
+        self.account.on_stop(move |shortage| {
+            let error = EvalError::from(shortage.clone());
+            if let Some(executor) = executor.upgrade() {
+                executor.spawn_for(BEFORE_LOOP, async {
+                    tokio::time::sleep(SHORTAGE_DELAY).await;
+                    Err(error.into())
+                });
+            }
+        });
+    }
+
     /// Claims memory for something that is about to be loaded whole.
     pub(super) fn claim(self: &Arc<Self>, bytes: usize) -> Result<Claim, EvalError> {
         let mut claim = Claim { executor: self.clone(), bytes: 0 };

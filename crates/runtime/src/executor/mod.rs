@@ -62,6 +62,7 @@ use baton_net::Link;
 use baton_operators::{KeyCache, Program};
 use baton_plan::{EvalError, Plan, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version};
+use baton_sandbox::Account;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -146,6 +147,8 @@ pub struct Executor {
     statistics: Statistics,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
+    /// Pays for all that the epoch's tasks and jobs allocate on this worker.
+    pub(crate) account: Arc<Account>,
     sandboxes: Arc<baton_sandbox::Supervisor>,
     ahead: ReadAhead,
     /// In a run that is short of memory, versions take turns at saving their carried rows.
@@ -197,6 +200,7 @@ impl Executor {
             joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
+            account: Account::open(),
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
             ahead: ReadAhead::default(),
             saving: tokio::sync::Mutex::default(),
@@ -213,6 +217,7 @@ impl Executor {
         });
         memory.begin_epoch(executor.start.is_tight, executors.running.lock().is_empty());
         executors.running.lock().insert(executor.start.fence, executor.clone());
+        executor.report_shortage();
         if executor.loop_end.is_none() {
             executor.spawn(executor.clone().watch_coordinator());
         }
@@ -244,7 +249,8 @@ impl Executor {
         self.over.cancel();
         self.sandboxes.cancel();
         let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
-        if was_in {
+        // Work that was stopped for lack of memory may have left the rules half changed.
+        if was_in && self.account.shortage().is_none() {
             self.memory.leave_rules(&self.start, &self.rules);
         }
     }
@@ -308,6 +314,7 @@ impl Executor {
 
     /// Starts a task that ends with the epoch.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.account.payer().charge_future(task);
         let (over, task) = (self.over.clone(), attribute_future(self.start.crash_scope.tag, task));
         self.host.spawn(async move {
             tokio::select! {
@@ -332,7 +339,7 @@ impl Executor {
         work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
     ) -> Result<T, Fault> {
         if bytes < QUICK_BYTES {
-            return self.meter.time(version, None, || allowance::contain(work));
+            return self.meter.time(version, None, || self.account.payer().charge(|| allowance::contain(work)));
         }
         self.compute(version, None, work).await
     }
@@ -356,8 +363,8 @@ impl Executor {
         stage: Option<StageId>,
         work: impl FnOnce() -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
-        let sandboxes = self.sandboxes.clone();
-        let work = move || sandboxes.run(|| allowance::contain(work));
+        let (sandboxes, account) = (self.sandboxes.clone(), self.account.clone());
+        let work = move || sandboxes.run(|| account.run(|| allowance::contain(work)).map_err(EvalError::from)?);
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let (meter, runtime) = (self.meter.clone(), self.host.runtime.clone());

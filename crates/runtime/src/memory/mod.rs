@@ -3,8 +3,10 @@
 //! Rows in motion are bounded by credit and by the size of a lane's step. What an operator accumulates is bounded by
 //! the size of a shard: a run that would not fit gets many, and works on a few at a time. All of those
 //! are counts and guesses, so `pressure` also watches the size of the process, and sends rows to disk as it grows.
+//! If the process passes its budget all the same, `guard` stops the run or the request that has allocated the most.
 
 mod cache;
+mod guard;
 mod pressure;
 mod rest;
 mod rules;
@@ -28,6 +30,7 @@ pub(crate) use self::{
     cache::{
         Extent, FetchedMatches, Key, Pinned, SkipperLoan, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle,
     },
+    guard::guard,
     rest::rest_when_idle,
     spill_buffer::{Counted, Parts, SpillBuffer, Stored},
 };
@@ -151,6 +154,15 @@ impl Memory {
         let room = || self.budget_bytes.saturating_sub(BASE_BYTES + self.held_bytes());
         while room() < wanted_bytes && self.cache.evict_one() {}
         room()
+    }
+
+    /// Why work that needs so many bytes is stopped on the worker with this name.
+    pub(crate) fn lack_of_room(&self, bytes: u64, name: &str) -> String {
+        format!(
+            "it has come to about {} MiB at once, and {name} has {} MiB in all",
+            bytes >> 20,
+            self.budget_bytes >> 20
+        )
     }
 
     /// Whether the last attempt to spill has failed.

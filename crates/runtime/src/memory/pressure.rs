@@ -13,6 +13,7 @@ use std::{
 
 use baton_columns::Allocator;
 use baton_host::Runtime;
+use baton_sandbox::Payer;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -111,8 +112,21 @@ impl Memory {
         if pressure.resident_bytes.load(Relaxed) > pressure.least_bytes.load(Relaxed) + pressure.step_bytes {
             pressure.trim();
         }
-        while pressure.is_over(wanted_bytes) && self.is_worth_spilling(0) && self.free(pressure.step_bytes) {
+        // The rows may be any run's, and the guard may be waiting for this lock.
+        let free = || Payer::NOBODY.charge(|| self.free(pressure.step_bytes));
+        while pressure.is_over(wanted_bytes) && self.is_worth_spilling(0) && free() {
             pressure.trim();
+        }
+    }
+
+    /// Likewise, before a run is stopped. It trusts no count, so it also drops what seems too small to be worth it.
+    pub(super) fn shed(&self, wanted_bytes: u64) {
+        self.left_rules.lock().take();
+        self.pressure.trim();
+        self.make_room(wanted_bytes);
+        if self.pressure.is_over(wanted_bytes) {
+            while self.cache.evict_one() {}
+            self.pressure.trim();
         }
     }
 

@@ -89,9 +89,9 @@ pub(crate) fn call<T: Send + 'static>(
     }
     // Without a buffer, the result is either received or known to have come too late.
     let ((sender, receiver), own_root, own_path) = (mpsc::sync_channel(0), root.to_owned(), path.to_owned());
-    let tag = crash::current_tag();
+    let (tag, payer) = (crash::current_tag(), baton_sandbox::Payer::current());
     let job = move || {
-        if sender.send(crash::attribute(tag, || work(&own_root, &own_path))).is_err() {
+        if sender.send(crash::attribute(tag, || payer.charge(|| work(&own_root, &own_path)))).is_err() {
             note_return(&own_root);
         }
     };

@@ -1,0 +1,39 @@
+//! What a worker does once it has passed its budget, in spite of all counts and claims. See [`baton_sandbox::Account`].
+
+use std::sync::Arc;
+
+use baton_sandbox::{Guarded, start_guard};
+use baton_submission::Tuning;
+
+use crate::Executors;
+
+/// What a worker may have beyond its budget, for its code and its connections.
+const OWN_BYTES: u64 = 96 << 20;
+
+struct Worker(Arc<Executors>);
+
+/// Does nothing where the system does not tell the process's size, as in the simulator.
+pub(crate) fn guard(executors: &Arc<Executors>) {
+    // However small the budget, operators may have this much. A tiny one only makes rows go to disk.
+    let limit_bytes =
+        executors.memory.budget_bytes.max(Tuning::default().least_operator_bytes).saturating_add(OWN_BYTES);
+    if executors.host.runtime.resident_bytes().is_some()
+        && let Err(error) = start_guard(Worker(executors.clone()), limit_bytes as usize)
+    {
+        tracing::warn!(%error, "this worker cannot shed its caches when it passes its budget");
+    }
+}
+
+impl Guarded for Worker {
+    fn resident_bytes(&self) -> usize {
+        self.0.host.runtime.resident_bytes().unwrap_or(0) as usize
+    }
+
+    fn shed(&self, wanted_bytes: usize) {
+        self.0.memory.shed(wanted_bytes as u64);
+    }
+
+    fn reason(&self, bytes: usize) -> String {
+        self.0.memory.lack_of_room(bytes as u64, &self.0.fleet.me.name)
+    }
+}
