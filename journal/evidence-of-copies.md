@@ -48,5 +48,5 @@ has the others read their copies before it removes its own.
 - A disk is emptied before it moves to another cluster. Otherwise its worker brings the old cluster's origins along.
 - A client has no name for its cluster, so it believes the first worker that carries out one of its requests. After that it
   [keeps to that worker's cluster](bugs/N-client-believes-another-cluster.md).
-- A process that dies between a folder's failed fsync and taking the name back leaves a file that its successor believes.
-  That is [an open bug](bugs/N-host-a-death-hides-a-folders-error.md).
+- If a process dies between a folder's failed fsync and taking the name back, [its successor does that](bugs/N-host-a-death-hides-a-folders-error.md).
+  This needs the kernel's boot id.

@@ -185,6 +185,40 @@ def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(dat
     assert check_tables(database, uid, oracle.read_output(first.want)) == 2
 
 
+def test_a_run_is_not_deleted_on_the_word_of_a_database_that_can_no_longer_be_asked(database, cluster, tmp_path):
+    database.back_up()
+    run = fed_run(cluster, tmp_path)
+    run.finish()
+    wait_for_tables(database, cluster, run, run.last)
+    database.kill()
+    wait_for_reason(cluster, run.id, "cannot reach the database")
+    refused = cluster.command("delete", run.id, check=False)
+    assert refused.returncode != 0 and "--force" in refused.stderr
+    database.restore()
+    wait_for_tables(database, cluster, run, run.last)
+    wait_for("the reason to go", lambda: not delivery(cluster, run.id)["reason"])
+    cluster.command("delete", run.id)
+
+
+def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, tmp_path):
+    def set_read_only(server, value):
+        with server.connect("admin", "postgres") as admin:
+            admin.execute(f"ALTER SYSTEM SET default_transaction_read_only = {value}")
+            admin.execute("SELECT pg_reload_conf()")
+
+    with Postgres() as standby:
+        standby.query(TABLES)
+        set_read_only(standby, "on")
+        url = database.url.replace("/claims", f",localhost:{standby.port}/claims?target_session_attrs=read-write")
+        with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS=url) as cluster:
+            run = fed_run(cluster, tmp_path)
+            run.finish()
+            wait_for_tables(database, cluster, run, run.last)
+            set_read_only(database, "on")
+            set_read_only(standby, "off")
+            wait_for_tables(standby, cluster, run, run.last)
+
+
 def test_a_sink_writer_that_cannot_reach_the_database_makes_way_for_one_that_can(database, tmp_path):
     with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS="postgres://baton@127.0.0.1:1/claims") as cluster:
         run = fed_run(cluster, tmp_path)

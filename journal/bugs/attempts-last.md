@@ -1,7 +1,7 @@
 # What an independent check tried against the last fixes
 
 It ran 70 new cases against an optimized build of 9795525. None lost data, gave a wrong answer or crashed. It found
-[one old bug](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md), which is open.
+[one old bug](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md), which has been fixed since.
 
 | fix | cases | outcome |
 | --- | --- | --- |

@@ -46,5 +46,5 @@ impl Client {
 }
 
 fn is_settled(run: &RunStatus) -> bool {
-    run.phase.has_ended() && run.deliveries.iter().all(|delivery| delivery.version >= run.saved_version)
+    run.phase.has_ended() && run.deliveries.iter().all(|delivery| delivery.backlog(run.saved_version).is_none())
 }

@@ -1,14 +1,21 @@
 //! Keeps sessions with a database open from one use to the next.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::sink::{Result, Session, Sink};
+
+/// After a failover the old server may live on, and answer as if nothing had happened. Only a new session finds the one
+/// that the URL means by now.
+const MAX_AGE: Duration = Duration::from_secs(5);
 
 /// At most so many sessions, handed out in the order of asking.
 pub struct Pool {
     permits: Semaphore,
-    idle: Mutex<Vec<Box<dyn Session>>>,
+    /// Each with when it was opened.
+    idle: Mutex<Vec<(Box<dyn Session>, Instant)>>,
 }
 
 impl Pool {
@@ -22,14 +29,15 @@ impl Pool {
         F: Future<Output = Result<(Box<dyn Session>, T)>>,
     {
         let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
-        let idle = self.idle.lock().pop().filter(|session| !session.is_closed());
-        let session = match idle {
-            Some(session) => session,
-            None => sink.connect().await?,
+        let idle =
+            self.idle.lock().pop().filter(|(session, opened)| !session.is_closed() && opened.elapsed() < MAX_AGE);
+        let (session, opened) = match idle {
+            Some(idle) => idle,
+            None => (sink.connect().await?, Instant::now()),
         };
         // What broke one session has most likely broken the others.
         let (session, outcome) = work(session).await.inspect_err(|_| self.idle.lock().clear())?;
-        self.idle.lock().push(session);
+        self.idle.lock().push((session, opened));
         Ok(outcome)
     }
 }

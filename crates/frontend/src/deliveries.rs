@@ -46,11 +46,18 @@ pub(crate) async fn describe(parts: &Parts, runs: &mut [RunStatus]) {
     }
 }
 
-/// The reports on the connections that a run's sinks go to.
+/// The reports on the connections that a run's sinks go to. That of a silent sink writer may be of any age, so the client
+/// is told to ask again.
 pub(crate) async fn reports(parts: &Parts, record: &RunRecord) -> Result<BTreeMap<String, Report>, Unavailable> {
     let mut reports = BTreeMap::new();
     for Destination { connection, .. } in &record.facts.destinations {
-        reports.extend(report(parts, connection).await?.map(|report| (connection.clone(), report)));
+        let Some(report) = report(parts, connection).await? else { continue };
+        if report.delivered.contains_key(&record.facts.submission.to_string())
+            && let Some(silence) = silence(parts, &report).await
+        {
+            return Err(Unavailable(format!("{silence}; `baton delete --force` does not wait for that")));
+        }
+        reports.insert(connection.clone(), report);
     }
     Ok(reports)
 }
@@ -61,13 +68,12 @@ pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, R
     reports.iter().for_each(|(connection, report)| report.describe(connection, &mut run));
     let Some(backlog) = run.deliveries.iter().find_map(|it| it.backlog(run.saved_version)) else { return Ok(()) };
     Err(Refusal::Invalid(format!(
-        "run {} has released rows that its database would never get: {backlog}. `baton status --follow` waits for them, \
+        "run {} has released rows that its database may never get: {backlog}. `baton status --follow` waits for them, \
          and `baton delete --force` drops them",
         run.id
     )))
 }
 
-/// A dead sink writer cannot say that it is, so it is called.
 async fn current_report(parts: &Parts, connection: &str) -> Report {
     let failing = |retry_status: String, report| Report { retry_status: Some(retry_status.into()), ..report };
     let report = match report(parts, connection).await {
@@ -75,13 +81,19 @@ async fn current_report(parts: &Parts, connection: &str) -> Report {
         Ok(None) => return failing("no worker with this connection has come forward yet".into(), Report::default()),
         Err(no_quorum) => return failing(no_quorum.to_string(), Report::default()),
     };
+    match silence(parts, &report).await {
+        Some(silence) => failing(silence, report),
+        None => report,
+    }
+}
+
+/// A dead sink writer cannot say that it is, so it is called.
+async fn silence(parts: &Parts, report: &Report) -> Option<String> {
     let members = parts.fleet.known();
-    let Some(sink_writer) = members.iter().find(|member| member.name == report.sink_writer) else { return report };
+    let sink_writer = members.iter().find(|member| member.name == report.sink_writer)?;
     match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(sink_writer, &Request::Ping)).await {
-        Ok(Ok(Reply::Alive { .. })) => report,
-        _ => {
-            failing(format!("{} does not answer; any worker with the connection takes over", sink_writer.name), report)
-        }
+        Ok(Ok(Reply::Alive { .. })) => None,
+        _ => Some(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),
     }
 }
 

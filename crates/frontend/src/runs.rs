@@ -156,7 +156,10 @@ impl Worker {
     pub async fn delete(&self, id: &str, mut terms: Terms, force: bool) -> Result<(), Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.meant(&entry, id, &mut terms.uid).await?;
-        let reports = deliveries::reports(&self.parts, record).await.map_err(unavailable)?;
+        let reports = match force {
+            true => Default::default(),
+            false => deliveries::reports(&self.parts, record).await.map_err(unavailable)?,
+        };
         let delete = |record: &mut RunRecord| {
             // Judged on the very record that is swapped, as a version may be saved at any moment.
             if !force {

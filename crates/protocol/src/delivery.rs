@@ -76,11 +76,16 @@ impl Destination {
 }
 
 impl Delivery {
-    /// What the table lacks of a run's `saved` versions, if anything.
+    /// What the table lacks of a run's `saved` versions, if anything. A database that cannot be asked may lack any, as
+    /// that is how a restore or a failover looks while it lasts.
     pub fn backlog(&self, saved: Version) -> Option<String> {
         let Self { table, connection, version, .. } = self;
         let why = self.reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
-        (*version < saved).then(|| format!("`{table}` in `{connection}` has {version} of its {saved} versions{why}"))
+        if *version < saved {
+            return Some(format!("`{table}` in `{connection}` has {version} of its {saved} versions{why}"));
+        }
+        let is_in_doubt = saved > 0 && self.reason.is_some();
+        is_in_doubt.then(|| format!("`{table}` in `{connection}` is not known to have its {saved} versions still{why}"))
     }
 }
 
@@ -88,8 +93,9 @@ impl Report {
     /// Fills in a run's deliveries on the connection that this report is of.
     pub fn describe(&self, connection: &str, run: &mut RunStatus) {
         let version = self.delivered.get(&run.uid).copied().unwrap_or(0);
-        let is_complete = run.phase.has_ended() && version >= run.saved_version;
-        let reason = self.retry_status.as_ref().or(self.retryable_failures.get(&run.uid)).filter(|_| !is_complete);
+        let failure = self.retryable_failures.get(&run.uid).filter(|_| version < run.saved_version);
+        let has_no_rows = run.phase.has_ended() && run.saved_version == 0;
+        let reason = self.retry_status.as_ref().or(failure).filter(|_| !has_no_rows);
         for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
             (delivery.version, delivery.reason) = (version, reason.map(ToString::to_string));
         }
