@@ -5,7 +5,48 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit 9795525, the last that was checked
+## Commit eb8067a, the last that was checked
+
+Each scene ran once, to its end, on a host that other work loaded heavily. The six usual ones showed no breach: five had 120 s of faults,
+and the seventeen staged histories had the seed 273606. The others, of 120 to 180 s, went where no check had been.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 273101 | 9 | 58 | 9,794 | no breach |
+| `tiny` | 273202 | 9 | 109 | 16,319 | no breach |
+| `fetching` | 273303 | 9 | 33 | 7,033 | no breach |
+| `secured` | 273404 | 9 | 52 | 8,824 | no breach |
+| `wide` | 273505 | 11 | 25 | 7,886 | no breach |
+| wall clocks jump by up to 30 years either way, and monotonic ones leap ahead | 273707 | 15 | 96 | 14,092 | no breach |
+| with TLS and tokens, one machine's wall clock is 3 days behind or 11 years ahead | 274212 | 6 | 86 | 14,621 | P29, P33 and P36 |
+| nine failovers of PostgreSQL, most to a replica that was behind | 274010 | 14 | 84 | 13,048 | no breach |
+| five members of etcd | 273909 | 13 | 76 | 10,583 | no breach |
+| the same, with faults of 25 s | 274616 | 5 | 50 | 8,031 | no breach |
+| 72 workers | 274313 | 8 | 35 | 10,950 | no breach |
+| the same, with faults of 25 s | 274515 | 5 | 32 | 8,781 | P45, as in [O1](bugs/O1-waiting-runs-give-false-reasons-in-an-outage.md) |
+| faults within 50 ms of the choice of a new plan, 6 times, with random plans | 273808 | 7 | 10 | 26,625 | two runs did not end |
+| the same, 21 times, with the planner's own plans | 274414 | 11 | 104 | 17,926 | no breach |
+| `s3` of `faults.ordeal` | 274111 | 12 | 82 | | no breach |
+
+No scene's record showed lost data or a wrong answer. There are four new bugs, of which staged histories found the first three.
+
+- **Rows never reached PostgreSQL, in two ways** (P66 to P68). After a failover to a replica that lacked a run's rows, the status called them
+  delivered, and `delete` succeeded. In one history [the workers could not yet reach the new primary](bugs/N-delivery-an-old-report-is-believed.md).
+  In the other [the old one lived on, read-only](bugs/N-delivery-a-session-stays-with-the-old-primary.md).
+- **With more than 64 workers, one dead machine and a restart of the catalog stop every run** until `baton forget` (P24, P43), although all
+  other workers have kept running. With 64 workers the run went on after 2 s, and with 66 not in 75 s.
+- **One worker whose clock is past a token's expiry ends followers** with `the token has expired`, though the other workers accept the
+  token (P29, P33, P36).
+
+Some complaints of the checker were the scenes' own doing. The two runs that did not end paused with `too little room`, as they do without
+any fault: `BATON_STRATEGY=3` has them send a join of 5 million rows to every worker. With a wrong clock, two workers refused to start
+with a certificate that seemed invalid, as documented, and nothing started them again (P72, P73). The followers that gave up left a version
+half written (P30).
+
+Three staged histories of five members, some of which died or were stuck as learners, showed no breach. The clocks were moved by a preloaded
+library, which etcd ignores, so its own never jumped.
+
+## Commit 9795525
 
 Each scene had 120 s of faults, on a host that other work loaded heavily. A first start, with the same seeds, was stopped after about
 a minute, before `plain`, `secured` or the staged histories had any verdict. The check was then run once, to its end. No scene's record
