@@ -298,6 +298,26 @@ fn nested_parts_without_a_type_take_that_of_other_files() {
     assert_fails(data.pin("t"), &["t/3.parquet", "`codes` is List(Int32), not List(Int64)"]);
 }
 
+/// parquet-mr names the obsolete bit packing for levels that a column does not have.
+#[test]
+fn a_footer_that_asks_for_levels_which_were_never_written_is_not_believed() {
+    let data = Data::new();
+    let properties = WriterProperties::builder().set_dictionary_enabled(false).build();
+    let flags: ArrayRef = Arc::new(arrow::array::BooleanArray::from_iter((0..60).map(|id| Some(id == 3))));
+    let batch = RecordBatch::try_from_iter_with_nullable([("name", flags, false)]).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    let mut file = writer.into_inner().unwrap();
+    let encodings = file.windows(6).position(|bytes| bytes == b"\x15\x00\x15\x06\x15\x06").unwrap();
+    (file[encodings + 3], file[encodings + 5]) = (8, 8);
+    data.write("t.parquet", &file);
+    data.rows("t.parquet", 1 << 20).unwrap();
+    let place = file.windows(6).position(|bytes| bytes == b"\x18\x04name").unwrap() - 1;
+    file[place] ^= 2;
+    data.write("t.parquet", &file);
+    assert!(data.rows("t.parquet", 1 << 20).unwrap_err().to_string().contains("other levels than the footer says"));
+}
+
 #[test]
 fn a_footer_that_is_wrong_about_what_may_be_null_gives_the_rows_or_an_error() {
     let data = Data::new();
@@ -319,10 +339,16 @@ fn a_footer_that_is_wrong_about_what_may_be_null_gives_the_rows_or_an_error() {
         ("outer", lists(true)),
         ("outer", lists(false)),
     ];
-    for (column, way) in columns.iter().flat_map(|column| (0..4).map(move |way| (column, way))) {
+    for (column, way) in columns.iter().flat_map(|column| (0..8).map(move |way| (column, way))) {
         let version = [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0][way % 2];
         let properties = WriterProperties::builder().set_writer_version(version).set_dictionary_enabled(way < 2);
-        let properties = properties.set_encoding(Encoding::PLAIN).set_write_batch_size(20);
+        let encoding = match (way / 2, column.1.data_type()) {
+            (0 | 1, _) | (_, DataType::Boolean) => Encoding::PLAIN,
+            (2, DataType::Utf8) => Encoding::DELTA_LENGTH_BYTE_ARRAY,
+            (_, DataType::Utf8) => Encoding::DELTA_BYTE_ARRAY,
+            _ => Encoding::DELTA_BINARY_PACKED,
+        };
+        let properties = properties.set_encoding(encoding).set_write_batch_size(20);
         let properties =
             properties.set_data_page_row_count_limit(20).set_compression(::parquet::basic::Compression::SNAPPY);
         let mut file = encode(std::slice::from_ref(column), Some(properties.build()));

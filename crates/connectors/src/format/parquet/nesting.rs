@@ -13,7 +13,7 @@ use parquet::{
     file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader},
 };
 
-use super::flat::runs::Runs;
+use super::{flat::runs::Runs, screen::varint};
 
 /// Whether the pages of this `writer` are known to end with their last value. Padding can look like values.
 pub(super) fn can_judge(writer: &str) -> bool {
@@ -32,11 +32,11 @@ pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes) -> Verdict {
     // If the page cannot be read, the decoder will say why.
     let Some(page) = decompress(chunk, stored) else { return Verdict::Believed };
     let (repetition, definition) = (chunk.column_descr().max_rep_level(), chunk.column_descr().max_def_level());
-    // Only the oldest writers have another encoding for their levels.
+    // These writers name another encoding only for levels that are not there.
     if definition > 0
         && matches!(page, Page::DataPage { def_level_encoding, .. } if def_level_encoding != Encoding::RLE)
     {
-        return Verdict::Believed;
+        return Verdict::Contradicted;
     }
     let values_with = |repetition, definition| exact_values(chunk, &page, repetition, definition);
     let near = |highest: i16| (highest - 1).max(0)..=highest + 1;
@@ -74,7 +74,7 @@ fn exact_values(chunk: &ColumnChunkMetaData, page: &Page, repetition: i16, defin
     holds_exactly(chunk, page.encoding(), rest, values)?.then_some(values)
 }
 
-/// Whether `bytes` are so many `values`, and nothing else. Most of the rarer encodings are given the benefit of the doubt.
+/// Whether `bytes` are so many `values`, and nothing else. The delta encodings say how many they are.
 fn holds_exactly(chunk: &ColumnChunkMetaData, encoding: Encoding, mut bytes: Bytes, values: usize) -> Option<bool> {
     let are_runs = |bytes, width| count_highest(bytes, width, u32::MAX, values).is_some();
     let bits = match (encoding, chunk.column_type()) {
@@ -97,6 +97,12 @@ fn holds_exactly(chunk: &ColumnChunkMetaData, encoding: Encoding, mut bytes: Byt
             Type::INT64 | Type::DOUBLE => 64,
             _ => 8 * usize::try_from(chunk.column_descr().type_length()).ok()?,
         },
+        (Encoding::DELTA_BINARY_PACKED | Encoding::DELTA_LENGTH_BYTE_ARRAY | Encoding::DELTA_BYTE_ARRAY, _) => {
+            let mut header = &bytes[..];
+            let (block, miniblocks, count) = (varint(&mut header)?, varint(&mut header)?, varint(&mut header)?);
+            let is_header = block > 0 && block % 128 == 0 && block.checked_rem(miniblocks) == Some(0);
+            return Some(is_header && count == values as u64);
+        }
         _ => return Some(true),
     };
     Some(values.checked_mul(bits)?.div_ceil(8) == bytes.len())

@@ -200,7 +200,7 @@ fn read_struct(input: &mut impl Read, fields: &[Field], path: u32, numbers: &mut
     }
 }
 
-fn varint(input: &mut impl Read) -> Option<u64> {
+pub(super) fn varint(input: &mut impl Read) -> Option<u64> {
     let mut number = 0;
     for shift in (0..64).step_by(7) {
         let byte = byte(input)?;
