@@ -27,6 +27,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [a-run-that-crashes-workers](a-run-that-crashes-workers.md): A dying worker reports whose work it was doing, and a run that two crashes single out is paused.
 - [quotas](quotas.md): A run's time and output are counted in its record, and passing a limit pauses it.
 - [replicas-out-of-reach](replicas-out-of-reach.md): Missing copies pause a run and never fail it; reads are hedged; what else could end a run.
+- [stalled-disks](stalled-disks.md): Every call of a disk has a deadline, silence is no evidence, and a worker with a stalled disk is left out.
 - [evidence-of-copies](evidence-of-copies.md): A node proves who it is, a disk vouches only for what it has checked, and a commit asks the holders of all its files.
 - [following-a-run](following-a-run.md): The client keeps the position, and its files' names are the record.
 

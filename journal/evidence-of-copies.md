@@ -25,7 +25,7 @@ the error only once (`host/naming.rs`). Witnesses write their records in the sam
 A local store has a **stamp**, a number that it draws at its start and changes whenever its disk gives an error or loses
 a file. It vouches only for files that it has read and fsynced under its present stamp (`store/inventory.rs`). So after one
 error a dead disk vouches for nothing, and a sound one earns its files back by reading them. A full disk is not in doubt.
-A disk that has left a call unanswered for 10 s vouches for nothing until it answers.
+A disk that has [stalled](stalled-disks.md) vouches for nothing until it answers.
 
 ## At a commit
 

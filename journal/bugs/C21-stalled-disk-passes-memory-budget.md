@@ -1,17 +1,18 @@
-# C21: Memory is not counted for writes that wait for a stalled disk
+# C21: Writes that waited for a stalled disk passed the memory budget
 
-**State:** open. **Against:** P75.
+**State:** fixed. **Against:** P75.
 
-**How it showed.** A worker whose disk hangs grows to more than twice its memory budget. Four workers with 256 MiB each
-run a workflow with a carried table, and stay within that. Then fsync stops returning on one. The others keep sending it
-copies, and it soon takes over 512 MiB, at which the test stops. With a similar workflow it levelled off at 680 MiB and
-516 threads. The control is the three other workers.
+**How it showed.** A worker with 256 MiB whose fsyncs hung grew to 680 MiB and 516 threads, as the others kept sending it
+copies.
 
-**Cause.** crates/store/src/local_store.rs: `MAX_WRITING_BYTES` is 256 MiB whatever the budget, is not part of it, and
-does not count the buffers that the contents keep alive or the thread that each write blocks (that last part is a
-guess). The cause comes from reading the code, and may be incomplete.
+**Cause.** Writes that waited could take 256 MiB whatever the budget, and each held a thread and the message that it came
+in.
 
-**Fix.** None yet.
+**Fix.** They may take an eighth of the budget, but at least 32 MiB and at most 256 MiB. At most 64 have a thread. Once
+the disk has stalled, further ones are refused. That worker now came to 216 MiB, and the others to 131 MiB. See [the
+design](../stalled-disks.md).
 
-**Test.** `tests/known_bugs/promises/stalled-disk-passes-memory-budget.py`, which is expected to fail:
-`scripts/known-bugs C21`.
+**Test.** `tests/faults/test_stalled_disks.py::test_writes_do_not_pile_up_behind_a_stalled_disk`.
+
+**Cost.** A worker with less than 2 GiB refuses copies sooner when its disk is behind. Their writers turn to another
+machine, or try again after 0.5 s. Not measured.

@@ -1,23 +1,24 @@
-# H1: One stalled disk hangs the next epoch
+# H1: One stalled disk hung the next epoch
 
-**State:** open. **Against:** P24, P44, P70.
+**State:** fixed. **Against:** P24, P44, P70.
 
-**How it showed.** One worker's disk stops returning from fsync. Saving goes on without it, but the run's next epoch
-never gets going. Five workers on five machines run a loop with a carried table. The disk of one worker that is not the
-coordinator stalls, as tests/faults/test_disks.py makes it do. The run goes on saving on the other four. Then the epoch
-ends, here by `baton pause` and `baton resume`; a death, a replan or a move of shards does the same. From then on the
-run says `running`, with no reason, and saves nothing for as long as that disk stalls, although four healthy machines
-have all of its checkpoint. The same happens without a carried table if the stalled worker is the coordinator and holds
-the head. The control is the same pause and resume before the disk stalls. All settings are the default ones. For the
-same cause, `baton why` never returns if the first worker that it asks has the stalled disk.
+**How it showed.** The fsyncs of one worker of five stopped returning. The run went on saving on the others. But after a
+pause, a death or a new plan it said `running` and saved nothing, for as long as the stall lasted. `baton why` never
+returned from that worker.
 
-**Cause.** `LocalStore::put` (store/src/local_store.rs) holds the file's turn while it waits for the fsync, and
-`try_get` waits for that turn. `Store::get` (store/src/search.rs) awaits the worker's own disk before it asks anyone
-else, with no hedge and no time limit. `Head::carried_readers` gives each file of carried rows to its writer, and
-`checkpoint_of` runs on the coordinator. Nothing ends an epoch that makes no progress while its heartbeats are answered.
-The cause comes from reading the code, and may be incomplete.
+**Cause.** A write held its file's turn while it waited for the fsync. A worker waited for its own copy of a file before
+it asked anyone else, with no time limit. And it passed its health checks.
 
-**Fix.** None yet.
+**Fix.** Every call of a disk has a deadline. A worker's own copy is hedged like any other. A worker with a stalled disk
+is left out of new epochs, hands over a run that it was to coordinate, and comes back by itself. See [the
+design](../stalled-disks.md).
 
-**Test.** `tests/known_bugs/recovery/a-stalled-disk-hangs-the-next-epoch.py`, which is expected to fail:
-`scripts/known-bugs H1`.
+**Test.** `tests/faults/test_stalled_disks.py::test_the_next_epoch_and_readers_do_without_a_stalled_disk`; the stories
+`one_stalled_disk` and `slow_disks`; the tests in `host/src/watched/calls.rs`. Stalled disks are among the random faults
+of the simulator and of that file.
+
+**Cost.** A disk whose fsyncs suddenly take over 5 s is left out until they have returned. Each call of a disk is a task
+of its own; that was not measured. The answer to a health check has a new field.
+
+**Attempts that failed.** At first a stall counted as an error of the disk, so that a slow disk had to read all its files
+again.

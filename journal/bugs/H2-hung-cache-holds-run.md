@@ -1,17 +1,15 @@
-# H2: A warm run waits for the cache on a stalled disk
+# H2: A warm run waited for the cache on a stalled disk
 
-**State:** open. **Against:** P24, P44.
+**State:** fixed. **Against:** P24, P44.
 
-**How it showed.** A run waits for ever for one worker's cache files, which can all be computed again, and says
-`running` with no reason. A run over files fills the caches of four workers, and they are restarted, so that the caches
-are on disk only. Then every `open` in one worker's own folder hangs. The inputs and three good machines are there. The
-same workflow, submitted again, stays at version 0 for as long as the disk hangs. The control: if that worker's cache
-folder is removed before it starts, the same hung disk does not hold the run up.
+**How it showed.** The caches of four workers were on disk only, and every `open` in one worker's folder hung. The same
+workflow, submitted again, stayed at version 0 with no reason.
 
-**Cause.** crates/runtime/src/memory/cache/files.rs, `read`, awaits the disk with no time limit, for
-`Opened::restore_part` (crates/runtime/src/executor/restore.rs) and for scans. The worker's health checks succeed, so
-the epoch never ends. The cause comes from reading the code, and may be incomplete.
+**Cause.** A file of the cache was read with no time limit.
 
-**Fix.** None yet.
+**Fix.** The read is given up after 5 s without progress. A column then comes from its source. A prepared table ends the
+epoch, and is built again. A stalled disk promises no table. See [the design](../stalled-disks.md).
 
-**Test.** `tests/known_bugs/promises/hung-cache-holds-run.py`, which is expected to fail: `scripts/known-bugs H2`.
+**Test.** `tests/faults/test_stalled_disks.py::test_a_warm_run_does_not_wait_for_the_cache_on_a_stalled_disk`.
+
+**Cost.** Files are read in steps of 1 MiB, so that a slow read can be seen to move. Not measured.

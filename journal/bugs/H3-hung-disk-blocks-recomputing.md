@@ -1,19 +1,16 @@
-# H3: A stalled disk keeps lost results from being computed again
+# H3: A stalled disk kept lost results from being computed again
 
-**State:** open. **Against:** P20.
+**State:** fixed. **Against:** P20.
 
-**How it showed.** One hung disk anywhere in the fleet keeps lost results from being computed again: readers wait for it
-for ever. A run finishes on a fleet of seven machines, and the three that hold its files die. On a fourth, which never
-had a copy, every `open` in the worker's own folder hangs. Three good machines, the catalog and the input are there.
-`baton results` gets nothing, and the run is not computed again, for as long as that disk hangs. The control: the same
-with no hung disk.
+**How it showed.** The three machines that held a finished run's files died. On a fourth, which never had a copy, every
+`open` hung. `baton results` got nothing for as long as that lasted.
 
-**Cause.** crates/store/src/search.rs, `Store::get`, reports `Missing` only once every member has answered or is found
-dead: "a slow member is never given up on". A worker whose disk hangs stays alive, and never answers the `Get`, because
-`LocalStore::try_get` asks the disk even for a file that is not in its inventory. The cause comes from reading the code,
-and may be incomplete.
+**Cause.** A search for a file ends once every member has answered or is found dead. That worker was alive, and never
+answered.
 
-**Fix.** None yet.
+**Fix.** It answers that its disk does not. The search counts it as not heard, which never proves a file lost, and the
+versions are computed again. See [the design](../stalled-disks.md).
 
-**Test.** `tests/known_bugs/promises/hung-disk-blocks-recomputing.py`, which is expected to fail: `scripts/known-bugs
-H3`.
+**Test.** The story `stalled_bystander`.
+
+**Cost.** Versions may be computed again although a copy is on a disk that is only stalled.

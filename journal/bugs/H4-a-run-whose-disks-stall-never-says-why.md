@@ -1,19 +1,16 @@
-# H4: With all disks but one stalled, a run gives no reason
+# H4: With all disks but one stalled, a run gave no reason
 
-**State:** open. **Against:** P41, P44.
+**State:** fixed. **Against:** P41, P44.
 
-**How it showed.** With all disks but one stalled, nothing can be saved. The run does not pause, and gives no reason.
-Three workers on three machines run a loop. The disks of two stop returning from fsync. No version is saved from then
-on, and `baton status` says `running` with no reason, for as long as the stall lasts. The control: once the disks are
-back, the run goes on, so it was the stall that held it. All settings are the default ones.
+**How it showed.** The fsyncs of two workers of three stopped returning. Nothing was saved, and the status said `running`
+with no reason.
 
-**Cause.** `Store::spread` (store/src/spread.rs) has no deadline. After a timeout it calls `give_up_waiting` and waits
-again, and it reports `NotDurable` only once every member that it asked has answered. A call ends only when its peer
-falls silent, and a worker with a stalled disk keeps acknowledging. So `Saver::make_durable` and `Executor::store` never
-get an error to note as an obstacle, while `renew` keeps writing `running` to the record. The cause comes from reading
-the code, and may be incomplete.
+**Cause.** A shortfall of copies was reported only once every member that was asked had answered.
 
-**Fix.** None yet.
+**Fix.** Those members answer that their disks do not, and the run pauses with that reason. In a large fleet it does so
+after 7 s, while further members are still being asked. See [the design](../stalled-disks.md).
 
-**Test.** `tests/known_bugs/recovery/a-run-whose-disks-stall-never-says-why.py`, which is expected to fail:
-`scripts/known-bugs H4`.
+**Test.** `tests/faults/test_stalled_disks.py::test_a_run_that_cannot_save_for_stalled_disks_says_so`; the story
+`stalled_disks`, which allows 10 s on up to 40 machines.
+
+**Cost.** A run whose disks all become very slow may show that pause for a while, until their deadlines have grown.

@@ -136,6 +136,21 @@ def disks_full(others):
     return blow
 
 
+def disks_stalled(others, outage=False):
+    """And one more worker is started again, so that the next epoch meets the stall."""
+
+    def blow(trial):
+        for victim in (victims := _coordinator_and(trial, others)):
+            victim.stall_disk()
+        (restarted := trial.any_worker()).kill()
+        restarted.start()
+        yield outage
+        for victim in victims:
+            victim.free_disk()
+
+    return blow
+
+
 def spill_damaged(trial):
     """For two seconds bits flip in every worker's spill files, which have no names, or they are cut short."""
     for _ in range(10):

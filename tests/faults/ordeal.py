@@ -24,7 +24,7 @@ from harness.s3 import SECRET
 
 from . import arrivals, check, fault_log
 from .blows import PLANNED_AGAIN, SHARDS_MOVE
-from .fleet import Fleet
+from .fleet import Fleet, stallable_disks
 from .history import History
 from .network import Namespaces
 from .scenes import SCENES
@@ -51,6 +51,7 @@ class Ordeal:
             serve = self._serve_bucket if scene.s3 else self._serve_folder
             root, variables, bucket = serve(network, stack, arrived)
             settings = {"network": network, "threads": scene.threads, **scene.variables, **variables}
+            settings |= stallable_disks(self.cache)
             if scene.secured:
                 fleet = SecuredFleet(self.folder, root, scene.workers, **settings)
             else:

@@ -86,6 +86,8 @@ SCENES = {
             ("a storm", blows.storm, 0),
             ("damaged spill files: every worker", blows.spill_damaged, 0),
             ("full disk: every worker", blows.disks_full(4), 10),
+            ("stalled disk: a coordinator", blows.disks_stalled(0), LONG_S),
+            ("stalled disk: all workers but one", blows.disks_stalled(3, outage=True), LONG_S),
             ("a storm", blows.storm, 0),
             ("kill, one after another: 3 workers", blows.killed_in_turn, SHORT_S),
         ],

@@ -53,6 +53,8 @@ pub struct Fleet {
     /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
+    /// Those whose disks did not answer, at their last health checks.
+    stalled_disks: Mutex<BTreeSet<String>>,
     backoff: Mutex<Backoff>,
     /// Where the back-off's clock begins.
     started: Instant,
@@ -78,6 +80,7 @@ impl Fleet {
             roster: Mutex::default(),
             lives: Mutex::default(),
             suspects: Mutex::default(),
+            stalled_disks: Mutex::default(),
             backoff: Mutex::default(),
             started: Instant::now(),
             host,
@@ -314,16 +317,34 @@ impl Fleet {
         self.peers.link(&peer_id(&member.name, &member.address))
     }
 
-    /// Whether `member` answers and will take work.
-    pub async fn is_available(&self, member: &Member) -> bool {
-        matches!(self.call(member, &Request::Ping).await, Ok(Reply::Alive { draining: false, .. }))
+    /// Whether the disk of `member` does not answer. Of another worker, that is as of its last health check.
+    pub fn has_stalled_disk(&self, member: &Member) -> bool {
+        match member.name == self.me.name {
+            true => self.host.disk.is_stalled(),
+            false => self.stalled_disks.lock().contains(&member.name),
+        }
     }
 
-    /// The same, with little timeout for a suspect. If so, gives the workers that it cannot reach, and the data roots.
+    async fn ping(&self, member: &Member) -> Result<Reply, NetError> {
+        let reply = self.call(member, &Request::Ping).await;
+        match reply {
+            Ok(Reply::Alive { has_stalled_disk: true, .. }) => self.stalled_disks.lock().insert(member.name.clone()),
+            _ => self.stalled_disks.lock().remove(&member.name),
+        };
+        reply
+    }
+
+    /// Whether `member` answers and will take work, if need be without its disk.
+    pub async fn is_available(&self, member: &Member) -> bool {
+        matches!(self.ping(member).await, Ok(Reply::Alive { draining: false, .. }))
+    }
+
+    /// The same, but its disk must answer too, and a suspect gets little time. If so, gives the workers that it cannot
+    /// reach, and the data roots.
     pub async fn health_check(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
         let time_limit = if self.is_suspect(member) { SUSPECT_TIMEOUT } else { Duration::MAX };
-        match timeout(time_limit, self.call(member, &Request::Ping)).await {
-            Ok(Ok(Reply::Alive { draining: false, partial_partitions, outages, .. })) => {
+        match timeout(time_limit, self.ping(member)).await {
+            Ok(Ok(Reply::Alive { draining: false, has_stalled_disk: false, partial_partitions, outages, .. })) => {
                 Some((partial_partitions, outages))
             }
             _ => None,

@@ -87,8 +87,9 @@ impl Cluster {
         peers: Peers,
         catalog: Arc<dyn Catalog>,
         bootstrap_expect: Option<usize>,
+        memory_bytes: u64,
     ) -> Arc<Self> {
-        let local_store = Arc::new(LocalStore::new(host.clone(), me.machine.clone()));
+        let local_store = Arc::new(LocalStore::new(host.clone(), me.machine.clone(), memory_bytes));
         let fleet = Arc::new(Fleet::new(me, host.clone(), peers, catalog.clone()));
         let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
         let registry = Registry::new(host.clone(), catalog.clone(), fleet.clone());

@@ -72,6 +72,8 @@ pub enum Reply {
         partial_partitions: Vec<String>,
         /// The data roots that it cannot read.
         outages: Vec<String>,
+        /// Whether its own disk does not answer.
+        has_stalled_disk: bool,
     },
     /// The record, if the worker has seen one.
     Record(Option<Box<RunRecord>>),
@@ -190,6 +192,7 @@ impl Cluster {
     fn alive(&self, Health { is_working, outages }: Health) -> Reply {
         let (fleet, draining) = (&self.fleet, self.fleet.is_draining());
         let idle = fleet.has_retired() && !is_working && self.local_store.is_empty();
-        Reply::Alive { draining, idle, partial_partitions: fleet.partial_partitions.names(), outages }
+        let has_stalled_disk = fleet.host.disk.is_stalled();
+        Reply::Alive { draining, idle, partial_partitions: fleet.partial_partitions.names(), outages, has_stalled_disk }
     }
 }

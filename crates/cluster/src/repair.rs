@@ -28,7 +28,7 @@ const PAUSE_PER_RUN: Duration = Duration::from_millis(20);
 const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
 /// So that a run whose replicas are slow holds up no other.
 const RUNS_AT_ONCE: usize = 8;
-/// A search waits for every member that is alive, even if its disk has stalled. The next round tries again.
+/// A search waits for every member that is alive, however slow. The next round tries again.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each member lengthens the time between one worker's questions to the witnesses by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);

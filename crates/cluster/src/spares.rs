@@ -60,7 +60,8 @@ async fn is_due_to_keep(cluster: &Cluster, record: &RunRecord, are_available: &m
     let mut ahead = 0;
     for member in &order[..own] {
         if !are_available.contains_key(&member.name) {
-            are_available.insert(member.name.clone(), cluster.fleet.is_available(member).await);
+            let is_available = cluster.fleet.is_available(member).await && !cluster.fleet.has_stalled_disk(member);
+            are_available.insert(member.name.clone(), is_available);
         }
         ahead += usize::from(are_available[&member.name]);
         if ahead == DURABLE_COPIES {

@@ -260,7 +260,8 @@ impl Witness {
     /// Whether its disk has been read, and soon takes what it has still to write.
     pub(crate) async fn has_sound_disk(&self) -> bool {
         let probe = self.until_read().then(|()| self.state.update(|_| {}));
-        !self.read_back.is_failing() && matches!(timeout(DISK_TIMEOUT, probe).await, Ok(Ok(())))
+        let is_failing = self.read_back.is_failing() || self.fleet.host.disk.is_stalled();
+        !is_failing && matches!(timeout(DISK_TIMEOUT, probe).await, Ok(Ok(())))
     }
 
     /// The ids whose records are on this worker's disk.

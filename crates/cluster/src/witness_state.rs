@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use baton_host::{Disk, Shared};
+use baton_host::{Disk, Shared, is_stall};
 use baton_protocol::{
     codec,
     recovery::{Revocations, TermNumber, WitnessState},
@@ -101,7 +101,7 @@ impl StoredState {
         self.edit(change).await;
         let mut written = self.written.lock().await;
         let next = (written.0 + 1, self.get().await);
-        if next.1 == written.1 && !self.is_spoilt(&written).await {
+        if next.1 == written.1 && !self.is_spoilt(&written).await? {
             return Ok(());
         }
         let path = path(next.0);
@@ -116,11 +116,12 @@ impl StoredState {
         is_such(&written.1) && self.disk.read(&path(written.0)).await.is_ok_and(|bytes| bytes == codec::seal(&*written))
     }
 
-    /// Whether the disk has lost or damaged the last write.
-    async fn is_spoilt(&self, written: &(u64, WitnessState)) -> bool {
+    /// Whether the disk has lost or damaged the last write. A silent one does not tell.
+    async fn is_spoilt(&self, written: &(u64, WitnessState)) -> io::Result<bool> {
         match self.disk.read(&path(written.0)).await {
-            Ok(bytes) => bytes != codec::seal(written),
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
+            Ok(bytes) => Ok(bytes != codec::seal(written)),
+            Err(error) if is_stall(&error) => Err(error),
+            Err(error) => Ok(error.kind() == io::ErrorKind::NotFound),
         }
     }
 }

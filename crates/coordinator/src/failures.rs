@@ -24,7 +24,7 @@ pub(crate) async fn diagnose(fleet: &Arc<Fleet>, worker_group: &[Member], retrya
     let &RetryableFailure::Lost { worker, is_dead, .. } = retryable_failure else { return };
     let Some(lost) = worker_group.get(worker) else { return };
     // A process that has died may be back already. One that answers after a silence may only have a bad link.
-    if !is_dead && fleet.health_check(lost).await.is_some() {
+    if !is_dead && (fleet.health_check(lost).await.is_some() || fleet.has_stalled_disk(lost)) {
         return;
     }
     let members = fleet.known();
@@ -56,7 +56,7 @@ pub(crate) fn report(fleet: &Arc<Fleet>, lost: impl IntoIterator<Item = Member>)
 /// Asks `successor` to coordinate the run, which has no coordinator, and gives it time to. The run keeps its
 /// `placement`, if it has just been admitted.
 pub(crate) async fn hand_over(fleet: &Fleet, record: &RunRecord, placement: Option<Placement>, successor: &Member) {
-    tracing::info!(run = record.run.id, to = successor.name, "this machine keeps failing, so another is to coordinate");
+    tracing::info!(run = record.run.id, to = successor.name, "this machine is unfit, so another is to coordinate");
     let offer = placement.map(|placement| Offer { epoch: record.epoch, placement });
     if let Ok(true) = fleet.call(successor, &Request::Coordinate(record.run.id.clone(), offer)).await {
         sleep(TIME_TO_CLAIM).await;

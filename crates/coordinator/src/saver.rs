@@ -13,6 +13,7 @@ use baton_protocol::{
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
 };
+use baton_store::NotDurable;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
@@ -214,8 +215,11 @@ impl<'a> Saver<'a> {
     /// Full disks or too few machines pause the run, for as long as they last.
     async fn make_durable(&mut self) {
         let (service, run) = (&self.lease.service, &self.lease.run);
+        let loop_end = self.loop_end;
+        let note = |error: NotDurable| loop_end.note_obstacle(None, Some(error.to_string()));
         let put = async |(name, contents): (FileName, Bytes)| {
-            service.store.put(run, name, contents.clone()).await.err().map(|error| (error, (name, contents)))
+            let outcome = service.store.put_reporting(run, name, contents.clone(), note).await;
+            outcome.inspect_err(|error| note(error.clone())).err().map(|error| (error, (name, contents)))
         };
         loop {
             let puts: Vec<_> = self.unwritten.drain(..).map(put).collect();

@@ -121,7 +121,7 @@ pub(crate) struct Gathered {
     pub absent: Vec<Member>,
     /// What to tell the user, if there are too few workers and some machines were left out for their failures.
     pub left_out: Option<String>,
-    /// Who should rather coordinate, if this worker's machine keeps failing.
+    /// Who should rather coordinate, if this worker's machine keeps failing or its disk does not answer.
     pub successor: Option<Member>,
 }
 
@@ -261,9 +261,14 @@ async fn ask_in_turn(
             worker_group.push(second);
         }
     }
-    let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).filter(|_| worker_group.len() < wanted);
-    let steadiest = worker_group.iter().min_by_key(|member| failures(member));
-    let successor = steadiest.filter(|member| failures(member) < failures(&fleet.me)).cloned();
+    // These have answered, so they are not lost.
+    let mut stalled = Vec::from_iter(absent.extract_if(.., |member| fleet.has_stalled_disk(member)));
+    stalled.retain(|member| !worker_group.contains(member));
+    let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).or_else(|| stalled_reason(&stalled));
+    let left_out = left_out.filter(|_| worker_group.len() < wanted);
+    let unfitness = |member: &Member| (fleet.has_stalled_disk(member), failures(member));
+    let steadiest = worker_group.iter().min_by_key(|member| unfitness(member));
+    let successor = steadiest.filter(|member| unfitness(member) < unfitness(&fleet.me)).cloned();
     // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one
     // yet.
     worker_group.iter_mut().for_each(|member| member.failures = fleet.failures_of(&member.machine));
@@ -280,20 +285,31 @@ async fn ask_in_turn(
     })
 }
 
+fn stalled_reason(stalled: &[Member]) -> Option<String> {
+    let (Member { name, .. }, others) = stalled.split_first()?;
+    Some(match others.len() {
+        0 => format!("{name} is left out, as its disk does not answer"),
+        more => format!("{name} and {more} more are left out, as their disks do not answer"),
+    })
+}
+
 /// The machines that these workers are on.
 fn labels<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
     members.into_iter().map(|member| member.machine.as_str()).collect()
 }
 
+/// One whose disk does not answer is the last resort. With it an epoch can work, and say why it cannot save.
 pub(crate) async fn first_available(fleet: &Fleet, members: Vec<&Member>) -> Option<Member> {
     let mut asked = FuturesUnordered::new();
     for member in members {
         asked.push(async move { fleet.is_available(member).await.then(|| member.clone()) });
     }
+    let mut last_resort = None;
     while let Some(answer) = asked.next().await {
-        if answer.is_some() {
-            return answer;
+        match answer {
+            Some(member) if !fleet.has_stalled_disk(&member) => return Some(member),
+            answer => last_resort = last_resort.or(answer),
         }
     }
-    None
+    last_resort
 }

@@ -40,7 +40,10 @@ impl Worker {
             workers.push(WorkerStatus {
                 up: matches!(reply, Ok(Reply::Alive { .. })),
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
-                reason: reply.err().map(|error| error.to_string()),
+                reason: match reply {
+                    Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
+                    reply => reply.err().map(|error| error.to_string()),
+                },
                 draining: member.draining,
                 name: member.name,
                 machine: member.machine,

@@ -19,6 +19,7 @@ use crate::{
     Disk, Space, Spilled, idle,
     naming::Namings,
     pending_name::{self, PendingName},
+    reads::Reads,
     spill::{self, SpillFiles},
 };
 
@@ -38,6 +39,7 @@ struct Files {
     namings: Namings,
     /// Those of failed writes, until their notes have been removed.
     failed_names: Mutex<Vec<PendingName>>,
+    reads: Reads,
     spill: SpillFiles,
 }
 
@@ -67,8 +69,8 @@ impl Folder {
         let lock = Mutex::new(claim_folder(root)?);
         let root = std::path::absolute(root)?;
         let spill = SpillFiles::new(root.join(SPILL));
-        let (layout, writes, namings, failed_names) = Default::default();
-        let files = Files { root, spill, lock, layout, writes, namings, failed_names };
+        let (layout, writes, namings, failed_names, reads) = Default::default();
+        let files = Files { root, spill, lock, layout, writes, namings, failed_names, reads };
         let incoming = files.root.join(INCOMING);
         for name in unless_absent(pending_name::left_in(&incoming, &files.root))?.into_iter().flatten() {
             files.take_back(&name)?;
@@ -97,8 +99,12 @@ impl Folder {
 
 #[async_trait]
 impl Disk for Folder {
-    fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
-        self.0.spill.write(contents)
+    fn bytes_read(&self, path: &str) -> u64 {
+        self.locate(path).map_or(0, |path| self.0.reads.progress(&path))
+    }
+
+    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
+        self.0.spill.write(&contents)
     }
 
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()> {
@@ -134,7 +140,7 @@ impl Disk for Folder {
     }
 
     async fn read(&self, path: &str) -> io::Result<Bytes> {
-        self.at(path, |_, path| fs::read(path).map(Bytes::from)).await
+        self.at(path, |files, path| files.reads.read(path).map(Bytes::from)).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {

@@ -12,12 +12,14 @@ mod naming;
 mod pending_name;
 mod pool;
 mod port;
+mod reads;
 mod real;
 mod resident;
 mod shared;
 mod spill;
 mod tcp;
 mod udp;
+mod watched;
 
 use std::{
     io,
@@ -37,6 +39,7 @@ pub use crate::{
     resident::resident_bytes,
     shared::Shared,
     tcp::listen,
+    watched::{is_stall, stalled, watched},
 };
 
 /// The first byte on a connection between two nodes. No HTTP request or TLS handshake begins with it.
@@ -49,7 +52,7 @@ pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     /// Sockets.
     pub network: Arc<dyn Network>,
-    /// The node's own folder.
+    /// The node's own folder, which is [`watched`].
     pub disk: Arc<dyn Disk>,
 }
 
@@ -127,6 +130,10 @@ pub trait Runtime: Send + Sync {
     fn compute_when_idle(&self, job: Box<dyn FnOnce() + Send>) {
         self.compute(Turn::brief("", ""), job);
     }
+    /// Starts a job that may block for ever, on a thread of its own. The simulator has none, and no job of its blocks.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
     /// Called by a long job now and then, with no lock held. Returns when it is again the job's turn.
     fn give_way(&self);
     /// Whether some job may be waiting for a thread.
@@ -183,6 +190,18 @@ pub trait Network: Send + Sync {
 /// Whole files in one folder. A path has `/` between its parts, and folders come and go with their files.
 #[async_trait]
 pub trait Disk: Send + Sync {
+    /// Whether a call has passed its deadline, and has still not returned. Only a [`watched`] disk tells.
+    fn is_stalled(&self) -> bool {
+        false
+    }
+    /// How many calls have failed after they were given up, so that their callers never saw the errors.
+    fn unseen_errors(&self) -> u64 {
+        0
+    }
+    /// How far the read of this file that is under way has come, so that a slow one is not taken for a stalled one.
+    fn bytes_read(&self, _path: &str) -> u64 {
+        0
+    }
     /// Creates or replaces a file, whole or not at all. A power cut may undo or damage it.
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()>;
     /// The same, with the lowest priority, and in steps so small that no `sync` has to wait long for it.
@@ -191,6 +210,7 @@ pub trait Disk: Send + Sync {
     }
     /// Creates or replaces a file so that it survives a power cut, or leaves it as it was. The bytes get their name only
     /// once they are fsynced, so no one, and no later process, can read back bytes that the disk has failed to take.
+    /// After [`stalled`] it may be either.
     async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()>;
     /// How large and how full the file system is, if it tells.
     async fn space(&self) -> Option<Space> {
@@ -209,7 +229,7 @@ pub trait Disk: Send + Sync {
     /// The paths of all files below `folder`, in order.
     async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Sets bytes aside until the result is dropped, or the node dies. This blocks, so it is for compute threads.
-    fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>>;
+    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>>;
 }
 
 /// The room on a file system, which other nodes and programs may share.

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    panic::AssertUnwindSafe,
+    panic::{AssertUnwindSafe, catch_unwind},
     path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -12,7 +12,9 @@ use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-use crate::{Host, Runtime, Slot, Socket, Turn, build_id, crash, disk::Folder, idle, pool::Pool, resident, tcp::Tcp};
+use crate::{
+    Host, Runtime, Slot, Socket, Turn, build_id, crash, disk::Folder, idle, pool::Pool, resident, tcp::Tcp, watched,
+};
 
 /// The speed probe sorts this many numbers.
 const SPEED_PROBE_NUMBERS: u32 = 12_000;
@@ -31,9 +33,9 @@ impl Host {
         credentials: Option<Arc<Credentials>>,
     ) -> io::Result<(Host, mpsc::Receiver<(Socket, Slot)>)> {
         let disk = Folder::open(dir)?;
-        let runtime = Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1)) };
+        let runtime = Arc::new(Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1)) });
         let (network, clients) = Tcp::start(listener, credentials);
-        Ok((Host { runtime: Arc::new(runtime), network: Arc::new(network), disk: Arc::new(disk) }, clients))
+        Ok((Host { disk: watched(Arc::new(disk), runtime.clone()), runtime, network: Arc::new(network) }, clients))
     }
 }
 
@@ -55,6 +57,10 @@ impl Runtime for Threads {
 
     fn compute_when_idle(&self, job: Box<dyn FnOnce() + Send>) {
         idle::spawn(job);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.tasks.spawn_blocking(|| catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| std::process::abort()));
     }
 
     fn build_id(&self) -> u128 {

@@ -78,7 +78,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let dispatcher = Arc::new(Dispatcher::default());
     let peers = Peers::start(host.clone(), peer_id(&me.name, &me.address), dispatcher.clone());
 
-    let cluster = Cluster::new(me, &host, peers, catalog.clone(), config.bootstrap_expect);
+    let cluster = Cluster::new(me, &host, peers, catalog.clone(), config.bootstrap_expect, config.memory_bytes);
     let Cluster { fleet, registry, store, .. } = &*cluster;
     let inputs = Inputs::new(host.clone(), fleet.clone());
     let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));

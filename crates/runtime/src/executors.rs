@@ -172,9 +172,7 @@ impl Executors {
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
             Request::CanSpill => {
                 let disk = self.host.disk.clone();
-                self.host
-                    .compute(Turn::brief("", ""), move || disk.spill(&vec![0; TRIAL_BYTES]).ok().map(drop))
-                    .await?;
+                self.host.compute(Turn::brief("", ""), move || disk.spill(vec![0; TRIAL_BYTES]).ok().map(drop)).await?;
                 Reply::Yes
             }
         })

@@ -54,6 +54,8 @@ pub enum Fault {
     FullDisk,
     SlowDisk,
     FlakyDisk,
+    /// No call of the disk returns.
+    StalledDisk,
 }
 
 use Fault::*;
@@ -61,17 +63,27 @@ use Fault::*;
 impl Fault {
     /// Those that destroy nothing that was fsynced.
     #[rustfmt::skip]
-    pub const HARMLESS: [Fault; 20] = [
+    pub const HARMLESS: [Fault; 21] = [
         Crash, Pause, PowerCut, Blackout, Join, Drain, Isolation, Partition, OneWayPartition, BrokenPath, SlowNetwork,
         ConnectionsReset, SlowProcessor, CatalogOutOfReach, CatalogDown, CatalogFlaky, CatalogSlow, FullDisk, SlowDisk,
-        FlakyDisk,
+        FlakyDisk, StalledDisk,
     ];
     /// Those that destroy what workers fsynced. The catalog must then keep what it has: with both gone, nothing is
     /// left.
     pub const LOSING_FILES: [Fault; 5] = [Loss, EmptyDisk, OldDisk, DamagedDisk, RottingDisk];
     /// Those of one machine, which a cluster must work around for as long as they last.
-    pub const LASTING: [Fault; 9] =
-        [Crash, Pause, PowerCut, Isolation, OneWayPartition, BrokenPath, CatalogOutOfReach, FullDisk, SlowDisk];
+    pub const LASTING: [Fault; 10] = [
+        Crash,
+        Pause,
+        PowerCut,
+        Isolation,
+        OneWayPartition,
+        BrokenPath,
+        CatalogOutOfReach,
+        FullDisk,
+        SlowDisk,
+        StalledDisk,
+    ];
 }
 
 /// Ends a fault.
@@ -142,7 +154,7 @@ impl Saboteur {
             Isolation | Partition | OneWayPartition | BrokenPath | CatalogOutOfReach => cut(cluster, fault, machine),
             SlowNetwork | ConnectionsReset | SlowProcessor => hinder(cluster, fault, machine),
             CatalogDown | CatalogFlaky | CatalogSlow | CatalogGoesBack => self.strike_catalog(fault, node),
-            EmptyDisk | OldDisk | DamagedDisk | RottingDisk | FullDisk | SlowDisk | FlakyDisk => {
+            EmptyDisk | OldDisk | DamagedDisk | RottingDisk | FullDisk | SlowDisk | FlakyDisk | StalledDisk => {
                 self.strike_disk(fault, node)
             }
         };
@@ -183,6 +195,7 @@ impl Saboteur {
             FullDisk => DriveHealth::Full,
             SlowDisk => DriveHealth::Slow(world.chance.any_scale(5000)),
             FlakyDisk => DriveHealth::Flaky,
+            StalledDisk => DriveHealth::Stalled,
             RottingDisk => {
                 match &mut world.drives.lock()[node] {
                     drive if world.chance.one_in(3) => drive.replace(Files::new()),

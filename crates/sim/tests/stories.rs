@@ -210,6 +210,26 @@ fn a_dead_or_stalled_disk_does_not_keep_the_others_from_repairing() {
 }
 
 #[test]
+fn a_worker_with_a_stalled_disk_is_left_out_until_that_is_back() {
+    check("one_stalled_disk", 20, ("runs that did without a stalled disk", 20));
+}
+
+#[test]
+fn a_run_soon_says_that_all_disks_but_one_have_stalled() {
+    check("stalled_disks", 12, ("runs that blamed stalled disks", 12));
+}
+
+#[test]
+fn a_stalled_disk_does_not_keep_lost_results_from_being_computed_again() {
+    check("stalled_bystander", 8, ("runs that were computed again beside a stalled disk", 3));
+}
+
+#[test]
+fn disks_that_are_only_slow_end_no_epoch() {
+    check("slow_disks", 10, ("runs that outlasted slow disks in one epoch", 10));
+}
+
+#[test]
 fn two_drains_at_once_leave_two_machines() {
     check("twin_drains", 20, ("drains that were refused for another", 20));
 }

@@ -19,6 +19,8 @@ pub(crate) enum Standing {
 pub(crate) struct Inventory {
     /// See [`Holding::stamp`](crate::Holding::stamp).
     pub stamp: u64,
+    /// Those that the stamp has taken account of. See [`Disk::unseen_errors`](baton_host::Disk::unseen_errors).
+    pub unseen_errors: u64,
     pub files: BTreeMap<RunKey, BTreeMap<FileName, Standing>>,
 }
 

@@ -8,10 +8,9 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
-    time::Duration,
 };
 
-use baton_host::Host;
+use baton_host::{Host, is_stall, stalled};
 use baton_protocol::{
     Digest,
     checkpoint::{FileName, RunKey, is_valid_id},
@@ -28,10 +27,11 @@ use crate::{
 
 /// The number changes with the format of the files, so that a worker never reads another format's.
 const FOLDER: &str = "checkpoints-4";
-/// A disk that is this far behind refuses more, and the writer turns to another machine.
-const MAX_WRITING_BYTES: usize = 256 << 20;
-/// A disk that has left a call unanswered for this long vouches for nothing until it answers.
-const STALLED_AFTER: Duration = Duration::from_secs(10);
+/// Files that wait for the disk may take this part of the worker's memory, within these bounds. A disk that is so far
+/// behind refuses more, and the writer turns to another machine.
+const WRITING_DIVISOR: u64 = 8;
+const LEAST_WRITING_BYTES: u64 = 32 << 20;
+const MOST_WRITING_BYTES: u64 = 256 << 20;
 
 /// What one worker asks of another's local store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,19 +78,23 @@ pub struct LocalStore {
     host: Host,
     machine: String,
     known: Mutex<Inventory>,
+    most_writing_bytes: usize,
     writing_bytes: Semaphore,
     turns: Turns,
     has_discovered: AtomicBool,
 }
 
 impl LocalStore {
-    /// An empty local store, until [`LocalStore::discover`] is called.
-    pub fn new(host: Host, machine: String) -> Self {
+    /// An empty local store, until [`LocalStore::discover`] is called. Its worker has `memory_bytes` in all.
+    pub fn new(host: Host, machine: String, memory_bytes: u64) -> Self {
+        let most_writing_bytes =
+            (memory_bytes / WRITING_DIVISOR).clamp(LEAST_WRITING_BYTES, MOST_WRITING_BYTES) as usize;
         Self {
-            known: Mutex::new(Inventory { stamp: host.runtime.random(), files: BTreeMap::new() }),
+            known: Mutex::new(Inventory { stamp: host.runtime.random(), unseen_errors: 0, files: BTreeMap::new() }),
             host,
             machine,
-            writing_bytes: Semaphore::new(MAX_WRITING_BYTES),
+            most_writing_bytes,
+            writing_bytes: Semaphore::new(most_writing_bytes),
             turns: Turns::default(),
             has_discovered: false.into(),
         }
@@ -100,7 +104,7 @@ impl LocalStore {
     pub async fn discover(&self) -> io::Result<()> {
         let _turn = self.turns.take(FOLDER.into()).await;
         let before = self.inventory();
-        let paths = self.host.disk.list(FOLDER).await.inspect_err(|_| self.known.lock().doubt_all())?;
+        let paths = self.host.disk.list(FOLDER).await.inspect_err(|error| self.note_failure(error))?;
         let mut known = self.known.lock();
         for (run, name) in paths.iter().filter_map(|path| parse_path(path)) {
             known.files.entry(run).or_default().entry(name).or_insert(Standing::Unchecked);
@@ -121,7 +125,7 @@ impl LocalStore {
 
     /// Whether there is certainly no file here, and none being written.
     pub fn is_empty(&self) -> bool {
-        let is_writing = self.writing_bytes.available_permits() < MAX_WRITING_BYTES;
+        let is_writing = self.writing_bytes.available_permits() < self.most_writing_bytes;
         self.has_discovered.load(SeqCst) && !is_writing && self.known.lock().files.is_empty()
     }
 
@@ -168,23 +172,46 @@ impl LocalStore {
         if !is_valid_id(&run.id) || Digest::of(&contents) != name.digest {
             return Err(io::Error::other("the file does not match its name"));
         }
-        let bytes = contents.len().min(MAX_WRITING_BYTES) as u32;
+        self.require_answers()?;
+        let bytes = contents.len().min(self.most_writing_bytes) as u32;
         let _room = self.writing_bytes.try_acquire_many(bytes).map_err(|_| io::Error::other("the disk is too slow"))?;
         let _turn = self.turns.take(path_of(run, &name)).await;
         // A good copy will do, also on a disk that has no room for another.
-        if self.check(run, name).await { Ok(()) } else { self.write(run, name, contents).await }
+        if self.check(run, name).await {
+            return Ok(());
+        }
+        self.require_answers()?;
+        self.write(run, name, contents).await
+    }
+
+    /// A stalled disk takes nothing and vouches for nothing, until it answers.
+    fn require_answers(&self) -> io::Result<()> {
+        if self.host.disk.is_stalled() {
+            return Err(stalled());
+        }
+        let (mut known, unseen_errors) = (self.known.lock(), self.host.disk.unseen_errors());
+        if std::mem::replace(&mut known.unseen_errors, unseen_errors) != unseen_errors {
+            known.doubt_all();
+        }
+        Ok(())
+    }
+
+    /// A full disk still has what it had, and silence is no evidence: the call may yet succeed.
+    fn note_failure(&self, error: &io::Error) {
+        if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) && !is_stall(error) {
+            self.known.lock().doubt_all();
+        }
     }
 
     async fn holding(&self, run: &RunKey, names: Vec<FileName>, reads_all: bool) -> io::Result<Holding> {
-        if self.turns.longest() > STALLED_AFTER {
-            return Err(io::Error::other("the disk does not answer"));
-        }
+        self.require_answers()?;
         let is_unchecked = |name: &FileName| reads_all || !self.known.lock().vouches_for(run, name);
         for name in names.iter().filter(|name| self.lists(run, name) && is_unchecked(name)) {
             let _turn = self.turns.take(path_of(run, name)).await;
             // Another may have checked it meanwhile.
             if is_unchecked(name) {
                 self.check(run, *name).await;
+                self.require_answers()?;
             }
         }
         let known = self.known.lock();
@@ -200,24 +227,22 @@ impl LocalStore {
         if standing == Some(Standing::Unwritten) {
             return self.write(run, name, contents).await.is_ok();
         }
-        let is_durable =
-            standing == Some(Standing::Checked(stamp)) || self.host.disk.sync(&path_of(run, &name)).await.is_ok();
+        let is_checked = standing == Some(Standing::Checked(stamp));
+        let synced = if is_checked { Ok(()) } else { self.host.disk.sync(&path_of(run, &name)).await };
         let mut known = self.known.lock();
-        known.set(run, name, if is_durable { Standing::Checked(stamp) } else { Standing::Unwritten });
-        if !is_durable {
+        known.set(run, name, if synced.is_ok() { Standing::Checked(stamp) } else { Standing::Unwritten });
+        if synced.as_ref().is_err_and(|error| !is_stall(error)) {
             known.doubt_all();
         }
-        is_durable
+        synced.is_ok()
     }
 
     async fn write(&self, run: &RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
         let stamp = self.known.lock().stamp;
         let outcome = self.host.disk.write_durably(&path_of(run, &name), contents).await;
-        match outcome.as_ref().map_err(io::Error::kind) {
+        match &outcome {
             Ok(()) => self.known.lock().set(run, name, Standing::Checked(stamp)),
-            // A full disk still has what it had.
-            Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {}
-            Err(_) => self.known.lock().doubt_all(),
+            Err(error) => self.note_failure(error),
         }
         outcome
     }
@@ -236,6 +261,7 @@ impl LocalStore {
                 self.known.lock().lose(run, name);
                 Ok(None)
             }
+            Err(error) if is_stall(&error) => Err(error),
             Err(error) => {
                 self.known.lock().doubt(run, name);
                 Err(error)

@@ -3,10 +3,12 @@
 //! No one records where a file is, and any member may be silent. So a search is hedged: it asks the likeliest member
 //! first, and more and more of the others while the earlier ones may still answer. A copy that is in reach is then
 //! found in a time that does not depend on how many members are silent, and a slow member is never given up on.
+//! One whose disk has stalled says so, and counts as not heard. This worker's own disk is hedged like any other.
 
 use std::{
     collections::{BTreeSet, VecDeque},
     fmt,
+    pin::pin,
     time::Duration,
 };
 
@@ -16,10 +18,10 @@ use baton_protocol::{
     codec,
 };
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Reply, Request, Store};
 
@@ -75,9 +77,18 @@ impl Suppliers {
 impl Store {
     /// The file, from whichever member has it.
     pub async fn get(&self, run: &RunKey, name: FileName) -> Result<Bytes, Missing> {
-        if let Some(contents) = self.local_store.get(run, &name).await {
+        let mut own = pin!(self.local_store.get(run, &name).fuse());
+        if let Ok(Some(contents)) = timeout(FIRST_HEDGE_DELAY, &mut own).await {
             return Ok(contents);
         }
+        tokio::select! {
+            biased;
+            Some(contents) = own => Ok(contents),
+            found = self.search(run, name) => found,
+        }
+    }
+
+    async fn search(&self, run: &RunKey, name: FileName) -> Result<Bytes, Missing> {
         let (members, supplier) = (self.local_stores.members(), self.suppliers.of(run, name.group));
         let mut order = self.likely_replicas(&members, run, name.group);
         order.sort_by_key(|member| Some(&member.name) != supplier.as_ref() || self.local_stores.is_suspect(member));

@@ -11,8 +11,8 @@ use baton_protocol::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
 use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{LocalStore, Reply, Request, repair::Overdue, search::Suppliers};
@@ -21,6 +21,8 @@ use crate::{LocalStore, Reply, Request, repair::Overdue, search::Suppliers};
 const TIMEOUT: Duration = Duration::from_millis(400);
 /// How long the spare copy is waited for once a file is durable. After that it is left to repair.
 const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
+/// If members have failed, and the others have not made a file durable in this time, its run says so.
+const OVERDUE_AFTER: Duration = Duration::from_secs(7);
 /// A pause's reason names so many of the members that failed.
 const NAMED_FAILURES: usize = 3;
 
@@ -43,6 +45,11 @@ pub struct NotDurable {
     detail: String,
 }
 
+enum Report {
+    Overdue(NotDurable),
+    Done(Result<(), NotDurable>),
+}
+
 /// See the module.
 #[derive(Clone)]
 pub struct Store {
@@ -61,9 +68,26 @@ impl Store {
 
     /// Returns once the file is durable. The spare copy is finished in the background.
     pub async fn put(&self, run: &RunKey, name: FileName, contents: Bytes) -> Result<(), NotDurable> {
-        let (report, outcome) = oneshot::channel();
+        self.put_reporting(run, name, contents, |_| {}).await
+    }
+
+    /// The same. It takes long to try all members of a large fleet, so `if_overdue` is told what has failed so far.
+    pub async fn put_reporting(
+        &self,
+        run: &RunKey,
+        name: FileName,
+        contents: Bytes,
+        mut if_overdue: impl FnMut(NotDurable),
+    ) -> Result<(), NotDurable> {
+        let (report, mut reports) = mpsc::unbounded_channel();
         self.host.spawn(self.clone().spread(run.clone(), name, contents, report));
-        outcome.await.unwrap_or(Err(NotDurable { machines: 0, detail: String::new() }))
+        loop {
+            match reports.recv().await {
+                Some(Report::Overdue(shortfall)) => if_overdue(shortfall),
+                Some(Report::Done(outcome)) => return outcome,
+                None => return Err(NotDurable { machines: 0, detail: String::new() }),
+            }
+        }
     }
 
     /// The same, but if that takes longer than `time_limit`, this worker's own disk will do. Repair makes the other
@@ -85,17 +109,11 @@ impl Store {
         select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
     }
 
-    async fn spread(
-        self,
-        run: RunKey,
-        name: FileName,
-        contents: Bytes,
-        report: oneshot::Sender<Result<(), NotDurable>>,
-    ) {
+    async fn spread(self, run: RunKey, name: FileName, contents: Bytes, report: mpsc::UnboundedSender<Report>) {
         let members = self.local_stores.members();
         let mut copies = Copies::new(self.likely_replicas(&members, &run, name.group));
         let mut asked = FuturesUnordered::new();
-        let mut failures = Vec::new();
+        let (mut failures, overdue_at) = (Vec::new(), Instant::now() + OVERDUE_AFTER);
         while !copies.is_durable() && !report.is_closed() {
             while let Some(member) = copies.poll() {
                 let reply = self.local_stores.ask(member, Request::Put(run.clone(), name, contents.clone()));
@@ -112,9 +130,13 @@ impl Store {
                 Ok(None) => break,
                 Err(_) => copies.give_up_waiting(),
             }
+            if !copies.is_durable() && !failures.is_empty() && Instant::now() >= overdue_at {
+                let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures.clone()) };
+                let _ = report.send(Report::Overdue(shortfall));
+            }
         }
         let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures) };
-        let _ = report.send(if copies.is_durable() { Ok(()) } else { Err(shortfall) });
+        let _ = report.send(Report::Done(if copies.is_durable() { Ok(()) } else { Err(shortfall) }));
         let _ = timeout(SPARE_COPY_TIME, asked.count()).await;
     }
 

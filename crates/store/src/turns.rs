@@ -3,18 +3,14 @@
 //! Otherwise two writers of a file both find it absent, and the slower writes over the copy that the quicker has
 //! already reported as fsynced.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    time::Duration,
-};
+use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::Notify;
 
 #[derive(Default)]
 pub(crate) struct Turns {
-    /// By path, when its turn began.
-    busy: Mutex<BTreeMap<String, Instant>>,
+    busy: Mutex<BTreeSet<String>>,
     freed: Notify,
 }
 
@@ -28,17 +24,11 @@ impl Turns {
     pub async fn take(&self, path: String) -> Turn<'_> {
         loop {
             let freed = self.freed.notified();
-            if let Entry::Vacant(free) = self.busy.lock().entry(path.clone()) {
-                free.insert(Instant::now());
+            if self.busy.lock().insert(path.clone()) {
                 return Turn { turns: self, path };
             }
             freed.await;
         }
-    }
-
-    /// For how long the oldest turn has been going on.
-    pub fn longest(&self) -> Duration {
-        self.busy.lock().values().min().map_or(Duration::ZERO, Instant::elapsed)
     }
 }
 

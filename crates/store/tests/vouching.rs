@@ -15,7 +15,7 @@ fn run() -> RunKey {
 
 async fn store_with_two_files(dir: &Path) -> (LocalStore, Vec<FileName>) {
     let (host, _) = Host::real(dir, baton_host::listen("127.0.0.1:0").await.unwrap(), 1, None).unwrap();
-    let (store, mut names) = (LocalStore::new(host, "machine".into()), Vec::new());
+    let (store, mut names) = (LocalStore::new(host, "machine".into(), 1 << 30), Vec::new());
     for contents in ["one", "two"] {
         names.push(FileName { group: 0, epoch: 1, version: 1, digest: Digest::of(contents.as_bytes()) });
         assert!(matches!(

@@ -238,7 +238,7 @@ struct NoDisk;
 
 #[async_trait]
 impl baton_host::Disk for NoDisk {
-    fn spill(&self, _: &[u8]) -> io::Result<Box<dyn baton_host::Spilled>> {
+    fn spill(&self, _: Vec<u8>) -> io::Result<Box<dyn baton_host::Spilled>> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

@@ -156,7 +156,11 @@ impl Executor {
             return Ok(());
         }
         let (limit, name) = (limit >> 20, &self.fleet.me.name);
-        let disk = if is_exhausted { ", whose disk can take no more" } else { "" };
+        let disk = match (is_exhausted, self.host.disk.is_stalled()) {
+            (true, true) => ", whose disk does not answer",
+            (true, false) => ", whose disk can take no more",
+            (false, _) => "",
+        };
         Err(EvalError::NoRoom(format!("its tables take over {limit} MiB on {name}{disk}")))
     }
 }

@@ -7,6 +7,7 @@ use baton_protocol::{
     checkpoint::FileName,
     origin::{Kind, Origin},
 };
+use baton_store::NotDurable;
 use bytes::Bytes;
 use tokio::time::sleep;
 
@@ -21,9 +22,13 @@ impl Executor {
         let (group, epoch) = (Origin::new(kind, &self.fleet.me.name, self.start.fence).group(), self.start.epoch);
         let name = FileName { group, epoch, version, digest: Digest::of(&contents) };
         let mut has_failed = false;
-        while let Err(error) = self.executors.store.put(&self.start.run, name, contents.clone()).await {
+        let mut report = |error: NotDurable| {
             has_failed = true;
             self.send(self.start.coordinator, Body::Obstacle(Some(error.to_string())));
+        };
+        let (store, run) = (&self.executors.store, &self.start.run);
+        while let Err(error) = store.put_reporting(run, name, contents.clone(), &mut report).await {
+            report(error);
             sleep(RETRY).await;
             let _ = self.fleet.refresh().await;
         }

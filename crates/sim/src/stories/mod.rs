@@ -36,6 +36,7 @@ mod reused_addresses;
 mod runaway_run;
 mod shifting_witnesses;
 mod silent_fleet;
+mod stalled_disks;
 mod twin_drains;
 mod twin_submissions;
 mod unknown_witness;
@@ -100,6 +101,10 @@ const STORIES: &[(&str, Story)] = &[
     ("leaving_witness", |cluster, seed| leaving_witness::story(cluster, seed).boxed()),
     ("forgotten_term", |cluster, seed| forgotten_term::story(cluster, seed).boxed()),
     ("repeated_order", |cluster, seed| repeated_order::story(cluster, seed).boxed()),
+    ("one_stalled_disk", |cluster, seed| stalled_disks::one(cluster, seed).boxed()),
+    ("stalled_disks", |cluster, seed| stalled_disks::all_but_one(cluster, seed).boxed()),
+    ("stalled_bystander", |cluster, seed| stalled_disks::bystander(cluster, seed).boxed()),
+    ("slow_disks", |cluster, seed| stalled_disks::only_slow(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

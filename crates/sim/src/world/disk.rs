@@ -3,15 +3,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    sync::Arc,
     time::Duration,
 };
 
 use async_trait::async_trait;
-use baton_host::{Disk, Spilled};
+use baton_host::{Disk, Spilled, stalled};
 use bytes::Bytes;
 use tokio::time::sleep;
 
-use super::{Chance, MachineId, Moment, Owner, Process, World};
+use super::{Chance, MachineId, Moment, NodeId, Owner, Process, World};
 
 /// Contents by path.
 pub type Files = BTreeMap<String, Bytes>;
@@ -163,20 +164,22 @@ impl Process {
     }
 }
 
-struct SetAside(Bytes);
+struct SetAside(Bytes, Arc<World>, NodeId);
 
 impl Spilled for SetAside {
     fn read(&self) -> io::Result<Bytes> {
-        Ok(self.0.clone())
+        if self.1.drives.lock()[self.2].health == DriveHealth::Stalled { Err(stalled()) } else { Ok(self.0.clone()) }
     }
 }
 
 #[async_trait]
 impl Disk for Process {
-    fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
+    // Nothing can block here, so on a stalled disk it is as if the deadline had passed.
+    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
         match self.world.drives.lock()[self.id.node].health {
             DriveHealth::Full => Err(ErrorKind::StorageFull.into()),
-            _ => Ok(Box::new(SetAside(Bytes::copy_from_slice(contents)))),
+            DriveHealth::Stalled => Err(stalled()),
+            _ => Ok(Box::new(SetAside(contents.into(), self.world.clone(), self.id.node))),
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use baton_catalog::Era;
-use baton_host::{Host, Runtime, Socket, Turn, crash::current_tag};
+use baton_host::{Host, Runtime, Socket, Turn, crash::current_tag, watched};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{Mutex, mpsc};
@@ -54,7 +54,7 @@ impl Process {
     }
 
     pub fn host(self: &Arc<Self>) -> Host {
-        Host { runtime: self.clone(), network: self.clone(), disk: self.clone() }
+        Host { runtime: self.clone(), network: self.clone(), disk: watched(self.clone(), self.clone()) }
     }
 }
 

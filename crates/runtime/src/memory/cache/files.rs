@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_columns::Batch;
-use baton_host::Host;
+use baton_host::{Host, is_stall};
 use baton_protocol::{checkpoint::RunKey, codec};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -61,7 +61,15 @@ impl Files {
     /// The bytes of the entry's file, if there is one. They have yet to pass [`Self::decode`].
     pub async fn read(&self, key: Key) -> Option<Bytes> {
         let path = self.path(key, self.index.lock().by_key.get(&key)?);
-        self.host.disk.read(&path).await.inspect_err(|_| self.reject(key)).ok()
+        // A column can be read from its source. A table has been promised, so it is worth a try.
+        if key.is_column() && self.host.disk.is_stalled() {
+            return None;
+        }
+        let outcome = self.host.disk.read(&path).await;
+        if outcome.as_ref().is_err_and(|error| !is_stall(error)) {
+            self.reject(key);
+        }
+        outcome.ok()
     }
 
     /// The entry's batches, if the file is sound. This belongs on a compute thread.
@@ -93,7 +101,11 @@ impl Files {
         index.by_key.iter().filter(|(_, file)| file.run.as_ref() == Some(run)).map(|(key, _)| *key).collect()
     }
 
+    /// Those that an epoch may count on.
     pub(super) fn keys(&self, fingerprint: u128) -> Vec<Key> {
+        if self.host.disk.is_stalled() {
+            return Vec::new();
+        }
         of_fingerprint(&self.index.lock().by_key, fingerprint).map(|(key, _)| *key).collect()
     }
 

@@ -1,0 +1,211 @@
+//! Gives every call of a [`Disk`] a deadline.
+//!
+//! A system call on a stalled disk cannot be interrupted. So its caller is given [`ErrorKind::TimedOut`], the call goes
+//! on by itself, and further ones like it are refused at once until it has returned. That error says nothing about the
+//! file: it may be there, and a write or a removal may still take effect.
+
+mod calls;
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{Arc, Weak, mpsc},
+};
+
+use async_trait::async_trait;
+use baton_sandbox::Payer;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::calls::{Admission, Call, Calls, Kind, TICK};
+use crate::{Disk, Runtime, Shared, Space, Spilled};
+
+/// The error of a call that was given up or refused.
+pub fn stalled() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "its disk does not answer")
+}
+
+/// Whether the error is that one. A network file system's own timeouts have the same kind, and are failures.
+pub fn is_stall(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::TimedOut && error.raw_os_error().is_none()
+}
+
+/// `disk`, with deadlines.
+pub fn watched(disk: Arc<dyn Disk>, runtime: Arc<dyn Runtime>) -> Arc<dyn Disk> {
+    let (calls, dropped) = Default::default();
+    let watch = Arc::new(Watch { disk, runtime, calls, ticked_at: Mutex::new(Instant::now()), dropped });
+    watch.runtime.spawn(Box::pin(keep_time(Arc::downgrade(&watch))));
+    Arc::new(Watched(watch))
+}
+
+struct Watched(Arc<Watch>);
+
+struct Watch {
+    disk: Arc<dyn Disk>,
+    runtime: Arc<dyn Runtime>,
+    calls: Shared<Calls>,
+    ticked_at: Mutex<Instant>,
+    /// Spilled bytes whose room has yet to be given back. It is set while a thread is doing that.
+    dropped: Mutex<Option<Vec<Arc<dyn Spilled>>>>,
+}
+
+async fn keep_time(watch: Weak<Watch>) {
+    while watch.upgrade().map(|watch| watch.tick()).is_some() {
+        sleep(TICK).await;
+    }
+}
+
+impl Watch {
+    fn tick(&self) {
+        let mut ticked_at = self.ticked_at.lock();
+        if ticked_at.elapsed() >= TICK {
+            *ticked_at = Instant::now();
+            self.calls.update(|calls| calls.tick(|path| self.disk.bytes_read(path)));
+        }
+    }
+
+    /// Makes a call that writes so many `bytes`. It is followed to its end, even if this future is dropped.
+    async fn call<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        (kind, path, bytes): (Kind, &str, usize),
+        call: impl FnOnce(Arc<dyn Disk>, String) -> F,
+    ) -> io::Result<T> {
+        let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
+        let begin = |calls: &mut Calls| match calls.admission(kind, Some(path)) {
+            Admission::Begin => {
+                let answer = answer.clone();
+                Some(
+                    Ok(calls.begin(Call::new(kind, Some(path.into()), bytes, move || _ = answer.send(Err(stalled()))))),
+                )
+            }
+            Admission::Wait => None,
+            Admission::Refuse => Some(Err(stalled())),
+        };
+        let id = self.calls.wait(begin).await?;
+        let (this, call) = (self.clone(), call(self.disk.clone(), path.into()));
+        self.runtime.spawn(Box::pin(async move {
+            let outcome = call.await;
+            this.calls.update(|calls| calls.end(id, outcome.is_err()));
+            let _ = answer.send(outcome);
+        }));
+        answers.recv().await.unwrap_or_else(|| Err(stalled()))
+    }
+
+    /// The same, for a caller that blocks. It has a thread to itself, so there are few such calls.
+    fn call_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        (kind, bytes): (Kind, usize),
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (answer, answers) = mpsc::channel();
+        let (this, late, payer) = (self.clone(), answer.clone(), Payer::current());
+        let begun = Call::new(kind, None, bytes, move || _ = late.send(Err(stalled())));
+        let begin = |calls: &mut Calls| (calls.admission(kind, None) != Admission::Refuse).then(|| calls.begin(begun));
+        let id = self.calls.update(begin).ok_or_else(stalled)?;
+        self.runtime.spawn_blocking(Box::new(move || {
+            let outcome = payer.charge(call);
+            this.calls.update(|calls| calls.end(id, outcome.is_err()));
+            let _ = answer.send(outcome);
+        }));
+        loop {
+            match answers.recv_timeout(TICK) {
+                Ok(outcome) => return outcome,
+                // This may be the very thread that would keep the time.
+                Err(_) => self.tick(),
+            }
+        }
+    }
+
+    /// Dropping spilled bytes asks the disk to take their room back, which nobody should wait for.
+    fn drop_later(self: &Arc<Self>, spilled: Arc<dyn Spilled>) {
+        let mut dropped = self.dropped.lock();
+        if let Some(dropped) = &mut *dropped {
+            return dropped.push(spilled);
+        }
+        *dropped = Some(vec![spilled]);
+        drop(dropped);
+        let this = self.clone();
+        let next = move || {
+            let mut dropped = this.dropped.lock();
+            dropped.take_if(|dropped| dropped.is_empty());
+            dropped.as_mut()?.pop()
+        };
+        self.runtime.spawn_blocking(Box::new(move || std::iter::from_fn(next).for_each(drop)));
+    }
+}
+
+#[async_trait]
+impl Disk for Watched {
+    fn is_stalled(&self) -> bool {
+        self.0.calls.peek(Calls::is_stalled)
+    }
+
+    fn unseen_errors(&self) -> u64 {
+        self.0.calls.peek(|calls| calls.unseen_errors)
+    }
+
+    async fn write(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        let call = (Kind::Change, path, contents.len());
+        self.0.call(call, async |disk, path| disk.write(&path, contents).await).await
+    }
+
+    /// A busy machine may starve such a write, so its time says nothing about the disk. It ends with a stall of others.
+    async fn write_when_idle(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            () = self.0.calls.until(Calls::is_stalled) => Err(stalled()),
+            outcome = self.0.disk.write_when_idle(path, contents) => outcome,
+        }
+    }
+
+    async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        let call = (Kind::Sync, path, contents.len());
+        self.0.call(call, async |disk, path| disk.write_durably(&path, contents).await).await
+    }
+
+    async fn space(&self) -> Option<Space> {
+        self.0.call((Kind::Look, ".", 0), async |disk, _| Ok(disk.space().await)).await.ok()?
+    }
+
+    async fn sync(&self, path: &str) -> io::Result<()> {
+        self.0.call((Kind::Sync, path, 0), async |disk, path| disk.sync(&path).await).await
+    }
+
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.0.call((Kind::Read, path, 0), async |disk, path| disk.read(&path).await).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.0.call((Kind::Change, path, 0), async |disk, path| disk.remove(&path).await).await
+    }
+
+    async fn sync_removals(&self) -> io::Result<()> {
+        self.0.call((Kind::Sync, "", 0), async |disk, _| disk.sync_removals().await).await
+    }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.call((Kind::Look, folder, 0), async |disk, folder| disk.list(&folder).await).await
+    }
+
+    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
+        let disk = self.0.disk.clone();
+        let spilled = self.0.call_blocking((Kind::Spill, contents.len()), move || disk.spill(contents))?;
+        Ok(Box::new(WatchedSpill(self.0.clone(), Some(spilled.into()))))
+    }
+}
+
+/// The bytes are there until this is dropped.
+struct WatchedSpill(Arc<Watch>, Option<Arc<dyn Spilled>>);
+
+impl Spilled for WatchedSpill {
+    fn read(&self) -> io::Result<Bytes> {
+        let spilled = self.1.clone().expect("it has not been dropped");
+        self.0.call_blocking((Kind::ReadSpilled, 0), move || spilled.read())
+    }
+}
+
+impl Drop for WatchedSpill {
+    fn drop(&mut self) {
+        self.1.take().into_iter().for_each(|spilled| self.0.drop_later(spilled));
+    }
+}
