@@ -1,18 +1,44 @@
-//! How a refusal looks in HTTP.
+//! How a refusal looks in HTTP, and how a large answer is sent.
+
+use std::convert::Infallible;
 
 use axum::{
     Json,
+    body::{Body, to_bytes},
     extract::rejection::{JsonRejection, PathRejection, QueryRejection},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
+use baton_frontend::{Reservation, Worker};
 use baton_protocol::view::Refusal;
+use bytes::Bytes;
+
+/// The server takes a large answer in pieces of this size, so that it never has a copy of the whole.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// What a handler gives.
 pub type Answer<T> = Result<T, Refused>;
 
 /// A [`Refusal`] that can be sent.
 pub struct Refused(pub Refusal);
+
+/// The same response, which holds its part of the worker's room for answers until its client has taken the last byte.
+pub async fn within_room(worker: &Worker, response: Response) -> Answer<Response> {
+    struct Reserved(Bytes, #[expect(dead_code, reason = "it is held for its drop")] Reservation);
+    impl AsRef<[u8]> for Reserved {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    let (mut head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.expect("no route streams its answer");
+    let Some(reservation) = worker.keep_answer(body.len())? else { return Ok(Response::from_parts(head, body.into())) };
+    head.headers.insert(header::CONTENT_LENGTH, body.len().into());
+    let body = Bytes::from_owner(Reserved(body, reservation));
+    let starts = (0..body.len()).step_by(PIECE_BYTES);
+    let pieces = starts.map(move |start| Ok::<_, Infallible>(body.slice(start..body.len().min(start + PIECE_BYTES))));
+    Ok(Response::from_parts(head, Body::from_stream(futures::stream::iter(pieces))))
+}
 
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {

@@ -22,7 +22,7 @@ use baton_security::{Bearer, Credentials, now_ms};
 use futures::FutureExt;
 
 use crate::{
-    answer::{Answer, Refused},
+    answer::{Answer, Refused, within_room},
     audit::{Audit, Event, Kind},
     describe,
     in_progress::InProgress,
@@ -200,7 +200,9 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     let has_line = gate.audit.record(&event)?;
 
     let route = Arc::from(describe::route(&head));
-    head.extensions.insert(gate.worker_for(&caller, &route));
+    let has_gone = head.extensions.remove().expect("the router adds it");
+    let worker = gate.worker_for(&caller, &route).for_request(caller.name().unwrap_or_default(), has_gone);
+    head.extensions.insert(worker.clone());
     head.extensions.insert(caller.clone());
     let outcome = async {
         event.must_be_shown_whole()?;
@@ -211,7 +213,10 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
             None => Ok(next.run(request).await),
         }
     };
-    let response = outcome.await.map_err(Refused).into_response();
+    let mut response = outcome.await.map_err(Refused).into_response();
+    if event.kind != Kind::Change {
+        response = within_room(&worker, response).await.into_response();
+    }
     if has_line && (event.kind == Kind::Change || !response.status().is_success()) {
         event.record_outcome(response.status().as_u16());
     }

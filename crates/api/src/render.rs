@@ -9,6 +9,7 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
+use baton_frontend::Worker;
 use baton_protocol::{
     codec,
     view::{Page, Refusal},
@@ -27,6 +28,8 @@ pub const RENDER_TASK: Task = Task { name: "render", run: serve };
 /// What one answer may take, beside a multiple of its rows' size.
 const MEMORY_BYTES: usize = 256 << 20;
 const PROCESSOR_TIME: Duration = Duration::from_secs(30);
+/// The room that a request needs for the rows that it gathers to be shown.
+pub(crate) const GATHERED_BYTES: usize = 32 << 20;
 /// Further requests wait.
 static SANDBOXES: Semaphore = Semaphore::const_new(4);
 
@@ -44,20 +47,21 @@ pub(crate) enum View {
     Matches(review::Filter),
 }
 
-pub(crate) async fn render(view: View) -> Result<Response, Refusal> {
-    Ok(([(header::CONTENT_TYPE, "application/json")], compute(view).await?).into_response())
+pub(crate) async fn render(worker: &Worker, view: View) -> Result<Response, Refusal> {
+    Ok(([(header::CONTENT_TYPE, "application/json")], compute(worker, view).await?).into_response())
 }
 
 /// The JSON of a view; but [`View::Matches`] is only for this program, and is in its binary form.
-pub(crate) async fn compute(view: View) -> Result<Vec<u8>, Refusal> {
-    let turn = SANDBOXES.acquire().await;
+pub(crate) async fn compute(worker: &Worker, view: View) -> Result<Vec<u8>, Refusal> {
+    let turn = worker.while_wanted(SANDBOXES.acquire()).await?;
     let call = move || {
         let (request, _turn) = (codec::encode(&view), turn);
+        drop(view);
         let memory_bytes = MEMORY_BYTES + 8 * request.len();
-        let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
+        let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: true };
         baton_sandbox::call(RENDER_TASK, limits, &request)
     };
-    let mut json = match tokio::task::spawn_blocking(call).await.expect("a call reports its task's panic") {
+    let mut json = match worker.compute(call).await? {
         Ok(reply) => reply.bytes,
         Err(stop @ Stop::Unavailable(_)) => return Err(Refusal::Unavailable(format!("showing these rows {stop}"))),
         Err(stop) => {

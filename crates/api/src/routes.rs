@@ -15,6 +15,7 @@ use axum::{
     routing::{get, post},
 };
 use baton_frontend::{Terms, Worker};
+use baton_host::Shared;
 use baton_protocol::{
     Version,
     checkpoint::{Place, SinkBatch},
@@ -49,8 +50,22 @@ pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
 
 /// Lets a request run to its end, and be counted, though its client has gone. So no change is left half made. A panic
 /// there is a broken invariant, and must not end one connection only.
-async fn in_own_task(request: Request, next: Next) -> Response {
+async fn in_own_task(mut request: Request, next: Next) -> Response {
+    let client = Client::default();
+    request.extensions_mut().insert(client.has_gone.clone());
     tokio::spawn(next.run(request)).await.unwrap_or_else(|_| std::process::abort())
+}
+
+/// It is dropped with the connection. Work that only serves the answer then ends: see [`Worker::while_wanted`].
+#[derive(Default)]
+struct Client {
+    has_gone: Arc<Shared<bool>>,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.has_gone.update(|has_gone| *has_gone = true);
+    }
 }
 
 fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
@@ -259,5 +274,5 @@ async fn state(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {
     let page = ReadQuery { sinks: false, ..query?.0 }.read(&worker, &id).await?;
-    Ok(render(View::State(page.into())).await?)
+    Ok(render(&worker, View::State(page.into())).await?)
 }

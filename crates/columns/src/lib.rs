@@ -55,7 +55,7 @@ pub use column::{Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selec
 pub use eval::Kernels;
 pub use evaluator::Evaluator;
 pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
-pub use plain::{FUNCTION_TASK, use_sandboxes};
+pub use plain::{FUNCTION_TASK, check_wanted, use_sandboxes};
 pub use row_hash::hash_rows;
 pub use row_packing::RowPacking;
 pub use rules::{Iteration, LARGEST_EXACT_INT, RuleCache, RuleShape};

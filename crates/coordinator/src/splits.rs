@@ -7,7 +7,7 @@ use std::{
 };
 
 use baton_connectors::Split;
-use baton_plan::{Plan, Route, Stage, StageId, TableId, Target};
+use baton_plan::{Plan, Route, Scope, Source, Stage, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Rank,
     balance::{Job, Slack, balance},
@@ -24,6 +24,8 @@ const FETCHED_SPLITS: u64 = 4096;
 /// A split whose rows fetch their matches costs two messages to every worker, so it has at least this much for each.
 const FETCHING_BYTES_EACH: u64 = 128 << 10;
 pub(crate) const MAX_SPLIT_BYTES: u64 = 64 << 20;
+/// The coordinator lists the splits of all inputs at once. Rather than be more than about so many, they grow.
+pub(crate) const MOST_SPLITS: u64 = 128 << 10;
 /// A wave is about three of the largest splits for each thread.
 const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
 
@@ -76,10 +78,10 @@ impl Scan<'_> {
         let mut edges = self.plan.edges.iter().filter(|edge| edge.from == self.stage);
         let stays = edges.any(|edge| edge.route == Route::Local && self.wanted.contains(&edge.to));
 
-        let mut splits = Vec::new();
+        let (mut splits, least_bytes) = (Vec::new(), self.all_scanned_bytes() / MOST_SPLITS);
         for &input in self.inputs {
-            for split in baton_connectors::split(&self.submission.inputs[input].files, self.split_bytes(input, &tables))
-            {
+            let split_bytes = self.split_bytes(input, &tables).max(least_bytes);
+            for split in baton_connectors::split(&self.submission.inputs[input].files, split_bytes) {
                 let key = SplitKey::in_table(self.plan, input, &split);
                 splits.push(Assigned { input, split, key, wave: 0, rank: 0, kept_in: Vec::new(), is_cached: false });
             }
@@ -89,6 +91,18 @@ impl Scan<'_> {
         splits.retain(|split| wanted_waves[split.wave]);
         self.place(&mut splits, &tables, if stays { Slack::Small } else { Slack::Large });
         Assignment { splits, waves, tables, stays }
+    }
+
+    /// What all stages read before the loop.
+    fn all_scanned_bytes(&self) -> u64 {
+        let stages = self.plan.stages.iter().filter(|stage| stage.scope == Scope::Once);
+        let inputs = stages.flat_map(|stage| match &stage.source {
+            Source::Inputs { inputs, .. } => &inputs[..],
+            _ => &[],
+        });
+        inputs
+            .flat_map(|&input| &self.submission.inputs[input].files)
+            .fold(0, |all, file| all.saturating_add(file.bytes))
     }
 
     fn place(&self, splits: &mut [Assigned], tables: &[TableId], slack: Slack) {

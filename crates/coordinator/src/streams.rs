@@ -22,7 +22,12 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{batch_log::BatchLog, lease::Lease, splits::MAX_SPLIT_BYTES, unreadable};
+use crate::{
+    batch_log::BatchLog,
+    lease::Lease,
+    splits::{MAX_SPLIT_BYTES, MOST_SPLITS},
+    unreadable,
+};
 
 /// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
 const SLOW_LISTING: Duration = Duration::from_secs(3);
@@ -182,13 +187,16 @@ pub(crate) fn share_out_batches(executor: &Executor, version: Version, batches: 
     let mut capacities = executor.start.capacities.clone();
     capacities.rotate_left(version as usize % worker_group.len());
     let mut work = vec![Work::default(); worker_group.len()];
+    let least_bytes = batches.iter().flatten().map(|file| file.bytes).fold(0, u64::saturating_add) / MOST_SPLITS;
     for (id, stage) in executor.plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::EachVersion) {
         let Source::Inputs { inputs, .. } = &stage.source else { continue };
         assert!(inputs.iter().all(|&input| executor.plan.graph.inputs[input].is_stream), "fixed inputs are read once");
         let bytes: u64 = inputs.iter().flat_map(|&input| &batches[input]).map(|file| file.bytes).sum();
         let split_bytes = (bytes / threads as u64).clamp(executor.start.tuning.min_split_bytes / 4, MAX_SPLIT_BYTES);
         let splits_of = |&input: &usize| {
-            baton_connectors::split(&batches[input], split_bytes).into_iter().map(move |split| (input, split))
+            baton_connectors::split(&batches[input], split_bytes.max(least_bytes))
+                .into_iter()
+                .map(move |split| (input, split))
         };
         let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();

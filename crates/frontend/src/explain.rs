@@ -11,7 +11,7 @@ use baton_protocol::{
 };
 use baton_runtime::Reading;
 
-use crate::{Parts, Worker, unavailable};
+use crate::{Parts, Worker, pages::PAGE_BYTES, unavailable};
 
 impl Worker {
     /// A run's plan, with what each part of it has done.
@@ -26,11 +26,10 @@ impl Worker {
                 _ => Refusal::NotFound(format!("run {id} has no figures: its workers were restarted or are away")),
             });
         };
-        let plan = plan_of(parts, record, &reading).await?;
-        // A large plan is too much for the stack of a thread that does I/O, and for those who wait behind it.
-        let (turn, shown) = (Turn::brief(&record.facts.owner, id), record.clone());
+        self.reserve(id, PAGE_BYTES).await?;
+        let (plan, shown) = (self.while_wanted(plan_of(parts, record, &reading)).await??, record.clone());
         let explain = move || baton_runtime::explain(&plan, &reading, &shown);
-        let mut explanation = parts.fleet.host.compute(turn, explain).await;
+        let mut explanation = self.compute(explain).await?;
         explanation.status = explanation.status.up_to(parts.registry.visible(record).await.map_err(unavailable)?);
         Ok(explanation)
     }
@@ -44,11 +43,10 @@ async fn plan_of(parts: &Parts, record: &RunRecord, reading: &Reading) -> Result
         Some(executor) => Some(executor.plan.clone()),
         None => {
             let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-            let (sizing, revision) = (reading.sizing, reading.revision.clone());
-            let plan = move || {
-                Some(Arc::new(baton_optimizer::replanned(submission.definition.compile().ok()?, sizing, revision)))
-            };
-            parts.fleet.host.compute(Turn::brief(&record.facts.owner, &record.run.id), plan).await
+            // All requests count as one analyst here, so that together they leave a slot for planning runs.
+            let turn = Turn::brief("", &record.run.id);
+            let planned = parts.plans.plan(turn, &submission.definition, reading.sizing, &reading.revision).await;
+            planned.map(|(_, plan)| plan)
         }
     };
     plan.filter(|plan| reading.fits(plan))

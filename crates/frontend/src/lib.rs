@@ -9,6 +9,7 @@
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
 //! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
+//! | `request`, `room` | the threads and the memory that one request may take |
 //! | `deliveries` | how far sinks have been delivered to a database |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
@@ -18,7 +19,9 @@ mod explain;
 mod metrics;
 mod outline;
 mod pages;
+mod request;
 mod revocations;
+mod room;
 mod runs;
 mod sink_rows;
 mod submit;
@@ -36,13 +39,13 @@ use baton_store::{LocalStore, Store};
 use baton_submission::{Plans, Submissions};
 use futures::future::BoxFuture;
 
-use crate::pages::Misses;
+use crate::{pages::Misses, request::Request, room::Room};
 
 pub use baton_columns::ipc::{
     arrow_bytes, decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
 };
 
-pub use crate::{metrics::WorkerMetrics, runs::Terms};
+pub use crate::{metrics::WorkerMetrics, room::Reservation, runs::Terms};
 
 /// A running worker, as one client sees it.
 #[derive(Clone)]
@@ -51,6 +54,8 @@ pub struct Worker {
     clearance: Clearance,
     permission: Option<Arc<Permission>>,
     misses: Arc<Misses>,
+    room: Arc<Room>,
+    request: Option<Arc<Request>>,
 }
 
 /// Finds out whether a client may still make changes.
@@ -85,7 +90,15 @@ pub struct Parts {
 impl Worker {
     /// With the default clearance.
     pub fn new(parts: Parts) -> Self {
-        Self { parts: Arc::new(parts), clearance: Clearance::default(), permission: None, misses: Arc::default() }
+        let room = Room::new(parts.executors.memory.budget_bytes);
+        Self {
+            parts: Arc::new(parts),
+            clearance: Clearance::default(),
+            permission: None,
+            misses: Arc::default(),
+            room,
+            request: None,
+        }
     }
 
     /// Waits until the worker is listed in the catalog, and is a witness. With a new disk, that takes a catalog

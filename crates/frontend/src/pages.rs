@@ -11,7 +11,7 @@ use baton_cluster::{Reply, Request, run_errors};
 use baton_coordinator::consider;
 use baton_protocol::{
     Version,
-    checkpoint::{FileName, Head, RunKey, SinkBatch, VersionOutput},
+    checkpoint::{FileName, Head, RunKey, Segment, SinkBatch, VersionOutput},
     origin::{Origin, Tag},
     record::RunRecord,
     view::{EmptyTables, NamedTable, Page, Read, Refusal, SavedVersion},
@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::{Worker, unavailable};
 
 /// A page takes no further segment once it is this large.
-const PAGE_BYTES: usize = 8 << 20;
+pub(crate) const PAGE_BYTES: usize = 8 << 20;
 /// A client that wants to wait for longer asks again, which shows that it is still there.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the coordinator cannot say when something has changed.
@@ -79,14 +79,14 @@ impl Worker {
                 continue;
             }
 
+            self.reserve(id, PAGE_BYTES).await?;
             let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let search_began = *search_began.get_or_insert_with(Instant::now);
-            let (mut outputs, visible) =
-                join(versions_from(&parts.store, record, from), parts.registry.visible(record)).await;
-            let visible = visible.map_err(unavailable)?;
+            let (outputs, visible) = join(self.versions_from(record, from), parts.registry.visible(record)).await;
+            let (mut outputs, visible) = (outputs?, visible.map_err(unavailable)?);
             if visible.is_behind(record) && read.from.is_none() {
                 from = visible.version.max(1);
-                outputs = versions_from(&parts.store, record, from).await;
+                outputs = self.versions_from(record, from).await?;
             } else if visible.is_behind(record) && from > visible.version {
                 // The rest is withheld for now, and a follower asks again as soon as it is answered.
                 let _ = timeout_at(deadline, sleep(POLL)).await;
@@ -106,6 +106,20 @@ impl Worker {
                 Err(Missing { file, .. }) => self.note_miss(&record.run, file, search_began).await?,
             }
         }
+    }
+
+    /// The versions of one page. A segment of several files comes only first, and only once there is room for it.
+    async fn versions_from(
+        &self,
+        record: &RunRecord,
+        from: Version,
+    ) -> Result<Result<Vec<VersionOutput>, Missing>, Refusal> {
+        let segments = match segments_from(&self.parts.store, record, from).await {
+            Ok(segments) => segments,
+            Err(missing) => return Ok(Err(missing)),
+        };
+        self.reserve(&record.run.id, PAGE_BYTES * segments.first().map_or(1, |first| first.files.len())).await?;
+        Ok(load_page(&self.parts.store, &record.run, &segments, from).await)
     }
 
     /// A search has not found a file. Gives an error, unless the reader is to start again from the run's record.
@@ -175,12 +189,25 @@ impl Worker {
     }
 }
 
-async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<VersionOutput>, Missing> {
+async fn segments_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<Segment>, Missing> {
+    let Some(saved) = record.saved.filter(|saved| from <= saved.head.version) else { return Ok(Vec::new()) };
+    let mut head: Head = store.load(&record.run, &[saved.head]).await?;
+    head.segments.retain(|segment| segment.last >= from);
+    Ok(head.segments)
+}
+
+async fn load_page(
+    store: &Store,
+    run: &RunKey,
+    segments: &[Segment],
+    from: Version,
+) -> Result<Vec<VersionOutput>, Missing> {
     let mut outputs = Vec::new();
-    let Some(saved) = record.saved.filter(|saved| from <= saved.head.version) else { return Ok(outputs) };
-    let head: Head = store.load(&record.run, &[saved.head]).await?;
-    for segment in head.segments.iter().filter(|segment| segment.last >= from) {
-        let versions: Vec<VersionOutput> = store.load(&record.run, &segment.files).await?;
+    for segment in segments {
+        if segment.files.len() > 1 && !outputs.is_empty() {
+            break;
+        }
+        let versions: Vec<VersionOutput> = store.load(run, &segment.files).await?;
         assert_eq!(versions.len() as u64, segment.last + 1 - segment.first, "a segment has each of its versions");
         outputs.extend(versions.into_iter().skip(from.saturating_sub(segment.first) as usize));
         if outputs.iter().map(VersionOutput::bytes).sum::<usize>() >= PAGE_BYTES {

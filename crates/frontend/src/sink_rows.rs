@@ -5,7 +5,6 @@
 //! the middle of a version still gets exactly the rows that it asks for.
 
 use baton_columns::Batch;
-use baton_host::Turn;
 use baton_protocol::{
     Version,
     checkpoint::{FileName, Head, Place, SinkBatch, VersionOutput},
@@ -17,7 +16,7 @@ use baton_store::{Missing, Store};
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{Worker, unavailable};
+use crate::{Worker, pages::PAGE_BYTES, unavailable};
 
 /// A request for more is refused, since it would have to be put together in memory. No page lists so large a batch.
 const MOST_OVERLAPPED_BYTES: u64 = 64 << 20;
@@ -39,6 +38,7 @@ impl Worker {
             if file.version > parts.registry.visible(record).await.map_err(unavailable)?.version {
                 return Err(Refusal::Unavailable(format!("version {} of run {id} is not released", file.version)));
             }
+            self.reserve(id, PAGE_BYTES).await?;
             if let Some(rows) = self.own_copy(record, file).await {
                 return Ok(rows);
             }
@@ -49,7 +49,7 @@ impl Worker {
                 Err(missing) => Err(missing),
             };
             match found {
-                Ok(found) => return self.cut_out(record, found, batch).await,
+                Ok(found) => return self.cut_out(found, batch).await,
                 Err(Missing { file, .. }) => self.note_miss(&record.run, file, search_began).await?,
             }
         }
@@ -61,12 +61,7 @@ impl Worker {
     }
 
     /// The `wanted` rows, out of batches that have all of them.
-    async fn cut_out(
-        &self,
-        record: &RunRecord,
-        found: Vec<(SinkBatch, Bytes)>,
-        wanted: &SinkBatch,
-    ) -> Result<Bytes, Refusal> {
+    async fn cut_out(&self, found: Vec<(SinkBatch, Bytes)>, wanted: &SinkBatch) -> Result<Bytes, Refusal> {
         if let [(only, rows)] = &found[..]
             && only.rows == wanted.rows
         {
@@ -77,8 +72,7 @@ impl Worker {
             let batches = found.into_iter().map(|(_, rows)| Batch::decode(rows)).collect::<Result<Vec<_>, _>>();
             Some(Batch::concat(&batches.ok()?).slice(skipped, rows).encode())
         };
-        let turn = Turn::brief(&record.facts.owner, &record.run.id);
-        let rows = self.parts.fleet.host.compute(turn, || baton_sandbox::catch_panic(cut).ok().flatten()).await;
+        let rows = self.compute(|| baton_sandbox::catch_panic(cut).ok().flatten()).await?;
         rows.ok_or_else(|| Refusal::Invalid("the saved rows cannot be read".into()))
     }
 }

@@ -28,7 +28,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use baton_sandbox::Payer;
+use baton_sandbox::{CancelOnDrop, Payer, Supervisor};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -44,6 +44,10 @@ pub use crate::{
 
 /// The first byte on a connection between two nodes. No HTTP request or TLS handshake begins with it.
 pub const PEER_BYTE: u8 = 0xB7;
+
+/// The stack of every thread that may meet a plan, an expression or a type, if only to drop it: all of those are
+/// recursive. It is a multiple of what a dry run has. Pages that are never touched cost nothing.
+pub const STACK_BYTES: usize = 64 << 20;
 
 /// Everything that a node can do to the world.
 #[derive(Clone)]
@@ -67,14 +71,19 @@ impl Host {
         self.runtime.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     }
 
-    /// Runs `work` on a compute thread, so that a busy node still answers its peers. If the future is dropped first,
-    /// work that has not begun is skipped. Its memory is charged to whoever pays for the caller's.
+    /// Runs `work` on a compute thread, so that a busy node still answers its peers. This is the only way to those
+    /// threads, and every job has a [`Supervisor`]: at each of its checks it gives way to other jobs, and it ends there if
+    /// this future has been dropped. Its memory is charged to whoever pays for the caller's.
     pub async fn compute<T: Send + 'static>(&self, turn: Turn, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let (tag, payer) = (crash::current_tag(), Payer::current());
+        let (tag, payer, runtime) = (crash::current_tag(), Payer::current(), self.runtime.clone());
+        let supervisor = Arc::new(Supervisor::new(0, None, move || runtime.give_way()));
+        let _cancel = CancelOnDrop(supervisor.clone());
         let job = move || {
-            if !sender.is_closed() {
-                let _ = sender.send(crash::attribute(tag, || payer.charge(work)));
+            if !sender.is_closed()
+                && let Some(result) = crash::attribute(tag, || payer.charge(|| supervisor.run_while_wanted(work)))
+            {
+                let _ = sender.send(result);
             }
         };
         self.runtime.compute(turn, Box::new(job));

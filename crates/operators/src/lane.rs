@@ -16,6 +16,7 @@ use crate::{
 const SUPERVISION_GAP: Duration = Duration::from_micros(250);
 
 /// Is told, between batches, about how many bytes a lane holds. It may hold the lane up, or stop it with an error.
+/// No lane is without one, because a single batch can keep a join busy for hours.
 pub type Supervisor = Box<dyn FnMut(usize) -> Result<()> + Send>;
 
 /// Rows on their way down an edge.
@@ -129,7 +130,7 @@ pub struct Lane {
     iteration: Arc<Iteration>,
     stats: Vec<OperatorStats>,
     is_bound: bool,
-    supervisor: Option<Supervisor>,
+    supervisor: Supervisor,
     /// By all its operators.
     held_bytes: usize,
     destinations: Vec<(EdgeId, Destinations)>,
@@ -144,13 +145,19 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub(crate) fn new(readers: Readers, operators: usize, source: SourceSpec, iteration: Arc<Iteration>) -> Self {
+    pub(crate) fn new(
+        readers: Readers,
+        operators: usize,
+        source: SourceSpec,
+        iteration: Arc<Iteration>,
+        supervisor: Supervisor,
+    ) -> Self {
         Self {
             readers,
             iteration,
             stats: vec![OperatorStats::default(); operators],
             is_bound: false,
-            supervisor: None,
+            supervisor,
             held_bytes: 0,
             destinations: Vec::new(),
             bundle_bytes: Vec::new(),
@@ -193,11 +200,6 @@ impl Lane {
             let places = || punctuation::places(part.batches(), column).unwrap_or_default();
             self.punctuations = entries.get_or_make(entries.lane as u128, 0, places).unwrap_or_default();
         }
-    }
-
-    /// One batch can keep a join busy for hours, so whoever drives the lane needs a say in between.
-    pub fn supervise(&mut self, supervisor: Supervisor) {
-        self.supervisor = Some(supervisor);
     }
 
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
@@ -295,7 +297,7 @@ struct Ledger<'a> {
     lasting: &'a [Column],
     outputs: &'a mut Vec<Output>,
     question: &'a mut Option<Question>,
-    supervisor: &'a mut Option<Supervisor>,
+    supervisor: &'a mut Supervisor,
     supervised_at: Option<Instant>,
     held_bytes: &'a mut usize,
     sent_bytes: usize,
@@ -307,10 +309,8 @@ struct Ledger<'a> {
 
 impl Ledger<'_> {
     fn report(&mut self) -> Result<()> {
-        if let Some(supervisor) = self.supervisor
-            && self.supervised_at.is_none_or(|last| self.since >= last + SUPERVISION_GAP)
-        {
-            supervisor(*self.held_bytes + self.sent_bytes)?;
+        if self.supervised_at.is_none_or(|last| self.since >= last + SUPERVISION_GAP) {
+            (self.supervisor)(*self.held_bytes + self.sent_bytes)?;
             // The time for which it was held up is no operator's.
             self.since = Instant::now();
             self.supervised_at = Some(self.since);
@@ -370,7 +370,7 @@ impl Downstream<'_, '_> {
     /// Fails if the worker has no room for so much more than the lane was last known to hold.
     pub fn reserve(&mut self, bytes: usize) -> Result<()> {
         let bytes = *self.ledger.held_bytes + self.ledger.sent_bytes + bytes;
-        self.ledger.supervisor.as_mut().map_or(Ok(()), |supervisor| supervisor(bytes))
+        (self.ledger.supervisor)(bytes)
     }
 
     /// A single row cannot be cut any further, but its columns may share long texts that an operator is about to copy.

@@ -6,7 +6,7 @@ use baton_columns::{Batch, Evaluator, Iteration, Kernels};
 use baton_plan::{EdgeId, ExprKind, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
 
 use crate::{
-    Directory, Holder, KeyCache, Lane, Part, Result, Skipper,
+    Directory, Holder, KeyCache, Lane, Part, Result, Skipper, Supervisor,
     aggregate::{self, AggregateSpec, FixedAggregate, NumberedSpec, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by},
@@ -136,8 +136,14 @@ impl Program {
     }
 
     /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
-    pub fn lane(&self, stage: StageId, iteration: Arc<Iteration>, lookups: Vec<Arc<Part>>) -> Lane {
-        self.fetching_lane(stage, iteration, lookups, Vec::new(), &[])
+    pub fn lane(
+        &self,
+        stage: StageId,
+        iteration: Arc<Iteration>,
+        lookups: Vec<Arc<Part>>,
+        supervisor: Supervisor,
+    ) -> Lane {
+        self.fetching_lane(stage, iteration, lookups, Vec::new(), &[], supervisor)
     }
 
     /// The same, for a stage that may have fetches. `directories` are in the order of [`baton_plan::Stage::fetches`].
@@ -149,6 +155,7 @@ impl Program {
         lookups: Vec<Arc<Part>>,
         directories: Vec<Arc<Directory>>,
         unwanted: &[EdgeId],
+        supervisor: Supervisor,
     ) -> Lane {
         let stage = &self.stages[stage];
         assert_eq!(lookups.len(), stage.lookups, "a lane needs one part for each join");
@@ -159,6 +166,7 @@ impl Program {
             stage.operators,
             stage.source,
             iteration,
+            supervisor,
         )
     }
 

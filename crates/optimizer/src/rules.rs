@@ -134,6 +134,11 @@ fn active(graph: &Graph, sizing: Sizing) -> Vec<&'static Apply> {
     RULES.iter().enumerate().filter(is_active).map(|(_, rule)| &rule.apply).collect()
 }
 
+/// A large graph takes seconds to plan, so other work may have the thread before each rule.
+fn in_turns(rules: &[&'static Apply]) -> impl Iterator<Item = &'static Apply> {
+    rules.iter().copied().inspect(|_| baton_sandbox::Supervisor::checkpoint())
+}
+
 /// A graph after the rules that all plans of a run have in common.
 pub(crate) struct Rewritten {
     pub facts: Facts,
@@ -144,7 +149,7 @@ pub(crate) struct Rewritten {
 impl Rewritten {
     pub fn new(graph: &Graph, sizing: Sizing) -> Self {
         let rules = active(graph, sizing);
-        let graph = rules.iter().fold(drop_unread(graph.clone()), |graph, rule| match rule {
+        let graph = in_turns(&rules).fold(drop_unread(graph.clone()), |graph, rule| match rule {
             Apply::Graph(apply) => apply(graph),
             Apply::Sized(_) | Apply::Layout | Apply::Stages(_) => graph,
         });
@@ -153,7 +158,7 @@ impl Rewritten {
 
     /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
     pub fn shaped_by(&self, counts: &Counts) -> Facts {
-        self.rules.iter().fold(self.facts.clone(), |facts, rule| match rule {
+        in_turns(&self.rules).fold(self.facts.clone(), |facts, rule| match rule {
             Apply::Graph(_) | Apply::Layout | Apply::Stages(_) => facts,
             Apply::Sized(apply) => apply(facts.counted(counts), self.sizing),
         })
@@ -161,7 +166,7 @@ impl Rewritten {
 
     /// Applies the rules for stages.
     pub fn finish(&self, plan: &mut Plan) {
-        for rule in &self.rules {
+        for rule in in_turns(&self.rules) {
             if let Apply::Stages(apply) = rule {
                 apply(plan);
             }

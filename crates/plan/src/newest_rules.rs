@@ -24,13 +24,13 @@ impl Node {
 }
 
 impl Stage {
-    /// Its calls of the version's own rule sets.
+    /// Its calls of rule sets.
     pub fn rule_calls(&self) -> Vec<&RuleCall> {
         let (mut calls, mut open) = (Vec::new(), Vec::new());
         self.operators().into_iter().for_each(|pipe| open.extend(exprs(&pipe.operator)));
         while let Some(expr) = open.pop() {
             open.extend(expr.children());
-            if let ExprKind::Rules(call @ RuleCall { is_newest: false, .. }) = &expr.kind {
+            if let ExprKind::Rules(call) = &expr.kind {
                 calls.push(call);
             }
         }

@@ -23,6 +23,8 @@ pub struct Sizes {
     pub workers: usize,
     /// How many ranges a worker can sort at once.
     pub threads: usize,
+    /// A sink of at most this size is sorted by the coordinator, and saved in the same file as the state.
+    pub inline_bytes: u64,
     /// A sink gets one more owner for so many bytes, until every worker is one.
     pub owner_bytes: u64,
     /// An owner's share is cut into ranges of at most about this size, which it sorts one by one.
@@ -37,6 +39,8 @@ pub struct Assignment {
     pub owners: Vec<Rank>,
     /// How many ranges each has.
     pub ranges_each: usize,
+    /// See [`Sizes::inline_bytes`].
+    pub is_inline: bool,
 }
 
 impl Sizes {
@@ -46,23 +50,24 @@ impl Sizes {
         wanted.min(rows.div_ceil(SAMPLE_DIVISOR)).min(MOST_SAMPLED_ROWS)
     }
 
-    /// Whether a sink of this size is one range, which the coordinator sorts.
-    pub fn is_one_range(&self, bytes: u64) -> bool {
-        bytes <= self.owner_bytes
+    /// Whether a sink of this size is one range, which the coordinator sorts and keeps.
+    pub fn is_inline(&self, bytes: u64) -> bool {
+        bytes <= self.inline_bytes
     }
 
     /// For a sink of this size. The owners are consecutive in `rota`, which comes from [`by_machines_in_turn`]. If not
     /// all workers are needed, `turn` says which are.
     pub fn assign(&self, bytes: u64, coordinator: Rank, rota: &[Rank], turn: u64) -> Assignment {
-        if self.is_one_range(bytes) {
-            return Assignment { owners: vec![coordinator], ranges_each: 1 };
+        if self.is_inline(bytes) {
+            return Assignment { owners: vec![coordinator], ranges_each: 1, is_inline: true };
         }
         let wanted = bytes.div_ceil(self.owner_bytes) as usize;
         let count = if 2 * wanted > self.workers { self.workers } else { wanted };
         let owners = (0..count).map(|owner| rota[(turn as usize * count + owner) % self.workers]).collect();
         let share = bytes / count as u64;
         let for_threads = (share / self.owner_bytes).min(self.threads as u64);
-        Assignment { owners, ranges_each: share.div_ceil(self.range_bytes).max(for_threads).max(1) as usize }
+        let ranges_each = share.div_ceil(self.range_bytes).max(for_threads).max(1) as usize;
+        Assignment { owners, ranges_each, is_inline: false }
     }
 }
 
@@ -103,7 +108,8 @@ mod tests {
 
     use super::*;
 
-    const SIZES: Sizes = Sizes { workers: 320, threads: 1, owner_bytes: 4 << 20, range_bytes: 32 << 20 };
+    const SIZES: Sizes =
+        Sizes { workers: 320, threads: 1, inline_bytes: 4 << 20, owner_bytes: 4 << 20, range_bytes: 32 << 20 };
 
     #[test]
     fn the_number_of_ranges_follows_the_size() {
@@ -121,7 +127,7 @@ mod tests {
 
     #[test]
     fn splitters_go_by_weight() {
-        let assignment = Assignment { owners: vec![0, 1], ranges_each: 2 };
+        let assignment = Assignment { owners: vec![0, 1], ranges_each: 2, is_inline: false };
         assert_eq!(assignment.splitters(&[1.0; 8]), [1, 3, 5]);
         assert_eq!(assignment.splitters(&[1.0, 1.0, 1.0, 9.0]), [2, 3, 3]);
         assert_eq!(assignment.splitters(&[5.0]), [0, 0, 0]);

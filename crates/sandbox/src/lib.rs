@@ -34,7 +34,7 @@ pub use guard::{Guarded, start_guard};
 pub use job::{Event, Job, Reply, call, call_with_progress};
 pub use meter::{Metered, thread_bytes};
 pub use pages::Charging;
-pub use supervisor::Supervisor;
+pub use supervisor::{CancelOnDrop, Supervisor};
 
 /// Something that a sandbox can do.
 #[derive(Clone, Copy)]

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -29,6 +30,18 @@ pub struct Supervisor {
     yield_thread: Box<dyn Fn() + Send + Sync>,
 }
 
+/// Cancels a [`Supervisor`] when it is dropped.
+pub struct CancelOnDrop(pub Arc<Supervisor>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+/// What [`Supervisor::checkpoint`] unwinds with.
+struct Abandoned;
+
 impl Supervisor {
     /// `memory_bytes` is one thread's share of the memory, from which callers derive their limits. `time` is how much
     /// processor time the owner's jobs may take beyond what they earn. `yield_thread` returns when it is again the
@@ -50,6 +63,24 @@ impl Supervisor {
         with_slice_end(Some(coarse_now() + TIME_SLICE), work)
     }
 
+    /// The same, for work that may end at a [`Self::checkpoint`]. Gives `None` if it has.
+    pub fn run_while_wanted<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> Option<T> {
+        match self.run(|| catch_unwind(AssertUnwindSafe(work))) {
+            Ok(result) => Some(result),
+            Err(panic) if panic.is::<Abandoned>() => None,
+            Err(panic) => resume_unwind(panic),
+        }
+    }
+
+    /// Called between the steps of long work that has no way to fail, such as planning. It lets other work have this
+    /// thread, and unwinds to [`Self::run_while_wanted`] if nobody waits for the result any longer.
+    pub fn checkpoint() {
+        Self::yield_if_due();
+        if Self::is_cancelled() {
+            resume_unwind(Box::new(Abandoned));
+        }
+    }
+
     /// Runs `work`, for which other threads may be waiting on a lock. If it yielded, those could take every thread, and
     /// it would never get one back.
     pub fn without_yielding<T>(work: impl FnOnce() -> T) -> T {
@@ -63,7 +94,7 @@ impl Supervisor {
         }
     }
 
-    /// Has the owner's sandboxes killed.
+    /// Has the owner's work end at its next check, and its sandboxes killed.
     pub fn cancel(&self) {
         self.is_cancelled.store(true, Relaxed);
     }

@@ -11,11 +11,13 @@ use parking_lot::Mutex;
 use crate::Submission;
 
 const MAX_CACHED: usize = 128;
+/// By their encoded size. The one that was loaded last stays, however large it is.
+const MAX_CACHED_BYTES: usize = 32 << 20;
 
 /// The stored submissions, of which this worker keeps those that it has used lately.
 pub struct Submissions {
     stored: Arc<SubmissionStore>,
-    cache: Mutex<VecDeque<(Digest, Arc<Submission>)>>,
+    cache: Mutex<VecDeque<(Digest, Arc<Submission>, usize)>>,
 }
 
 impl Submissions {
@@ -27,19 +29,19 @@ impl Submissions {
     /// See [`SubmissionStore::save`]. `bytes` is the submission's encoded form.
     pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), String> {
         self.stored.save(record, bytes).await?;
-        self.remember(record.facts.submission, submission);
+        self.remember(record.facts.submission, submission, bytes.len());
         Ok(())
     }
 
     /// The run's submission, or why it cannot be had.
     pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
         let digest = record.facts.submission;
-        if let Some((_, submission)) = self.cache.lock().iter().find(|(cached, _)| *cached == digest) {
+        if let Some((_, submission, _)) = self.cache.lock().iter().find(|(cached, ..)| *cached == digest) {
             return Ok(submission.clone());
         }
         let bytes = self.stored.load(record).await?;
         let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
-        Ok(self.remember(digest, submission))
+        Ok(self.remember(digest, submission, bytes.len()))
     }
 
     /// See [`SubmissionStore::remove`].
@@ -47,11 +49,14 @@ impl Submissions {
         self.stored.remove(digest).await
     }
 
-    fn remember(&self, digest: Digest, submission: Submission) -> Arc<Submission> {
+    fn remember(&self, digest: Digest, submission: Submission, bytes: usize) -> Arc<Submission> {
         let submission = Arc::new(submission);
         let mut cache = self.cache.lock();
         cache.truncate(MAX_CACHED - 1);
-        cache.push_front((digest, submission.clone()));
+        while cache.iter().map(|(.., bytes)| bytes).sum::<usize>() > MAX_CACHED_BYTES {
+            cache.pop_back();
+        }
+        cache.push_front((digest, submission.clone(), bytes));
         submission
     }
 }

@@ -15,9 +15,11 @@
 mod cache;
 pub mod demand;
 mod dry_run;
+mod outline;
 mod pinning;
 mod plans;
 mod recent;
+mod slots;
 mod submission;
 mod tuning;
 

@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 
 use baton_connectors::{InputError, Snapshot};
 use baton_inputs::{DataRoot, pin_input};
-use baton_protocol::view::Refusal;
+use baton_protocol::{
+    codec,
+    view::{Diagnostic, Refusal},
+};
 use baton_sql::InputPath;
 use futures::future::join_all;
 
@@ -16,23 +19,42 @@ use crate::{Definition, PinnedInput, Summary};
 
 const INPUTS_AT_ONCE: usize = 8;
 
-/// Each input's pin, and the columns that this has left out.
+/// The lists of all inputs' files are there several times while a submission is stored or loaded. Once encoded they may
+/// take this part of a worker's memory for tables, or else so many bytes.
+const LISTS_DIVISOR: u64 = 8;
+const LEAST_LISTS_BYTES: u64 = 32 << 20;
+
+/// Each input's pin, and the columns that this has left out. A worker has `table_bytes` of memory for tables.
 pub(crate) async fn pin_likely_columns(
     root: DataRoot<'_>,
     paths: &[InputPath],
     workflow: &str,
-) -> (Vec<Result<Snapshot, InputError>>, Vec<Vec<String>>) {
+    table_bytes: u64,
+) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<Vec<String>>), Refusal> {
     let text = workflow.to_lowercase();
     let is_mentioned = |column: &str| text.contains(&column.to_lowercase());
-    let mut pins = Vec::new();
+    let (mut pins, mut bytes, most_bytes) = (Vec::new(), 0, LEAST_LISTS_BYTES.max(table_bytes / LISTS_DIVISOR));
     for paths in paths.chunks(INPUTS_AT_ONCE) {
-        pins.extend(join_all(Vec::from_iter(paths.iter().map(|it| pin_input(root, &it.path, is_mentioned)))).await);
+        let pinned = join_all(Vec::from_iter(paths.iter().map(|it| pin_input(root, &it.path, is_mentioned)))).await;
+        for (input, pin) in paths.iter().zip(pinned) {
+            bytes += pin.as_ref().map_or(0, |(snapshot, _)| codec::encode(snapshot).len() as u64);
+            if bytes > most_bytes {
+                return Err(too_many_files(input, most_bytes));
+            }
+            pins.push(pin);
+        }
     }
     let apart = |pin| match pin {
         Ok((snapshot, omitted)) => (Ok(snapshot), omitted),
         Err(error) => (Err(error), Vec::new()),
     };
-    pins.into_iter().map(apart).unzip()
+    Ok(pins.into_iter().map(apart).unzip())
+}
+
+fn too_many_files(InputPath { name, line, column, .. }: &InputPath, most_bytes: u64) -> Refusal {
+    let cause = format!("input `{name}`: the lists of the inputs' files take over {} MiB in all", most_bytes >> 20);
+    let hint = "name each folder only once, merge small files, or give the workers more memory".into();
+    Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause, hint }])
 }
 
 /// Makes sure that all columns that the run may read are pinned, and notes which its streams' batches can do without.

@@ -24,6 +24,7 @@ use crate::{
     Definition, Summary,
     dry_run::{self, DryRuns},
     recent::Recent,
+    slots::Slots,
 };
 
 /// A longer workflow is neither remembered nor planned ahead of time.
@@ -37,6 +38,8 @@ const SHARING_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Plans {
     pub(crate) host: Host,
     pub(crate) dry_runs: DryRuns,
+    /// For compiling and planning in this process.
+    planning: Slots,
     /// By the workflow's text.
     paths: Recent<OnceCell<Vec<InputPath>>>,
     /// By the definition [`as_compiled`].
@@ -58,7 +61,8 @@ impl Plans {
     /// With nothing remembered.
     pub fn new(host: &Host) -> Arc<Self> {
         let (paths, compiled, planned) = Default::default();
-        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), paths, compiled, planned })
+        let planning = Slots::new(host, host.runtime.threads() + 2, host.runtime.threads() + 1);
+        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), planning, paths, compiled, planned })
     }
 
     /// Makes the dry run of a submission that is about to come, from a preview of its inputs. The submission finds it
@@ -125,7 +129,7 @@ impl Plans {
         let definition = as_compiled(definition);
         let compile = || {
             let definition = definition.clone();
-            self.host.compute(turn, move || definition.compile())
+            self.planning.compute(turn, move || definition.compile())
         };
         get_or_make(&self.compiled.get(key_of(&definition)).graph, compile).await
     }
@@ -141,7 +145,7 @@ impl Plans {
         let graph = self.graph(turn, definition).await.ok()?;
         let plan = || {
             let (graph, pinned, revision) = (graph.clone(), definition.inputs.clone(), revision.clone());
-            self.host.compute(turn, move || {
+            self.planning.compute(turn, move || {
                 let mut graph = Graph::clone(&graph);
                 assert_eq!(graph.inputs.len(), pinned.len(), "a graph has its definition's inputs, in order");
                 for (input, pinned) in graph.inputs.iter_mut().zip(pinned) {

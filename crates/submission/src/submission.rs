@@ -11,8 +11,10 @@ use baton_protocol::{
     access::{Clearance, Sources},
     admission::Demand,
     codec,
+    review::Tables,
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
+use baton_sandbox::Supervisor;
 use baton_sql::{InputFacts, InputPath, Workflow};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +68,8 @@ pub struct Submission {
     pub footprint_bytes: u64,
     /// The state tables and the sinks, without rows.
     pub columns: EmptyTables,
+    /// What a reviewer is told of them.
+    pub tables: Tables,
     /// Makes the digest of each submission its own.
     nonce: u64,
 }
@@ -137,7 +141,9 @@ impl Definition {
 
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
-        let graph = Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts)))?;
+        let (workflow, facts) = (Workflow::parse(&self.workflow)?, Vec::from_iter(self.inputs.iter().map(facts)));
+        let graph =
+            workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
         Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates), ..graph }))
     }
 }
@@ -172,7 +178,7 @@ impl Submission {
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
-        let (pins, omitted) = pinning::pin_likely_columns(root, &paths, &request.workflow).await;
+        let (pins, omitted) = pinning::pin_likely_columns(root, &paths, &request.workflow, table_bytes).await?;
         let (workflow, data) = (request.workflow.clone(), request.data.clone());
         let define = move || Definition::new(&workflow, &data, &paths, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
@@ -183,7 +189,7 @@ impl Submission {
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning);
         let demand = demand::with_room(demand, footprint_bytes, table_bytes);
-        let (columns, nonce) = (summary.columns.clone(), host.runtime.random());
-        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, summary, sources))
+        let (columns, tables, nonce) = (summary.columns.clone(), summary.tables.clone(), host.runtime.random());
+        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, tables, nonce }, summary, sources))
     }
 }

@@ -30,7 +30,7 @@ use self::why::why;
 pub(crate) use self::why::{Filter, Search};
 use crate::{
     answer::Answer,
-    render::{View, render},
+    render::{GATHERED_BYTES, View, render},
     routes::ReadQuery,
 };
 
@@ -82,7 +82,7 @@ async fn released(
         }
     }
     let (version, columns) = (saved.version, page.columns.sinks[sink].arrow.clone());
-    Ok(render(View::Released(Excerpt { version, columns, batches: shown, skipped, limit, total })).await?)
+    Ok(render(&worker, View::Released(Excerpt { version, columns, batches: shown, skipped, limit, total })).await?)
 }
 
 /// Some of the rows that one version gives one sink.
@@ -111,6 +111,7 @@ impl Excerpt {
 
 /// Saved versions, and the position of the sink in each.
 async fn read(worker: &Worker, id: &str, sink: &str, from: Option<Version>) -> Result<(Page, usize), Refusal> {
+    worker.reserve(id, GATHERED_BYTES).await?;
     let page = ReadQuery { from, sinks: true, wait_ms: 0 }.read(worker, id).await?;
     let names: Vec<_> = page.columns.sinks.iter().map(|table| table.name.as_str()).collect();
     let unknown = || Refusal::NotFound(format!("run {id} has no sink `{sink}`; it has: {}", names.join(", ")));

@@ -67,24 +67,25 @@ pub(super) async fn why(
         }
         is_searched
     });
-    let matches = find(&worker, &page, sink, &question, batches).await?;
-    Ok(render(View::Why(Search { page, tables, sink, question, matches, from }.into())).await?)
+    let (matches, left_at) = find(&worker, &page, sink, &question, batches).await?;
+    page.versions.retain(|saved| left_at.is_none_or(|version| saved.version < version));
+    Ok(render(&worker, View::Why(Search { page, tables, sink, question, matches, from }.into())).await?)
 }
 
-/// The rows of these batches that have the key.
+/// The rows of these batches that have the key; and the first version that was left out, if earlier ones fill an answer.
 async fn find(
     worker: &Worker,
     page: &Page,
     sink: usize,
     question: &Question,
     batches: Vec<(Version, SinkBatch)>,
-) -> Result<Vec<Matches>, Refusal> {
+) -> Result<(Vec<Matches>, Option<Version>), Refusal> {
     let filter = async |batches: Vec<(Version, SinkBatch)>| {
         let fetch = async |(version, batch): (Version, SinkBatch)| {
             worker.sink_rows(&page.status.id, &page.status.uid, sink, &batch).await.map(|rows| (version, rows))
         };
         let batches = try_join_all(batches.into_iter().map(fetch).collect::<Vec<_>>()).await?;
-        let reply = compute(View::Matches(Filter { question: question.clone(), batches })).await?;
+        let reply = compute(worker, View::Matches(Filter { question: question.clone(), batches })).await?;
         Ok::<Vec<Matches>, Refusal>(codec::decode(&reply).expect("this same program has encoded it"))
     };
     let least_bytes = |batch: &SinkBatch| batch.file().map_or(0, |_| LEAST_FILE_BYTES);
@@ -92,9 +93,15 @@ async fn find(
     let mut filtered = stream::iter(groups.into_iter().map(filter).collect::<Vec<_>>()).buffered(FILTERS_AT_ONCE);
     let mut all = Vec::<Matches>::new();
     while let Some(found) = filtered.try_next().await? {
-        found.into_iter().for_each(|matches| matches.add_to(&mut all));
+        for matches in found {
+            let is_full = all.iter().map(|kept| kept.bytes).sum::<usize>() >= MAX_EXCERPT_BYTES;
+            if is_full && all.last().is_some_and(|last| last.version < matches.version) {
+                return Ok((all, Some(matches.version)));
+            }
+            matches.add_to(&mut all);
+        }
     }
-    Ok(all)
+    Ok((all, None))
 }
 
 /// A key, as it was typed.

@@ -166,7 +166,7 @@ impl Call<'_> {
 
 /// Fails once nobody waits for the result, or the worker has no room for it. One batch can take minutes, so this is also
 /// where other runs get the thread.
-pub(crate) fn check_wanted() -> Result<(), EvalError> {
+pub fn check_wanted() -> Result<(), EvalError> {
     Supervisor::yield_if_due();
     if Supervisor::is_cancelled() {
         return Err(EvalError::Interrupted("its epoch is over".into()));

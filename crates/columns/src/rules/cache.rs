@@ -14,7 +14,7 @@ use super::{
     predicate::Predicate,
     set::{RuleSet, Weights},
 };
-use crate::column::conform;
+use crate::{check_wanted, column::conform};
 
 /// The bytes of predicate text after which a generation is full. Parsed, a text takes some twenty times as much.
 const GENERATION_BYTES: usize = 256 * 1024;
@@ -93,10 +93,13 @@ impl RuleCache {
         // After a restart all rules are new to this worker, though the run has gained them a few at a time.
         let versions = version.saturating_sub(parsed.lock().newest_version).max(1);
         self.parser.vet(&new_texts, named(scope), versions).map_err(|(at, error)| blame(new_rows[at], error))?;
-        let predicate = |&row: &usize| self.parse(text(row), scope, &parsed).map_err(|error| blame(row, error));
+        let predicate = |&row: &usize| {
+            check_wanted()?;
+            self.parse(text(row), scope, &parsed).map_err(|error| blame(row, error))
+        };
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
         let still = parsed.lock().note(version, &predicates);
-        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, predicates, still))
+        RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, predicates, still)
     }
 
     fn parse(

@@ -19,7 +19,7 @@ pub struct Iteration {
     newest: OnceLock<Box<Self>>,
 }
 
-/// A rule set as the queries with one scope see it. The first lane to ask binds it, and the others wait.
+/// A rule set as the queries with one scope see it. It is bound ahead of the lanes that apply it.
 struct Binding {
     state: usize,
     scope: Arc<[ScopeColumn]>,
@@ -52,9 +52,9 @@ impl Iteration {
         &self.state
     }
 
-    /// Compiles the rule set of a call, so that no lane need wait for another to do that. An error is left for them.
+    /// Compiles the rule set of a call, so that the lanes need not each do that. An error is left for them.
     pub fn bind_ahead(&self, call: &RuleCall) {
-        _ = self.bound(call.state, &call.scope);
+        _ = self.with_rules(call.is_newest).bound(call.state, &call.scope);
     }
 
     /// The shape of the rule set that a call applies, and its numbers: the weights, and then those in each predicate.
@@ -65,14 +65,18 @@ impl Iteration {
 
     /// The rules that a call applies. It has an argument for each column that they name.
     pub(crate) fn rule_set(&self, site: &RuleSite) -> Result<Arc<RuleSet>, EvalError> {
-        let newest = || &**self.newest.get().expect("a stage that applies the newest rules waits for them");
-        let rules = if site.is_newest { newest() } else { self }.bound(site.state, &site.scope)?;
+        let rules = self.with_rules(site.is_newest).bound(site.state, &site.scope)?;
         match rules.columns().iter().find(|&&column| site.argument(column).is_none()) {
             Some(&pruned) => Err(EvalError::PrunedColumn(site.scope[pruned].name.clone())),
             None => Ok(rules),
         }
     }
 
+    fn with_rules(&self, is_newest: bool) -> &Self {
+        if is_newest { self.newest.get().expect("a stage that applies the newest rules waits for them") } else { self }
+    }
+
+    /// It never waits for another thread to compile the rules: that one gives way, and might not get a thread back.
     fn bound(&self, state: usize, scope: &Arc<[ScopeColumn]>) -> Result<Arc<RuleSet>, EvalError> {
         let binding = {
             let mut bindings = self.bindings.lock();
@@ -86,7 +90,8 @@ impl Iteration {
             })
         };
         let table = self.state.get(state).expect("rules are applied inside the loop");
-        binding.rules.get_or_init(|| self.cache.bind(self.version, state, table, scope)).clone()
+        let rules = binding.rules.get().cloned().unwrap_or_else(|| self.cache.bind(self.version, state, table, scope));
+        binding.rules.get_or_init(|| rules).clone()
     }
 }
 

@@ -7,7 +7,7 @@ use baton_expr::{EvalError, RuleFunction};
 
 use super::{LARGEST_EXACT_INT, RuleShape, predicate::Predicate, scored::Predicates};
 use crate::{
-    Batch, Column, Ints, Kernels,
+    Batch, Column, Ints, Kernels, check_wanted,
     column::{Hits, Serial},
     eval::{Context, Dag, DagBuilder, Frame, NodeId, Rules},
     fast,
@@ -39,15 +39,15 @@ impl RuleSet {
         weights: Weights,
         parsed: Vec<Arc<Predicate>>,
         still: Vec<Option<Arc<Predicate>>>,
-    ) -> Self {
+    ) -> Result<Self, EvalError> {
         let mut builder = DagBuilder::default();
-        let predicates: Vec<NodeId> =
-            parsed.iter().map(|predicate| builder.add_predicate(&predicate.expression)).collect();
+        let add = |predicate: &Arc<Predicate>| check_wanted().map(|()| builder.add_predicate(&predicate.expression));
+        let predicates = parsed.iter().map(add).collect::<Result<Vec<_>, _>>()?;
         let columns = builder.renumber_columns();
         let with_columns = |(still, &id): (Option<_>, _)| Some((still?, builder.columns(id)));
         let still = still.into_iter().zip(&predicates).map(with_columns).collect();
         let written = Predicates::new(parsed, columns);
-        Self { name: name.into(), ids, weights, written, predicates, still, dag: builder.finish() }
+        Ok(Self { name: name.into(), ids, weights, written, predicates, still, dag: builder.finish() })
     }
 
     /// See [`super::Iteration::rule_numbers`].

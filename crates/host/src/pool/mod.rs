@@ -19,10 +19,8 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::queue::FairQueue;
-use crate::Turn;
+use crate::{STACK_BYTES, Turn};
 
-/// Planning and evaluation recurse over expressions. Pages that are never touched cost nothing.
-const STACK_BYTES: usize = 64 << 20;
 /// So many threads are kept beyond those that may run, for when jobs give way.
 const SPARE_THREADS: usize = 4;
 /// A thread without a job ends after this, which frees its stack and what the allocator keeps for it.

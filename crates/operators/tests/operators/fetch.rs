@@ -47,7 +47,8 @@ pub fn rows(random: &mut StdRng, kernels: Kernels, left: &Table, right: &Table, 
     let (batches, mut outputs) = (left.batches(random), Vec::new());
     for _ in 0..lanes {
         outputs.clear();
-        let mut lane = program.fetching_lane(0, iteration.clone(), Vec::new(), vec![directory.clone()], &[]);
+        let mut lane =
+            program.fetching_lane(0, iteration.clone(), Vec::new(), vec![directory.clone()], &[], Box::new(|_| Ok(())));
         for batch in &batches {
             lane.push(batch.clone(), &mut outputs).unwrap();
             catch_up(&mut lane, &holders, &mut outputs);

@@ -97,7 +97,7 @@ impl Chain {
     }
 
     fn lane_of(&self, program: &Program) -> Lane {
-        program.lane(0, self.iteration(), self.lookups.clone())
+        program.lane(0, self.iteration(), self.lookups.clone(), Box::new(|_| Ok(())))
     }
 
     pub fn iteration(&self) -> Arc<Iteration> {

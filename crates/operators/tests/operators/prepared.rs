@@ -43,7 +43,7 @@ fn prepare(batches: &[Batch]) -> Vec<Batch> {
     ));
     let (program, mut outputs) = (Program::with_kernels(Arc::new(plan), Kernels::Fast), Vec::new());
     for batch in batches {
-        let mut lane = program.lane(0, iteration.clone(), Vec::new());
+        let mut lane = program.lane(0, iteration.clone(), Vec::new(), Box::new(|_| Ok(())));
         lane.push(batch.clone(), &mut outputs).unwrap();
         lane.finish(&mut outputs).unwrap();
     }

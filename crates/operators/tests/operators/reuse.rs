@@ -69,7 +69,7 @@ impl Stages {
             let rules = RuleCache::new(self.plan.graph.predicates.clone(), self.plan.graph.state_names());
             let iteration = Arc::new(Iteration::new(version, false, Vec::new(), rules.into()));
             let (mut lane, mut outputs) =
-                (program.lane(0, iteration, right.into_iter().cloned().collect()), Vec::new());
+                (program.lane(0, iteration, right.into_iter().cloned().collect(), Box::new(|_| Ok(()))), Vec::new());
             lane.remember_in(self.cache.clone(), 0);
             lane.read_in_order(&Part::new(self.plan.tables[0].schema.clone(), batches.to_vec()));
             batches.iter().try_for_each(|batch| lane.push(batch.clone(), &mut outputs))?;

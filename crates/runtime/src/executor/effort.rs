@@ -19,6 +19,8 @@ use crate::{
 pub(super) enum Purpose {
     /// The work before the loop, or rows that change hands.
     Preparing,
+    /// Compiling a version's rules. That goes ahead of the run's other jobs.
+    Binding,
     /// One version.
     Iterating,
     /// A pass that settles rows for many versions.
@@ -45,7 +47,7 @@ impl BusyTime {
 
     pub fn add_job(&self, purpose: Purpose, on_a_thread: Duration) {
         match purpose {
-            Purpose::Preparing => {}
+            Purpose::Preparing | Purpose::Binding => {}
             Purpose::Iterating => self.state.lock().busy += on_a_thread / self.threads,
             Purpose::Settling => self.state.lock().settling += on_a_thread / self.threads,
         }

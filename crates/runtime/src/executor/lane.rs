@@ -189,9 +189,14 @@ impl Slot {
         let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
         let Opened { executor, iteration, version, .. } = &*self.opened;
         let unwanted = if *version == BEFORE_LOOP { self.unwanted_edges() } else { Vec::new() };
-        let mut lane =
-            executor.program.fetching_lane(self.stage, iteration.clone(), lookups, self.directories.clone(), &unwanted);
-        lane.supervise(Box::new(supervisor));
+        let mut lane = executor.program.fetching_lane(
+            self.stage,
+            iteration.clone(),
+            lookups,
+            self.directories.clone(),
+            &unwanted,
+            Box::new(supervisor),
+        );
         if self.has_lasting_source {
             lane.rely_on_source();
         }

@@ -373,7 +373,7 @@ impl Executor {
             let _permit = permit;
             (meter.time(version, stage, work), runtime.job_time())
         };
-        let mut turn = self.start.turn(rank);
+        let mut turn = self.start.turn(if matches!(purpose, Purpose::Binding) { 0 } else { rank });
         turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
         let (result, on_a_thread) = self.host.compute(turn, job).await;
         self.busy_time.add_job(purpose, on_a_thread);

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use super::{
     Executor,
     allowance::contain,
+    effort::Purpose,
     fetch,
     lane::{self, Feed, Intake, Slot},
     skipping, splits,
@@ -53,7 +54,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         executor.tables.get_role(Role::NewestState(0), version).await;
     }
 
-    bind_rules(opened, id).await;
+    bind_rules(opened, id).await?;
     let lookups = join_all(stage.lookups().into_iter().map(|table| executor.tables.get(table, version))).await;
     let has_lasting_source = match stage.source {
         Source::Table(table) if !executor.start.is_tight => {
@@ -102,21 +103,19 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     Ok(())
 }
 
-/// Otherwise the first lane would compile the stage's rules while the others held their threads. It goes ahead of the
-/// older versions' work, so that it is done when the threads come free.
-async fn bind_rules(opened: &Arc<Opened>, id: StageId) {
-    let Executor { host, plan, start, .. } = &*opened.executor;
-    if host.runtime.threads() == 1 || plan.stages[id].rule_calls().is_empty() {
-        return;
+/// Otherwise each lane would compile the stage's rules. It goes ahead of the older versions' work, so that it is done
+/// when the threads come free.
+async fn bind_rules(opened: &Arc<Opened>, id: StageId) -> Result<(), EvalError> {
+    let (executor, version) = (&opened.executor, opened.version);
+    if executor.plan.stages[id].rule_calls().is_empty() {
+        return Ok(());
     }
-    let opened = opened.clone();
+    let (_turn, opened) = (opened.binding.lock().await, opened.clone());
     let bind = move || {
-        let calls = opened.executor.plan.stages[id].rule_calls();
-        let bind = || calls.into_iter().for_each(|call| opened.iteration.bind_ahead(call));
-        // The lanes will meet the same panic, and report it.
-        _ = baton_sandbox::catch_panic(|| opened.executor.meter.time(opened.version, Some(id), bind));
+        opened.executor.plan.stages[id].rule_calls().into_iter().for_each(|call| opened.iteration.bind_ahead(call));
+        Ok(())
     };
-    host.compute(start.turn(0), bind).await;
+    executor.compute_for(Purpose::Binding, version, Some(id), bind).await
 }
 
 /// Whether the stage has a spare lane for each thread, whose split is on its way from a bucket while another is decoded.

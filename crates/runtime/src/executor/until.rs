@@ -23,10 +23,11 @@ pub async fn evaluate_until(executor: &Arc<Executor>, version: Version, state: &
     Ok(executor.compute(BEFORE_LOOP, None, move || run_until(&this, version, state)).await?)
 }
 
-fn run_until(executor: &Executor, version: Version, state: Vec<RecordBatch>) -> Result<bool, EvalError> {
+fn run_until(executor: &Arc<Executor>, version: Version, state: Vec<RecordBatch>) -> Result<bool, EvalError> {
     let plan = &executor.plan;
     let iteration = Arc::new(Iteration::new(version, false, state.clone(), executor.rules.clone()));
-    let mut filled = BTreeMap::<_, Vec<_>>::new();
+    // These tables are not spilled, so all that they hold is claimed.
+    let (mut filled, mut claim) = (BTreeMap::<_, Vec<_>>::new(), executor.claim(0)?);
     let table = |filled: &BTreeMap<_, Vec<_>>, id: usize| match plan.tables[id].role {
         Role::State(position) => Arc::new(part_of(&state[position])),
         _ => Arc::new(Part::new(plan.tables[id].schema.clone(), filled.get(&id).cloned().unwrap_or_default())),
@@ -38,12 +39,18 @@ fn run_until(executor: &Executor, version: Version, state: Vec<RecordBatch>) -> 
             other => unreachable!("`until` cannot read {other:?}"),
         };
         let lookups = stage.lookups().into_iter().map(|id| table(&filled, id)).collect();
-        let (mut lane, mut outputs) = (executor.program.lane(id, iteration.clone(), lookups), Vec::new());
-        source.into_iter().try_for_each(|batch| lane.push(batch, &mut outputs))?;
-        lane.finish(&mut outputs)?;
-        for output in outputs {
-            let Target::Table(id) = plan.edges[output.edge].to else { unreachable!("`until` has only tables") };
-            filled.entry(id).or_default().push(output.batch);
+        let mut lane = executor.program.lane(id, iteration.clone(), lookups, Box::new(executor.supervisor(0)?));
+        for batch in source.into_iter().map(Some).chain([None]) {
+            let mut outputs = Vec::new();
+            match batch {
+                Some(batch) => lane.push(batch, &mut outputs)?,
+                None => drop(lane.finish(&mut outputs)?),
+            }
+            for output in outputs {
+                let Target::Table(id) = plan.edges[output.edge].to else { unreachable!("`until` has only tables") };
+                claim.grow(output.batch.bytes()).map_err(|error| error.within("`until`"))?;
+                filled.entry(id).or_default().push(output.batch);
+            }
         }
     }
     let id = executor.tables.with_role(Role::Until).expect("a workflow with `until` has a table for it");

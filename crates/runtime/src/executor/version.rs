@@ -28,6 +28,8 @@ pub(super) struct Opened {
     pub encoded_state: Vec<Bytes>,
     pub state: Vec<RecordBatch>,
     pub iteration: Arc<Iteration>,
+    /// Stages take turns at compiling their rules, so that none compiles what another is at.
+    pub binding: tokio::sync::Mutex<()>,
     pub work: Work,
     pub begun: Begun,
     pub built: Built,
@@ -51,6 +53,7 @@ pub(super) fn open(
         iteration: Arc::new(Iteration::new(version, last, state.clone(), executor.rules.clone())),
         digest: Digest::of_parts(&encoded_state),
         begun: executor.ahead.open(version),
+        binding: tokio::sync::Mutex::default(),
         built: Built::default(),
         resident_bytes: 0.into(),
         version,

@@ -10,6 +10,7 @@ use baton_plan::{Columns, Graph, Input, Sizing, Strategy};
 use baton_protocol::{
     Digest, codec,
     delivery::Destination,
+    review::Tables,
     view::{Diagnostic, EmptyTables, NamedTable},
 };
 use baton_sandbox::{Task, report_progress};
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::predicates::NewPredicates;
-use crate::{Definition, Tuning, demand, submission::facts};
+use crate::{Definition, Tuning, demand, outline, submission::facts};
 
 /// For a program's list of the tasks that a sandbox can do.
 pub const DRY_RUN_TASK: Task = Task { name: "dry run", run: serve };
@@ -71,6 +72,8 @@ pub struct Summary {
     pub ranges: Vec<Vec<Option<(i64, i64)>>>,
     /// The state tables and the sinks, without rows.
     pub columns: EmptyTables,
+    /// What a reviewer is told of them.
+    pub tables: Tables,
     /// See [`Workflow::destinations`].
     pub destinations: Vec<(Destination, usize, usize)>,
 }
@@ -194,6 +197,7 @@ impl Summary {
                 state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
                 sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
             },
+            tables: outline::tables(graph),
             destinations: workflow.destinations(),
             prepared_tables,
         }

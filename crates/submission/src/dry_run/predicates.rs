@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::datatypes::{Field, Schema};
-use baton_columns::ipc;
+use baton_columns::{check_wanted, ipc};
 use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
 use baton_protocol::codec;
 use baton_sandbox::{Limits, Stop, report_progress};
@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{DRY_RUN_TASK, job::Job};
 
-/// For the predicates that are new in one version of a rule set. The run's other lanes wait for them meanwhile.
+/// For the predicates that are new in one version of a rule set.
 const LIMITS: Limits =
-    Limits { memory_bytes: 128 << 20, processor_time: Some(Duration::from_secs(3)), may_yield: false };
+    Limits { memory_bytes: 128 << 20, processor_time: Some(Duration::from_secs(3)), may_yield: true };
 
 /// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple.
 #[derive(Debug)]
@@ -45,7 +45,11 @@ impl PredicateParser for VettedPredicates {
 
     /// Each version gets a dry run of its own, which goes on from the predicate at which the last one met its limits.
     fn vet(&self, texts: &[&str], scope: &[ScopeColumn], mut versions: u64) -> Result<(), (usize, EvalError)> {
-        let doubtful = Vec::from_iter((0..texts.len()).filter(|&at| !self.is_simple(texts[at], scope)));
+        let mut doubtful = Vec::new();
+        for (at, text) in texts.iter().enumerate() {
+            check_wanted().map_err(|error| (at, error))?;
+            doubtful.extend((!self.is_simple(text, scope)).then_some(at));
+        }
         let mut rest = &doubtful[..];
         while !rest.is_empty() && baton_sandbox::is_available() {
             let job = Job::Predicates(NewPredicates::new(rest.iter().map(|&at| texts[at].into()).collect(), scope));

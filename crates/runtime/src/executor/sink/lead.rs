@@ -70,7 +70,7 @@ impl Sort {
             }
         }
         let own_bytes = buffers.iter().map(|buffer| size_of_rows(buffer) as u64).sum();
-        if samples.is_empty() && sizes.is_one_range(own_bytes) {
+        if samples.is_empty() && sizes.is_inline(own_bytes) {
             return self.sort_range(&buffers).map(Decision::Sorted);
         }
         if !buffers.is_empty() {

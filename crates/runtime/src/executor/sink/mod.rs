@@ -47,6 +47,9 @@ const RANGE_FACTOR: u64 = 8;
 /// workers would have to wait for splitters over a few hundred rows.
 const MOST_SHARES: usize = 128;
 
+/// The coordinator holds all inline sinks of a version at once. Together they may take so many [`Sizes::owner_bytes`].
+const INLINE_FACTOR: u64 = 4;
+
 /// Rows of a sink, at rest on one worker.
 pub(super) type Buffers = Vec<Arc<SpillBuffer>>;
 
@@ -74,6 +77,8 @@ pub(super) struct Sinks {
     reports: Shared<BTreeMap<Key, Reports>>,
     /// The bytes that this worker may yet send before some owner has put them to rest.
     credit: Semaphore,
+    /// A sink holds one of these while its rows are out of their buffers, and wait for credit.
+    shipping: Semaphore,
     /// A range holds one of these while it is being sorted and stored.
     sorting: Semaphore,
 }
@@ -99,18 +104,21 @@ impl Sinks {
             (&topology.plan, start.worker_group.len(), start.tuning.sink_bytes_per_worker);
         let room = plan.sizing.table_bytes / RANGE_DIVISOR / plan.sizing.threads as u64;
         let range_bytes = room.clamp(owner_bytes, owner_bytes.saturating_mul(RANGE_FACTOR));
+        let inline_bytes =
+            owner_bytes.min(owner_bytes.saturating_mul(INLINE_FACTOR) / plan.graph.sinks.len().max(1) as u64);
         let versions = most_unfinished(plan.graph.in_flight, topology.grid.is_some());
         let quiet_room = plan.sizing.quiet_room_bytes(plan.graph.sinks.len().max(1), versions) / workers;
         Self {
             orders: plan.graph.sinks.iter().map(|sink| SinkOrder::new(sink, Kernels::configured())).collect(),
-            sizes: Sizes { workers, threads: plan.sizing.threads, owner_bytes, range_bytes },
+            sizes: Sizes { workers, threads: plan.sizing.threads, inline_bytes, owner_bytes, range_bytes },
             rota: by_machines_in_turn(&start.worker_group),
-            few_bytes: (owner_bytes / workers.min(MOST_SHARES) as u64).min(quiet_room as u64),
+            few_bytes: (inline_bytes / workers.min(MOST_SHARES) as u64).min(quiet_room as u64),
             offers: Shared::default(),
             splitters: Shared::default(),
             shipments: Shared::default(),
             reports: Shared::default(),
             credit: Semaphore::new(ship::WINDOW_BYTES),
+            shipping: Semaphore::new(threads + 1),
             // While one range waits for the disks, the next can have the thread.
             sorting: Semaphore::new(if start.is_tight { 1 } else { threads + 1 }),
         }

@@ -45,6 +45,7 @@ impl Sort {
     pub(super) async fn ship(&self, mut buffers: Buffers) -> Result<(), Fault> {
         let splitters = self.sinks().splitters.wait(|all| all.remove(&self.key())).await;
         let (rank, workers) = (self.executor.topology.rank, self.sinks().sizes.workers);
+        let _turn = self.sinks().shipping.acquire().await;
         while !buffers.is_empty() {
             let cut_at = splitters.clone();
             let cut = move |sort: &Self| sort.cut_some(&mut buffers, &cut_at).map(|by_owner| (by_owner, buffers));
@@ -94,7 +95,7 @@ impl Sort {
 
     /// After a sender's last rows every owner hears from it, also those that get none.
     async fn ship_to(&self, owner: Rank, pieces: Pieces, is_last: bool, splitters: &Splitters) {
-        let (senders, is_inline) = (splitters.senders, splitters.assignment.ranges() == 1);
+        let (senders, is_inline) = (splitters.senders, splitters.assignment.is_inline);
         if owner == self.executor.topology.rank {
             return self.accept_shipment(owner, Shipment { pieces, is_last, senders, is_inline, credit: 0 });
         }

@@ -1,0 +1,62 @@
+//! Supervises the work for one request: it is charged to the caller, needs room, and ends when the client has gone.
+
+use std::sync::Arc;
+
+use baton_host::{Shared, Turn};
+use baton_protocol::view::Refusal;
+use parking_lot::Mutex;
+
+use crate::{Reservation, Worker};
+
+/// One request of a client. The worker's own reads, such as those for a delivery, have none.
+pub(crate) struct Request {
+    /// Empty on a cluster that is not secured.
+    caller: String,
+    is_abandoned: Arc<Shared<bool>>,
+    reservation: Mutex<Option<Reservation>>,
+}
+
+impl Worker {
+    /// The same worker, for one request of this caller. `is_abandoned` becomes true if the client hangs up.
+    pub fn for_request(&self, caller: &str, is_abandoned: Arc<Shared<bool>>) -> Self {
+        let request = Request { caller: caller.into(), is_abandoned, reservation: Mutex::default() };
+        Self { request: Some(Arc::new(request)), ..self.clone() }
+    }
+
+    /// Comes before a request loads anything of a run that may take about so many bytes. It does nothing if the request
+    /// has that much room already.
+    pub async fn reserve(&self, run: &str, bytes: usize) -> Result<(), Refusal> {
+        let Some(request) = &self.request else { return Ok(()) };
+        // Two requests that each kept their room while they waited for more would wait for each other.
+        drop(request.reservation.lock().take_if(|held| held.bytes() < bytes));
+        if request.reservation.lock().is_none() {
+            let reservation = self.while_wanted(self.room.reserve(&request.caller, run, bytes)).await??;
+            *request.reservation.lock() = Some(reservation);
+        }
+        Ok(())
+    }
+
+    /// The room for a finished answer of so many bytes, which is to be kept until its client has taken it all.
+    pub fn keep_answer(&self, bytes: usize) -> Result<Option<Reservation>, Refusal> {
+        let Some(request) = &self.request else { return Ok(None) };
+        self.room.keep(&request.caller, request.reservation.lock().take(), bytes)
+    }
+
+    /// Runs `work` on a compute thread, in the caller's share of the threads' time.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
+        let turn = Turn::brief(self.request.as_ref().map_or("", |request| &request.caller), "");
+        self.while_wanted(self.parts.fleet.host.compute(turn, work)).await
+    }
+
+    /// Drops `work` if the client hangs up. So it must change nothing.
+    pub async fn while_wanted<T>(&self, work: impl Future<Output = T>) -> Result<T, Refusal> {
+        let Some(request) = &self.request else { return Ok(work.await) };
+        tokio::select! {
+            biased;
+            () = request.is_abandoned.until(|is_abandoned| *is_abandoned) => {
+                Err(Refusal::Unavailable("the client has gone".into()))
+            }
+            result = work => Ok(result),
+        }
+    }
+}

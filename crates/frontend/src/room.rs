@@ -1,0 +1,119 @@
+//! Bounds the memory of the answers that a worker is making, or that their clients have yet to take.
+//!
+//! The room has three equal parts. Any request may use the first. The second is kept for runs that have nothing under
+//! way, and the third for such callers. So one analyst's slow connections, or one run's missing files, hold up nobody
+//! else. A request is let in by what the others hold, whatever its own size, so the largest answer can still be had.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_host::Shared;
+use baton_protocol::view::Refusal;
+use tokio::time::timeout;
+
+/// The room is this part of the worker's budget, or else so many bytes.
+const BUDGET_DIVISOR: u64 = 4;
+const LEAST_BYTES: u64 = 96 << 20;
+/// A smaller answer needs no room. The limit on a caller's requests is enough for those.
+const SMALL_BYTES: usize = 32 << 10;
+/// After this a client had better ask another worker.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+
+/// One worker's room for answers.
+pub(crate) struct Room {
+    part_bytes: usize,
+    /// By caller, and then by run.
+    held: Shared<Held>,
+}
+
+type Held = BTreeMap<String, BTreeMap<String, usize>>;
+
+/// What one answer holds of the room, until this is dropped.
+pub struct Reservation {
+    room: Arc<Room>,
+    caller: String,
+    run: String,
+    bytes: usize,
+}
+
+impl Room {
+    pub fn new(budget_bytes: u64) -> Arc<Self> {
+        let part_bytes = ((budget_bytes / BUDGET_DIVISOR).max(LEAST_BYTES) / 3) as usize;
+        Arc::new(Self { part_bytes, held: Shared::default() })
+    }
+
+    /// Waits a little for room. The request must hold nothing large meanwhile.
+    pub async fn reserve(self: &Arc<Self>, caller: &str, run: &str, bytes: usize) -> Result<Reservation, Refusal> {
+        timeout(MAX_WAIT, self.held.wait(|held| self.admit(held, caller, run, bytes))).await.map_err(|_| full())
+    }
+
+    /// For an answer that is made already, and so cannot wait. `before` is what its request has held so far.
+    pub fn keep(
+        self: &Arc<Self>,
+        caller: &str,
+        before: Option<Reservation>,
+        bytes: usize,
+    ) -> Result<Option<Reservation>, Refusal> {
+        match before {
+            _ if bytes <= SMALL_BYTES => Ok(None),
+            Some(mut before) if bytes <= before.bytes => {
+                before.shrink(bytes);
+                Ok(Some(before))
+            }
+            before => {
+                let run = before.map(|before| before.run.clone()).unwrap_or_default();
+                self.held.update(|held| self.admit(held, caller, &run, bytes)).map(Some).ok_or_else(full)
+            }
+        }
+    }
+
+    fn admit(self: &Arc<Self>, held: &mut Held, caller: &str, run: &str, bytes: usize) -> Option<Reservation> {
+        let parts = held.get(caller).map_or(3, |runs| if runs.contains_key(run) { 1 } else { 2 });
+        if held.values().flat_map(BTreeMap::values).sum::<usize>() >= parts * self.part_bytes {
+            return None;
+        }
+        *held.entry(caller.into()).or_default().entry(run.into()).or_default() += bytes;
+        Some(Reservation { room: self.clone(), caller: caller.into(), run: run.into(), bytes })
+    }
+}
+
+impl Reservation {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn shrink(&mut self, bytes: usize) {
+        let freed = std::mem::replace(&mut self.bytes, bytes) - bytes;
+        self.room.held.update(|held| {
+            let Some(runs) = held.get_mut(&self.caller) else { return };
+            runs.entry(self.run.clone()).and_modify(|held| *held -= freed);
+            runs.retain(|_, held| *held > 0);
+            held.retain(|_, runs| !runs.is_empty());
+        });
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.shrink(0);
+    }
+}
+
+fn full() -> Refusal {
+    Refusal::Unavailable("this worker has no room for more answers until some that it is sending have been read".into())
+}
+
+#[test]
+fn answers_that_are_not_read_leave_room_for_other_runs_and_other_callers() {
+    let room = Room::new(0);
+    let take_all = |caller, run| {
+        let admit = || room.held.update(|held| room.admit(held, caller, run, 8 << 20));
+        Vec::from_iter(std::iter::from_fn(admit))
+    };
+    let first = take_all("ann", "a");
+    let other_runs = Vec::from_iter(["b", "c", "d", "e", "f", "g"].into_iter().flat_map(|run| take_all("ann", run)));
+    let other_caller = take_all("bob", "a");
+    assert_eq!((first.len(), other_runs.len(), other_caller.len()), (4, 4, 1));
+    assert!(room.keep("ann", None, SMALL_BYTES).is_ok() && room.keep("ann", None, 1 << 20).is_err());
+    drop((first, other_runs, other_caller));
+    assert!(room.keep("ann", None, 1 << 30).is_ok() && room.held.peek(Held::is_empty));
+}
