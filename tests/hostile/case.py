@@ -22,8 +22,10 @@ class HostileCase:
     repeat: dict = field(default_factory=dict)
     data: dict = field(default_factory=dict)
     make: str | None = None
+    root: str | None = None
     expect: dict = field(default_factory=dict)
     requests: list = field(default_factory=list)
+    floods: list = field(default_factory=list)
     delivery: str | None = None
     resume_and_cancel: bool = False
     most_mib: int | None = None
@@ -32,10 +34,11 @@ class HostileCase:
         """Returns the paths of the workflow and of its data root, which is `claims` unless the case has its own."""
         text = self.workflow
         for name, (piece, times) in self.repeat.items():
-            text = text.replace(f"@{name}@", "".join(piece.replace("{n}", str(n)) for n in range(times)))
+            copies = (piece.replace("{n}", str(n)).replace("{next}", str(n + 1)) for n in range(times))
+            text = text.replace(f"@{name}@", "".join(copies))
         (folder / "workflow.yaml").write_text(text)
         if not self.data and not self.make:
-            return folder / "workflow.yaml", claims
+            return folder / "workflow.yaml", self.root or claims
         (root := folder / "data").mkdir()
         write_data(root, self.data)
         if self.make:

@@ -4,6 +4,8 @@ one is refused, ends or pauses, with a reason, within a minute. An endless one r
 import contextlib
 import json
 import re
+import select
+import socket
 import time
 import urllib.error
 import urllib.request
@@ -58,6 +60,9 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
             tables = oracle.read_output(tmp_path / "got")
             for name, rows in case.expect.items():
                 assert [[row.pop("_version"), *row.values()] for row in tables[name].to_pylist()] == rows
+        for flood in case.floods:
+            with flooded(cluster, watch, **flood):
+                check_innocent(f"flooded-{case.floods.index(flood)}")
         for request in case.requests:
             for node in cluster.nodes("worker"):
                 check_request(node["address"], **request)
@@ -102,6 +107,31 @@ def check_request(address, path, status, mentions=""):
     with answer:
         body = answer.read().decode()
     assert answer.status == status and re.search(mentions, body), f"{path}: {answer.status} {body[:2000]}"
+
+
+@contextlib.contextmanager
+def flooded(cluster, watch, path, count, hangs_up=False):
+    """Makes one request many times of every worker, and reads no answer. Work for clients that hang up must end."""
+    with contextlib.ExitStack() as stack:
+        waiting = select.poll()
+        for node in cluster.nodes("worker"):
+            host, port = node["address"].split(":")
+            for _ in range(count):
+                connection = stack.enter_context(socket.create_connection((host, int(port))))
+                connection.sendall(f"GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n".encode())
+                waiting.register(connection, select.POLLIN)
+        answers = 1 if hangs_up else WORKERS * count
+        wait_for("the answers to begin", lambda: len(waiting.poll(0)) >= answers, PROMISED_S)
+        if hangs_up:
+            stack.close()
+            wait_for("the workers to be idle", lambda: is_idle(watch), PROMISED_S)
+        yield
+
+
+def is_idle(watch):
+    before = watch.processor_seconds()
+    time.sleep(1)
+    return watch.processor_seconds() - before < 0.2
 
 
 def is_delivery(cluster, pattern):

@@ -160,6 +160,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
             roots.enforce();
         }
         baton_connectors::watch_mounts();
+        baton_sandbox::limit_total(config.memory_bytes);
         let Config { name, machine, address, memory_bytes, .. } = &config;
         let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");

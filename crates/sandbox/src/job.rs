@@ -10,6 +10,7 @@ use crate::{
     Limits, Stop, Supervisor, Task, catch_panic, frame, is_available,
     meter::OUT_OF_MEMORY,
     pool::{self, Process},
+    total::{self, Counted},
 };
 
 /// A sandbox whose job took more is not used again, so that the memory goes back to the system at once.
@@ -57,7 +58,7 @@ pub fn call_with_progress(
         match Job::start(task, limits, request).and_then(|mut job| job.wait_with_progress(progress)) {
             Ok(Event::Done(reply)) => return Ok(reply),
             Ok(Event::Question(_)) => panic!("the task `{}` needs a `Job`", task.name),
-            Err(Stop::Unavailable(_)) if tries.next().is_some() => {}
+            Err(Stop::Unavailable(_)) if tries.next().is_some() => total::wait_for_room(limits.may_yield),
             Err(stop) => return Err(stop),
         }
     }
@@ -65,7 +66,8 @@ pub fn call_with_progress(
 
 /// A task that is under way in a sandbox. Its methods block. Dropping it before its end kills the sandbox.
 pub struct Job {
-    /// `None` once it is done.
+    /// It is dropped before the process. Both are `None` once the job is done.
+    counted: Option<Counted>,
     process: Option<Process>,
     limits: Limits,
 }
@@ -77,7 +79,10 @@ impl Job {
             return Err(Stop::Unavailable("this program starts none".into()));
         }
         let process = pool::take().map_err(|error| Stop::Unavailable(error.to_string()))?;
-        let mut job = Self { process: Some(process), limits };
+        let mut job = Self { counted: Some(Counted::new(process.child.id())), process: Some(process), limits };
+        if total::is_shared() {
+            pool::wake_launcher();
+        }
         let time = limits.processor_time.map_or(0, |time| (time.as_micros() as u64).max(1));
         job.talk(|socket| {
             frame::write(socket, frame::START, [limits.memory_bytes as u64, time], task.name.as_bytes())
@@ -108,7 +113,12 @@ impl Job {
         match kind {
             frame::QUESTION => Ok(Event::Question(body)),
             frame::DONE => {
-                self.process.take().filter(|_| peak_bytes <= MOST_KEPT_BYTES).into_iter().for_each(pool::put_back);
+                let is_alive = self.counted.take().and_then(Counted::cause_of_death).is_none();
+                self.process
+                    .take()
+                    .filter(|_| is_alive && peak_bytes <= MOST_KEPT_BYTES)
+                    .into_iter()
+                    .for_each(pool::put_back);
                 Ok(Event::Done(Reply { bytes: body, processor_time: Duration::from_micros(microseconds) }))
             }
             _ => Err(Stop::Crash(String::from_utf8_lossy(&body).into())),
@@ -125,6 +135,7 @@ impl Job {
         exchange(&mut Supervised { process, may_yield: self.limits.may_yield }).map_err(|_| {
             // A process that has begun to die keeps its own cause of death.
             _ = process.child.kill();
+            let crowding = self.counted.take().and_then(Counted::cause_of_death);
             match process.child.wait() {
                 _ if Supervisor::is_cancelled() => Stop::Cancelled,
                 Ok(end) if end.code() == Some(OUT_OF_MEMORY) => Stop::Memory(self.limits.memory_bytes),
@@ -133,7 +144,7 @@ impl Job {
                     Some(libc::SIGABRT | libc::SIGSEGV | libc::SIGILL | libc::SIGFPE | libc::SIGTRAP) => {
                         Stop::Crash(format!("a stack overflow or a like fault, {end}"))
                     }
-                    _ => Stop::Unavailable(format!("it ended with {end}")),
+                    _ => Stop::Unavailable(crowding.unwrap_or_else(|| format!("it ended with {end}"))),
                 },
                 Err(error) => Stop::Unavailable(error.to_string()),
             }

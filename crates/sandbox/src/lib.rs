@@ -22,6 +22,7 @@ mod meter;
 mod pages;
 mod pool;
 mod supervisor;
+mod total;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
@@ -35,6 +36,7 @@ pub use job::{Event, Job, Reply, call, call_with_progress};
 pub use meter::{Metered, thread_bytes};
 pub use pages::Charging;
 pub use supervisor::{CancelOnDrop, Supervisor};
+pub use total::limit_total;
 
 /// Something that a sandbox can do.
 #[derive(Clone, Copy)]

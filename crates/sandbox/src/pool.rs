@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::child::ARGUMENT;
+use crate::{child::ARGUMENT, total};
 
 /// A wait on a sandbox is broken this often, to see whether its job is still wanted.
 pub(crate) const POLL_GAP: Duration = Duration::from_millis(20);
@@ -22,7 +22,8 @@ const IDLE_TIME: Duration = Duration::from_secs(3);
 /// One is kept for longer, so that an analyst who edits a workflow and submits it again does not wait for a new one.
 const LAST_IDLE_TIME: Duration = Duration::from_secs(600);
 
-type Order = SyncSender<io::Result<Process>>;
+/// Where a new sandbox is wanted. `None` only wakes the launcher.
+type Order = Option<SyncSender<io::Result<Process>>>;
 
 /// The last one has the warmest caches. There are no more than there have been jobs at once.
 static IDLE: Mutex<Vec<(Process, Instant)>> = Mutex::new(Vec::new());
@@ -49,8 +50,13 @@ pub(crate) fn take() -> io::Result<Process> {
         }
     }
     let (order, started) = mpsc::sync_channel(1);
-    launcher()?.send(order).map_err(io::Error::other)?;
+    launcher()?.send(Some(order)).map_err(io::Error::other)?;
     started.recv().map_err(io::Error::other)?
+}
+
+/// Has the launcher look at the sandboxes' sizes often, as several are at work now.
+pub(crate) fn wake_launcher() {
+    _ = launcher().map(|orders| orders.try_send(None));
 }
 
 pub(crate) fn put_back(process: Process) {
@@ -63,15 +69,18 @@ fn launcher() -> io::Result<SyncSender<Order>> {
     if let Some(orders) = &*launcher {
         return Ok(orders.clone());
     }
-    let (orders, received) = mpsc::sync_channel(0);
+    let (orders, received) = mpsc::sync_channel(1);
     thread::Builder::new().name("sandboxes".into()).spawn(move || launch(&received))?;
     Ok(launcher.insert(orders).clone())
 }
 
 fn launch(orders: &Receiver<Order>) {
     loop {
-        if let Ok(order) = orders.recv_timeout(IDLE_TIME / 3) {
+        if let Ok(Some(order)) = orders.recv_timeout(if total::is_shared() { POLL_GAP } else { IDLE_TIME / 3 }) {
             _ = order.send(start());
+        }
+        if total::is_shared() {
+            total::enforce();
         }
         drop(take_expired());
     }

@@ -12,6 +12,8 @@ const ASK: Task = Task { name: "ask", run: |request| ask(&request) };
 const ID: Task = Task { name: "id", run: |_| std::process::id().to_le_bytes().into() };
 const HOARD: Task =
     Task { name: "hoard", run: |_| black_box(Vec::from_iter((0..999).map(|_| vec![1; 1 << 20]))).concat() };
+/// Fills 300 MiB, and keeps them until it has its answer.
+const HOLD: Task = Task { name: "hold", run: |_| (black_box(vec![1u8; 300 << 20]), ask(&[])).1 };
 const SPIN: Task = Task { name: "spin", run: |_| vec![u8::from((0..u128::MAX).all(|_| black_box(true)))] };
 const RECURSE: Task = Task { name: "recurse", run: |_| vec![depth(0) as u8] };
 const PANIC: Task = Task { name: "panic", run: |_| panic!("on purpose") };
@@ -27,7 +29,7 @@ fn depth(so_far: u64) -> u64 {
 }
 
 fn main() {
-    baton_sandbox::init(&[ECHO, ASK, ID, HOARD, SPIN, RECURSE, PANIC, KILL]);
+    baton_sandbox::init(&[ECHO, ASK, ID, HOARD, HOLD, SPIN, RECURSE, PANIC, KILL]);
     let run = |task| call(task, LIMITS, &[]).map(|reply| reply.bytes);
 
     let large = vec![7; 8 << 20];
@@ -56,4 +58,21 @@ fn main() {
         assert_eq!(endless.join().unwrap(), Err(Stop::Cancelled));
     });
     assert_eq!(run(ECHO), Ok(vec![]));
+
+    #[cfg(target_os = "linux")]
+    the_younger_of_two_that_do_not_fit_together_is_killed();
+}
+
+#[cfg(target_os = "linux")]
+fn the_younger_of_two_that_do_not_fit_together_is_killed() {
+    baton_sandbox::limit_total(0);
+    let start = || Job::start(HOLD, Limits { memory_bytes: 1 << 30, ..LIMITS }, &[]).unwrap();
+    let mut older = start();
+    assert!(matches!(older.wait(), Ok(Event::Question(_))));
+    let mut younger = start();
+    // It may get as far as its question. As that has no answer, only its death ends the second wait.
+    let end = younger.wait().and_then(|_| younger.wait());
+    assert!(matches!(end, Err(Stop::Unavailable(cause)) if cause.contains("512 MiB in all")));
+    older.answer(b"spared").unwrap();
+    assert!(matches!(older.wait(), Ok(Event::Done(reply)) if reply.bytes == b"spared"));
 }

@@ -107,3 +107,11 @@ def large_pages_late(root):
     texts = ["x" * (24 << 20) if 40_000 <= row < 40_006 else "y" for row in range(100_000)]
     rows = pa.table({"id": range(100_000), "x": texts})
     pq.write_table(rows, root / "t.parquet", compression="zstd", use_dictionary=False, write_batch_size=1)
+
+
+def many_files(root):
+    """8,000 names for one small file. They are long, so that few make a long list."""
+    (parts := root / "parts").mkdir()
+    pq.write_table(pa.table({"a": [1]}), parts / "first.parquet")
+    for number in range(1, 8000):
+        (parts / f"{'part-' * 46}{number}.parquet").hardlink_to(parts / "first.parquet")
