@@ -213,7 +213,7 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
             None => Ok(next.run(request).await),
         }
     };
-    let mut response = outcome.await.map_err(Refused).into_response();
+    let mut response = worker.account().payer().charge_future(outcome).await.map_err(Refused).into_response();
     if event.kind != Kind::Change {
         response = within_room(&worker, response).await.into_response();
     }

@@ -18,6 +18,7 @@ mod show;
 mod stamp;
 
 use anyhow::Result;
+use baton_host::STACK_BYTES;
 use baton_protocol::view::Control;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
@@ -110,6 +111,9 @@ const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
 ];
 
 fn main() {
+    // Any thread may meet a plan, so this is the size for all that do not name one, in libraries too.
+    // SAFETY: there is no other thread yet.
+    unsafe { std::env::set_var("RUST_MIN_STACK", STACK_BYTES.to_string()) };
     baton_columns::use_sandboxes(baton_sql::scalar_function);
     // A sandbox needs the settings too. A bad one is reported later, so that `--help` works in spite of it.
     let loaded = config::load();
@@ -120,7 +124,7 @@ fn main() {
         _ => loaded.and_then(|()| config::refuse_unknown_variables(&Cli::command())),
     };
     let format = if json { Format::Json } else { Format::Text };
-    let Err(error) = checked.and_then(|()| dispatch(command, format)) else { return };
+    let Err(error) = checked.and_then(|()| stacker::grow(STACK_BYTES, || dispatch(command, format))) else { return };
     show::note(format_args!("error: {error:#}"));
     std::process::exit(error.downcast_ref::<interrupt::Interrupted>().map_or(1, interrupt::Interrupted::exit_code));
 }

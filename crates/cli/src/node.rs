@@ -129,7 +129,6 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.div_ceil(4).min(4))
         .thread_name("baton-io")
-        .thread_stack_size(baton_host::STACK_BYTES)
         .enable_all()
         .build()?;
     runtime.block_on(async {

@@ -10,6 +10,8 @@ use baton_protocol::{
     view::{Phase, Refusal},
 };
 use baton_runtime::Reading;
+use baton_sandbox::Account;
+use baton_submission::NoPlan;
 
 use crate::{Parts, Worker, pages::PAGE_BYTES, unavailable};
 
@@ -27,7 +29,8 @@ impl Worker {
             });
         };
         self.reserve(id, PAGE_BYTES).await?;
-        let (plan, shown) = (self.while_wanted(plan_of(parts, record, &reading)).await??, record.clone());
+        let (plan, shown) =
+            (self.while_wanted(plan_of(parts, &self.account(), record, &reading)).await??, record.clone());
         let explain = move || baton_runtime::explain(&plan, &reading, &shown);
         let mut explanation = self.compute(explain).await?;
         explanation.status = explanation.status.up_to(parts.registry.visible(record).await.map_err(unavailable)?);
@@ -35,7 +38,12 @@ impl Worker {
     }
 }
 
-async fn plan_of(parts: &Parts, record: &RunRecord, reading: &Reading) -> Result<Arc<Plan>, Refusal> {
+async fn plan_of(
+    parts: &Parts,
+    account: &Arc<Account>,
+    record: &RunRecord,
+    reading: &Reading,
+) -> Result<Arc<Plan>, Refusal> {
     let executors = parts.executors.all();
     let executor =
         executors.iter().find(|executor| executor.start.run == record.run && executor.start.epoch == reading.epoch);
@@ -45,8 +53,11 @@ async fn plan_of(parts: &Parts, record: &RunRecord, reading: &Reading) -> Result
             let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             // All requests count as one analyst here, so that together they leave a slot for planning runs.
             let turn = Turn::brief("", &record.run.id);
-            let planned = parts.plans.plan(turn, &submission.definition, reading.sizing, &reading.revision).await;
-            planned.map(|(_, plan)| plan)
+            match parts.plans.plan(turn, account, &submission.definition, reading.sizing, &reading.revision).await {
+                Ok((_, plan)) => Some(plan),
+                Err(NoPlan::OtherRelease) => None,
+                Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),
+            }
         }
     };
     plan.filter(|plan| reading.fits(plan))

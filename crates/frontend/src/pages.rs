@@ -119,7 +119,7 @@ impl Worker {
             Err(missing) => return Ok(Err(missing)),
         };
         self.reserve(&record.run.id, PAGE_BYTES * segments.first().map_or(1, |first| first.files.len())).await?;
-        Ok(load_page(&self.parts.store, &record.run, &segments, from).await)
+        self.while_it_fits(load_page(&self.parts.store, &record.run, &segments, from)).await
     }
 
     /// A search has not found a file. Gives an error, unless the reader is to start again from the run's record.

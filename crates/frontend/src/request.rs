@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_host::{Shared, Turn};
 use baton_protocol::view::Refusal;
+use baton_sandbox::{Account, Shortage};
 use parking_lot::Mutex;
 
 use crate::{Reservation, Worker};
@@ -14,13 +15,24 @@ pub(crate) struct Request {
     caller: String,
     is_abandoned: Arc<Shared<bool>>,
     reservation: Mutex<Option<Reservation>>,
+    /// For what it really allocates. The worker stops it as a last defence.
+    account: Arc<Account>,
+    shortage: Arc<Shared<Option<Shortage>>>,
 }
 
 impl Worker {
     /// The same worker, for one request of this caller. `is_abandoned` becomes true if the client hangs up.
     pub fn for_request(&self, caller: &str, is_abandoned: Arc<Shared<bool>>) -> Self {
-        let request = Request { caller: caller.into(), is_abandoned, reservation: Mutex::default() };
+        let (account, shortage) = (Account::open(), Arc::<Shared<_>>::default());
+        let told = shortage.clone();
+        account.on_stop(move |cause| told.update(|shortage| *shortage = Some(cause.clone())));
+        let request = Request { caller: caller.into(), is_abandoned, reservation: Mutex::default(), account, shortage };
         Self { request: Some(Arc::new(request)), ..self.clone() }
+    }
+
+    /// What the request's memory is charged to.
+    pub fn account(&self) -> Arc<Account> {
+        self.request.as_ref().map_or_else(Account::open, |request| request.account.clone())
     }
 
     /// Comes before a request loads anything of a run that may take about so many bytes. It does nothing if the request
@@ -45,10 +57,11 @@ impl Worker {
     /// Runs `work` on a compute thread, in the caller's share of the threads' time.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
         let turn = Turn::brief(self.request.as_ref().map_or("", |request| &request.caller), "");
-        self.while_wanted(self.parts.fleet.host.compute(turn, work)).await
+        let account = self.account();
+        self.while_wanted(self.parts.fleet.host.compute(turn, move || account.run(work))).await?.map_err(no_room)
     }
 
-    /// Drops `work` if the client hangs up. So it must change nothing.
+    /// Drops `work` if the client hangs up, or the worker has no room for it. So it must change nothing.
     pub async fn while_wanted<T>(&self, work: impl Future<Output = T>) -> Result<T, Refusal> {
         let Some(request) = &self.request else { return Ok(work.await) };
         tokio::select! {
@@ -56,7 +69,21 @@ impl Worker {
             () = request.is_abandoned.until(|is_abandoned| *is_abandoned) => {
                 Err(Refusal::Unavailable("the client has gone".into()))
             }
+            result = self.while_it_fits(work) => result,
+        }
+    }
+
+    /// The same, for work that a client will ask for again, and then find further along.
+    pub(crate) async fn while_it_fits<T>(&self, work: impl Future<Output = T>) -> Result<T, Refusal> {
+        let Some(request) = &self.request else { return Ok(work.await) };
+        tokio::select! {
+            biased;
+            shortage = request.shortage.wait(|shortage| shortage.clone()) => Err(no_room(shortage)),
             result = work => Ok(result),
         }
     }
+}
+
+fn no_room(shortage: Shortage) -> Refusal {
+    Refusal::Unavailable(format!("too little room for this request: {shortage}"))
 }

@@ -42,8 +42,8 @@ impl Worker {
                 &request,
                 &self.clearance,
                 may_compile,
-            )
-            .await;
+            );
+            let checked = self.while_it_fits(checked).await?;
             checked.inspect(|(submission, ..)| plan_ahead(&parts.coordinator, &request, &submission.definition))
         }));
         let mut found = pin!(parts.registry.get(id));

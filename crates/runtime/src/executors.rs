@@ -141,7 +141,8 @@ impl Executors {
             }
             Request::PlanAhead(forecast) => {
                 let Forecast { owner, id, definition, sizing } = *forecast;
-                self.plans.plan(Turn::brief(&owner, &id), &definition, sizing, &Replan::default()).await;
+                let account = baton_sandbox::Account::optional(usize::MAX);
+                _ = self.plans.plan(Turn::brief(&owner, &id), &account, &definition, sizing, &Replan::default()).await;
                 Reply::Yes
             }
             Request::Start(start) => {

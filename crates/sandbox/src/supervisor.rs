@@ -73,12 +73,14 @@ impl Supervisor {
     }
 
     /// Called between the steps of long work that has no way to fail, such as planning. It lets other work have this
-    /// thread, and unwinds to [`Self::run_while_wanted`] if nobody waits for the result any longer.
+    /// thread, and unwinds to [`Self::run_while_wanted`] if nobody waits for the result any longer. It also
+    /// does what [`ensure_memory`](crate::ensure_memory) does.
     pub fn checkpoint() {
         Self::yield_if_due();
         if Self::is_cancelled() {
             resume_unwind(Box::new(Abandoned));
         }
+        crate::ensure_memory(0);
     }
 
     /// Runs `work`, for which other threads may be waiting on a lock. If it yielded, those could take every thread, and

@@ -26,7 +26,7 @@ mod tuning;
 pub use crate::{
     cache::Submissions,
     dry_run::{DRY_RUN_TASK, Summary},
-    plans::{MAX_WORKFLOW_BYTES, Plans},
+    plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     submission::{Definition, PinnedInput, Submission, check},
     tuning::Tuning,
 };

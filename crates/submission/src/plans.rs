@@ -17,6 +17,7 @@ use baton_protocol::{
     Digest,
     view::{Diagnostic, Refusal, Submit},
 };
+use baton_sandbox::{Account, Shortage};
 use baton_sql::InputPath;
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -46,6 +47,17 @@ pub struct Plans {
     compiled: Recent<Compiled>,
     /// By the whole definition, and for the first sizing that was asked for.
     planned: Recent<OnceCell<(Arc<Program>, Arc<Plan>)>>,
+}
+
+/// Why a worker has no plan for a workflow that was accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum NoPlan {
+    /// It does not compile here.
+    #[error("the workflow was accepted by another release of Baton")]
+    OtherRelease,
+    /// The worker was short of memory.
+    #[error("too little room for planning: {0}")]
+    NoRoom(#[from] Shortage),
 }
 
 #[derive(Default)]
@@ -119,33 +131,48 @@ impl Plans {
 
     /// Compiles a workflow that will probably be planned soon.
     pub async fn compile_ahead(&self, turn: Turn, definition: &Definition) {
-        if self.graph(turn, definition).await.is_ok_and(|graph| graph.size() > MAX_GRAPH_SIZE) {
+        if self
+            .graph(turn, &Account::optional(usize::MAX), definition)
+            .await
+            .is_ok_and(|graph| graph.size() > MAX_GRAPH_SIZE)
+        {
             self.forget(definition);
         }
     }
 
-    /// The workflow's graph without column fingerprints or ranges, or its diagnostics.
-    async fn graph(&self, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Diagnostic>> {
+    /// The workflow's graph without column fingerprints or ranges.
+    async fn graph(&self, turn: Turn, account: &Arc<Account>, definition: &Definition) -> Result<Arc<Graph>, NoPlan> {
         let definition = as_compiled(definition);
         let compile = || {
             let definition = definition.clone();
-            self.planning.compute(turn, move || definition.compile())
+            self.compute(turn, account, move || definition.compile())
         };
-        get_or_make(&self.compiled.get(key_of(&definition)).graph, compile).await
+        get_or_make(&self.compiled.get(key_of(&definition)).graph, compile).await?.map_err(|_| NoPlan::OtherRelease)
     }
 
-    /// Its plan, unless it has errors.
+    async fn compute<T: Send + 'static>(
+        &self,
+        turn: Turn,
+        account: &Arc<Account>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Shortage> {
+        let account = account.clone();
+        self.planning.compute(turn, move || account.run(work)).await
+    }
+
+    /// Its plan. What has to be made for that is charged to `account`.
     pub async fn plan(
         &self,
         turn: Turn,
+        account: &Arc<Account>,
         definition: &Definition,
         sizing: Sizing,
         revision: &Replan,
-    ) -> Option<(Arc<Program>, Arc<Plan>)> {
-        let graph = self.graph(turn, definition).await.ok()?;
+    ) -> Result<(Arc<Program>, Arc<Plan>), NoPlan> {
+        let graph = self.graph(turn, account, definition).await?;
         let plan = || {
             let (graph, pinned, revision) = (graph.clone(), definition.inputs.clone(), revision.clone());
-            self.planning.compute(turn, move || {
+            self.compute(turn, account, move || {
                 let mut graph = Graph::clone(&graph);
                 assert_eq!(graph.inputs.len(), pinned.len(), "a graph has its definition's inputs, in order");
                 for (input, pinned) in graph.inputs.iter_mut().zip(pinned) {
@@ -160,10 +187,10 @@ impl Plans {
             self.forget(definition);
         }
         if is_large || *revision != Replan::default() {
-            return Some(plan().await);
+            return Ok(plan().await?);
         }
-        let first = get_or_make(&self.planned.get(key_of(definition)), plan).await;
-        Some(if first.1.sizing == sizing { first } else { plan().await })
+        let first = get_or_make(&self.planned.get(key_of(definition)), plan).await?;
+        Ok(if first.1.sizing == sizing { first } else { plan().await? })
     }
 
     fn forget(&self, definition: &Definition) {
@@ -191,15 +218,18 @@ fn key_of(definition: &Definition) -> Option<Digest> {
 }
 
 /// What is in `cell`, or is being made for it. Another run's job may hang, and must not hold this one up for good.
-async fn get_or_make<T: Clone, F: Future<Output = T>>(cell: &OnceCell<T>, make: impl Fn() -> F) -> T {
+async fn get_or_make<T: Clone, F: Future<Output = Result<T, Shortage>>>(
+    cell: &OnceCell<T>,
+    make: impl Fn() -> F,
+) -> Result<T, Shortage> {
     let is_own = AtomicBool::new(false);
-    let mut shared = Box::pin(cell.get_or_init(|| {
+    let mut shared = Box::pin(cell.get_or_try_init(|| {
         is_own.store(true, Relaxed);
         make()
     }));
     match timeout(SHARING_TIMEOUT, &mut shared).await {
-        Ok(made) => made.clone(),
-        Err(_) if is_own.load(Relaxed) => shared.await.clone(),
+        Ok(made) => made.cloned(),
+        Err(_) if is_own.load(Relaxed) => shared.await.cloned(),
         Err(_) => {
             drop(shared);
             make().await

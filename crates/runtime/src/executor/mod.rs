@@ -171,8 +171,9 @@ impl Executor {
         let earlier: Vec<_> = executors.running.lock().values().filter(earlier).cloned().collect();
         earlier.iter().for_each(|executor| executor.leave());
 
-        let planning = executors.plans.plan(start.turn(0), &start.definition, start.sizing, &start.revision);
-        let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
+        let account = Account::open();
+        let planning = executors.plans.plan(start.turn(0), &account, &start.definition, start.sizing, &start.revision);
+        let (program, plan) = planning.await.map_err(|error| error.to_string())?;
 
         let topology = Topology::new(plan.clone(), rank, &start);
         let may_use_cache = baton_connectors::is_allowed(&start.definition.data);
@@ -200,7 +201,7 @@ impl Executor {
             joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
-            account: Account::open(),
+            account,
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
             ahead: ReadAhead::default(),
             saving: tokio::sync::Mutex::default(),
