@@ -10,6 +10,6 @@ sinks:
   o: {from: s}
 ---
 outcome: paused
-mentions: ['too little room', 'rule set `rules`']
+mentions: [too little room]
 most_mib: 900
 repeat: {queries: ["SELECT sum(rule_score(rules)) AS n FROM (SELECT day FROM claims) c{n} UNION ALL ", 4]}

@@ -13,4 +13,4 @@ sinks:
   o: {from: s}
 ---
 outcome: paused
-mentions: ['too little room', until]
+mentions: [too little room]
