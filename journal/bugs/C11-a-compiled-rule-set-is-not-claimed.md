@@ -1,6 +1,6 @@
 # C11: Memory is not counted for a compiled rule set
 
-**State:** open. **Against:** P75, P77.
+**State:** fixed. **Against:** P75, P77.
 
 **How it showed.** A rule set that fits the default `max_state_bytes` kills a worker when four steps apply it. 300,000
 rules such as `day + 17 > 9` take 10 MB as state. Compiled they take some hundreds of megabytes, once for each query
@@ -8,9 +8,12 @@ that applies them. The input has 1,000 claims. The run is not paused, and the wo
 
 **Cause.** crates/columns/src/rules/cache.rs, `RuleCache::read`, and set.rs, `RuleSet::new`, build an expression and a
 graph for every predicate, for each scope, and claim nothing. Short predicates have no dry run, so its limit of 128 MiB
-does not apply. The cause comes from reading the code, and may be incomplete.
+does not apply.
 
-**Fix.** None yet.
+**Fix.** Rules are compiled as a job of the run like any other, so what they really take is charged to the run's
+account, and that is checked after each predicate. A run whose rules do not fit is paused with `too little room`.
 
-**Test.** `tests/known_bugs/hostile/a-compiled-rule-set-is-not-claimed.py`, which is expected to fail:
-`scripts/known-bugs C11`. Default settings hit it alike with more steps, or with a larger `max_state_bytes`.
+**Test.** `tests/hostile/cases/compiling/rules_that_fill_a_worker.yaml`.
+
+**Cost.** Not measured. Each query that applies a rule set to other columns still has its own compiled copy, which takes
+about a kilobyte for a short rule.

@@ -1,6 +1,6 @@
 # H21: Compiling a large rule set blocks every thread
 
-**State:** open. **Against:** P77.
+**State:** fixed. **Against:** P77.
 
 **How it showed.** One rule set of short predicates stops every worker for everyone, and `baton cancel` does not end
 that. A state table has 30,000 predicates of under 512 bytes, within the default `max_state_bytes`. Each worker compiles
@@ -13,10 +13,14 @@ meanwhile. With 30,000 ordinary linear rules (`amount_cents + 3 * line_items + .
 their sum (crates/submission/src/dry_run/predicates.rs, `vet`). crates/columns/src/rules/cache.rs, `RuleCache::read`,
 parses them all without a claim, without offering the thread and without looking whether the epoch is over. In
 crates/columns/src/rules/iteration.rs, `bound`, the lanes of other stages wait for that in `OnceLock::get_or_init`, each
-on a compute thread. The cause comes from reading the code, and may be incomplete.
+on a compute thread.
 
-**Fix.** None yet.
+**Fix.** A stage has its rules compiled before its lanes start, in a supervised job. That gives way to other work and
+looks for the end of the epoch after each predicate, and so does the dry run of the longer ones. Other stages wait for
+it without a thread. No thread waits for another's compiling any more: a lane that finds its rules unbound binds them
+itself.
 
-**Test.** `tests/known_bugs/hostile/compiling-a-rule-set-stops-the-whole-cluster.py`, which is expected to fail:
-`scripts/known-bugs H21`. No setting is needed. A worker with more threads is stopped by a run with as many lanes that
-apply the rules.
+**Test.** `tests/hostile/cases/compiling/rules_that_take_minutes_to_compile.yaml`.
+
+**Cost.** The rule sets of one version are compiled one after the other, also if different stages apply them. A worker
+with one thread has one more job for each stage with rules. Not measured.

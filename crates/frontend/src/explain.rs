@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use baton_host::Turn;
 use baton_plan::Plan;
 use baton_protocol::{
     explanation::Explanation,
@@ -10,10 +9,9 @@ use baton_protocol::{
     view::{Phase, Refusal},
 };
 use baton_runtime::Reading;
-use baton_sandbox::Account;
 use baton_submission::NoPlan;
 
-use crate::{Parts, Worker, pages::PAGE_BYTES, unavailable};
+use crate::{Worker, pages::PAGE_BYTES, unavailable};
 
 impl Worker {
     /// A run's plan, with what each part of it has done.
@@ -29,8 +27,7 @@ impl Worker {
             });
         };
         self.reserve(id, PAGE_BYTES).await?;
-        let (plan, shown) =
-            (self.while_wanted(plan_of(parts, &self.account(), record, &reading)).await??, record.clone());
+        let (plan, shown) = (self.while_wanted(plan_of(self, record, &reading)).await??, record.clone());
         let explain = move || baton_runtime::explain(&plan, &reading, &shown);
         let mut explanation = self.compute(explain).await?;
         explanation.status = explanation.status.up_to(parts.registry.visible(record).await.map_err(unavailable)?);
@@ -38,12 +35,8 @@ impl Worker {
     }
 }
 
-async fn plan_of(
-    parts: &Parts,
-    account: &Arc<Account>,
-    record: &RunRecord,
-    reading: &Reading,
-) -> Result<Arc<Plan>, Refusal> {
+async fn plan_of(worker: &Worker, record: &RunRecord, reading: &Reading) -> Result<Arc<Plan>, Refusal> {
+    let parts = &worker.parts;
     let executors = parts.executors.all();
     let executor =
         executors.iter().find(|executor| executor.start.run == record.run && executor.start.epoch == reading.epoch);
@@ -51,9 +44,8 @@ async fn plan_of(
         Some(executor) => Some(executor.plan.clone()),
         None => {
             let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-            // All requests count as one analyst here, so that together they leave a slot for planning runs.
-            let turn = Turn::brief("", &record.run.id);
-            match parts.plans.plan(turn, account, &submission.definition, reading.sizing, &reading.revision).await {
+            let (_one_at_a_time, turn, account) = (worker.planning.lock().await, worker.turn(), worker.account());
+            match parts.plans.plan(turn, &account, &submission.definition, reading.sizing, &reading.revision).await {
                 Ok((_, plan)) => Some(plan),
                 Err(NoPlan::OtherRelease) => None,
                 Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),

@@ -55,6 +55,8 @@ pub struct Worker {
     permission: Option<Arc<Permission>>,
     misses: Arc<Misses>,
     room: Arc<Room>,
+    /// Held while a request has a run planned again, so that all such requests together take one thread.
+    planning: Arc<tokio::sync::Mutex<()>>,
     request: Option<Arc<Request>>,
 }
 
@@ -97,6 +99,7 @@ impl Worker {
             permission: None,
             misses: Arc::default(),
             room,
+            planning: Arc::default(),
             request: None,
         }
     }

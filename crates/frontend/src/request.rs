@@ -35,6 +35,11 @@ impl Worker {
         self.request.as_ref().map_or_else(Account::open, |request| request.account.clone())
     }
 
+    /// The place of its jobs in the queue for the compute threads.
+    pub(crate) fn turn(&self) -> Turn {
+        Turn::brief(self.request.as_ref().map_or("", |request| &request.caller), "")
+    }
+
     /// Comes before a request loads anything of a run that may take about so many bytes. It does nothing if the request
     /// has that much room already.
     pub async fn reserve(&self, run: &str, bytes: usize) -> Result<(), Refusal> {
@@ -56,8 +61,7 @@ impl Worker {
 
     /// Runs `work` on a compute thread, in the caller's share of the threads' time.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
-        let turn = Turn::brief(self.request.as_ref().map_or("", |request| &request.caller), "");
-        let account = self.account();
+        let (turn, account) = (self.turn(), self.account());
         self.while_wanted(self.parts.fleet.host.compute(turn, move || account.run(work))).await?.map_err(no_room)
     }
 
