@@ -70,7 +70,8 @@ went back, and the dead machine returned, the recovery would not know whom to wa
 ## When the assumption has failed
 
 A forgotten witness may return with an order that the catalog had lost. Its record is superseded, but the order is then carried
-out on the newer record, unless the run has had another order in a later term (`cluster/src/late_orders.rs`).
+out on the newer record, unless the run has had another order in a later term (`protocol/src/late_records.rs`). Versions that
+clients have seen [come back too](bugs/N-catalog-saved-versions-lost-after-a-backup.md), as the witnesses note which those are.
 
 ## Tombstones stay
 

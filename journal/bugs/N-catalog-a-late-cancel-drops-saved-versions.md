@@ -12,6 +12,7 @@ takes only the order from it, and carries that out at the later record's saved v
 
 **Fix.** If the returning record is cancelled or paused at a higher saved version, it is taken whole. A run's output depends only
 on its workflow and its input, so that record's versions include the other's. A run that was going on saves them again by itself.
+That rule has since given way to [a wider one](N-catalog-saved-versions-lost-after-a-backup.md).
 
 **Test.** `tests/faults/test_forgetful_catalog.py::test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too`.
 

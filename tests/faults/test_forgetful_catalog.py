@@ -12,6 +12,7 @@ from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
 
 from .fleet import Fleet, kill, start
+from .test_full_catalog import etcd
 
 # Longer than any worker has ever waited for witnesses before it went on without them.
 LATE_S = 14
@@ -251,32 +252,85 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_pa
             raise OrderUndone(status)
 
 
-class VersionsLost(Exception):
-    pass
+def restore_without_the_second_machine(fleet):
+    first, _ = fleet.workers
+    kill(fleet.nodes)
+    for node in [*fleet.members, first]:
+        node.restore()
+    start([*fleet.members, first])
 
 
-@pytest.mark.xfail(raises=VersionsLost, reason="a known issue: N-catalog-a-backup-of-a-cluster-of-one-machine")
-def test_saved_versions_outlive_a_cancel_that_is_given_while_the_second_machine_is_away(tmp_path):
+@pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])
+def test_saved_versions_outlive_an_order_that_is_given_while_the_second_machine_is_away(order, phase, tmp_path):
     with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
         first, second = fleet.workers
-        run, control = FedRun(fleet, tmp_path / "run"), FedRun(fleet, tmp_path / "control")
+        run = FedRun(fleet, tmp_path / "run")
         back_up_running([*fleet.members, first])
         second.start()
         run.advance(2)
-        control.advance(2)
-        fleet.command("cancel", control.id)
-        kill(fleet.nodes)
-        for node in [*fleet.members, first]:
-            node.restore()
-        start([*fleet.members, first])
-        wait_for("the cancel", lambda: ask(fleet, [first], "cancel", run.id).returncode == 0)
+        released = oracle.read_output(run.results().rename(tmp_path / "before"))
+        restore_without_the_second_machine(fleet)
+        wait_for("the order", lambda: ask(fleet, [first], order, run.id).returncode == 0)
+        # So that nothing can be computed again.
+        away = run.data.rename(tmp_path / "away")
         second.start()
-        # The other run's cancel is on the second machine alone, so it shows when that machine's records have been read.
-        wait_for("its records", lambda: fleet.status(control.id)["phase"] == "cancelled")
-        deadline = time.time() + 3
-        wait_for("the versions", lambda: fleet.status(run.id)["saved_version"] == 2 or time.time() > deadline)
-        if (status := fleet.status(run.id))["saved_version"] != 2:
-            raise VersionsLost(status)
+        status = wait_for("the versions", lambda: (it := fleet.status(run.id))["saved_version"] == 2 and it)
+        assert status["phase"] == phase
+        assert oracle.read_output(run.results()) == released
+        if order == "pause":
+            away.rename(run.data)
+            fleet.command("resume", run.id)
+            run.finish()
+
+
+def test_a_witness_keeps_its_record_and_its_files_until_the_catalog_has_taken_them(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        back_up_running([*fleet.members, first])
+        second.start()
+        run.advance(2)
+        fleet.command("cancel", run.id)
+        released = oracle.read_output(run.results().rename(tmp_path / "before"))
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
+        run.data.rename(tmp_path / "away")
+        etcd(fleet.members[0], "alarm", action="ACTIVATE", alarm="NOSPACE", memberID=1)
+        second.start()
+        # For a few rounds of repair, it can read the record that supersedes its own, and can write nothing.
+        time.sleep(6)
+        second.kill()
+        etcd(fleet.members[0], "alarm", action="DEACTIVATE", alarm="NOSPACE", memberID=1)
+        second.start()
+        status = wait_for("the order", lambda: (it := fleet.status(run.id))["phase"] == "cancelled" and it)
+        assert status["saved_version"] == 2
+        assert oracle.read_output(run.results()) == released
+
+
+def test_a_run_whose_id_is_taken_while_the_second_machine_is_away_returns_under_another(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        second.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        uid = old.advance(2)["uid"]
+        released = oracle.read_output(old.results().rename(tmp_path / "before"))
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        new = FedRun(fleet, tmp_path / "new", "--id", "twice")
+        away = old.data.rename(tmp_path / "away")
+        second.start()
+
+        old.id = f"twice-recovered-{uid[:8]}"
+        wait_for("the old run", lambda: ask(fleet, [first], "status", old.id).returncode == 0)
+        new.finish()
+        status = fleet.status(old.id)
+        assert (status["uid"], status["phase"], status["saved_version"]) == (uid, "paused", 2)
+        assert oracle.read_output(old.results()) == released
+        away.rename(old.data)
+        fleet.command("resume", old.id)
+        old.finish()
 
 
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])

@@ -43,7 +43,18 @@ impl Registry {
 
     /// The same, but they are asked even if two had it earlier.
     pub(crate) async fn attest_record(&self, record: &RunRecord) -> Result<(), Shortfall> {
-        self.attest(record.term, &record.run.id, &Request::Witness(Box::new(record.clone())), usize::MAX).await
+        let (term, id, version) = (record.term, &record.run.id, record.saved_version());
+        let request = |acknowledged| Request::Witness(Box::new(RunRecord { acknowledged, ..record.clone() }));
+        self.attest(term, id, &request(0), usize::MAX).await?;
+        if version > 0 {
+            // No sound recovery can miss the version now. Before anyone is shown it, two disks must say so.
+            self.witness.ask_machines(self.machines_needed(), id, &request(version), usize::MAX).await?;
+        }
+        Ok(())
+    }
+
+    fn machines_needed(&self) -> usize {
+        machines(self.fleet.known().iter().filter(|member| !member.gone)).clamp(1, DURABLE_COPIES)
     }
 
     /// Has the witnesses of `id` fsync something that the catalog has had in this term. It asks no more than `most`
@@ -60,7 +71,7 @@ impl Registry {
             if trust.term.number != term {
                 return Err(Shortfall::Outdated);
             }
-            let needed = machines(self.fleet.known().iter().filter(|member| !member.gone)).clamp(1, DURABLE_COPIES);
+            let needed = self.machines_needed();
             let witnesses = self.witness.ask_machines(needed, id, request, most).await.inspect_err(|shortfall| {
                 if matches!(shortfall, Shortfall::Outdated) {
                     self.recovery.doubt();

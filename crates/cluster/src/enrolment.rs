@@ -17,7 +17,7 @@ use baton_protocol::{
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Registry, Reply, Request, enrolled::Enrolled, late_orders, recovery::name_some, registry::restarted};
+use crate::{Registry, Reply, Request, enrolled::Enrolled, recovery::name_some, registry::restarted};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// In a large fleet the pause is this long for each member, so that the catalog's load does not grow with it.
@@ -60,7 +60,6 @@ async fn stay_enrolled(
         registry.refresh_revocations().await?;
         registry.list().await?;
     }
-    late_orders::carry_out(registry).await?;
     let standing = registry.exchange_standings().await?.of(&fleet.me.name);
     let is_enrolled = state.peek(|state| state.is_enrolled && state.enrolled_as == standing).await;
     let enrols_as = (!is_enrolled && !fleet.is_draining()).then(|| standing.as_witness());

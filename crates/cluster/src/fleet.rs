@@ -171,17 +171,8 @@ impl Fleet {
         self.is_listed.until(|is_listed| *is_listed).await;
     }
 
-    /// Lists `member`, and keeps the failures that its entry has. It is one more if the entry is of an earlier process,
-    /// unless that was drained.
     async fn register(&self, member: &Member) -> Result<(), Unavailable> {
-        let entry = |listed: Option<Member>| {
-            let failures = match listed {
-                Some(listed) if listed.life != member.life && !listed.draining => listed.failures.down().up(),
-                listed => listed.map(|listed| listed.failures).unwrap_or_default(),
-            };
-            Member { failures: failures.merge(member.failures), ..member.clone() }
-        };
-        self.rewrite(&member.name, entry).await
+        self.rewrite(&member.name, |listed| member.in_place_of(listed)).await
     }
 
     /// Adds the failures in `member` to its entry, and leaves the rest of that as it is.

@@ -54,7 +54,7 @@ impl KeptRecords {
             let Some((record, is_in_second_file, is_fsynced)) = file else { continue };
             see(record.clone());
             let mut kept = self.of(&record.run.id).lock_owned().await;
-            if is_fsynced && is_behind(kept.record.as_ref(), &record) {
+            if is_fsynced && (is_behind(kept.record.as_ref(), &record) || is_news(kept.record.as_ref(), &record)) {
                 let is_in_both = !is_news(kept.record.as_ref(), &record);
                 *kept = Kept { record: Some(record), is_in_second_file, is_in_both };
             } else if is_fsynced {
@@ -64,7 +64,7 @@ impl KeptRecords {
     }
 
     /// Returns once `record` or a newer one is fsynced. After waiting for its turn it writes what `newer` gives, so
-    /// that one write serves all that have been waiting.
+    /// that one write serves all that have been waiting. If that gives nothing, the files must stay as they are.
     pub async fn write(
         &self,
         record: RunRecord,
@@ -75,7 +75,7 @@ impl KeptRecords {
         if !is_news(kept.record.as_ref(), &record) && (kept.is_in_both || !wants_both) {
             return Ok(());
         }
-        let newest = newer().unwrap_or(record);
+        let newest = newer().ok_or_else(|| io::Error::other("the catalog has yet to take what the disk has"))?;
         let (is_in_second_file, is_in_both) = (!kept.is_in_second_file, !is_news(kept.record.as_ref(), &newest));
         let path = path(&newest.run.id, is_in_second_file);
         self.disk.write_durably(&path, codec::seal(&newest)).await?;

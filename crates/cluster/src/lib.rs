@@ -14,7 +14,7 @@
 //! | `attest` | when a change is on two witnesses |
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `watermarks` | how far readers may see each run |
-//! | `recovery`, `late_orders` | bringing a restarted catalog up to date from the witnesses |
+//! | `recovery`, `late_records` | bringing a restarted catalog up to date from the witnesses |
 //! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
@@ -27,7 +27,7 @@ mod event_log;
 mod fleet;
 mod identity;
 mod kept;
-mod late_orders;
+mod late_records;
 mod message;
 pub mod partial_partitions;
 mod read_back;
@@ -102,6 +102,7 @@ impl Cluster {
         let (host, fleet, witness) = (&self.fleet.host, self.fleet.clone(), self.registry.witness.clone());
         host.spawn(async move { fleet.join().await });
         host.spawn(enrolment::run(self.registry.clone()));
+        host.spawn(late_records::run(self.clone()));
         host.spawn(repair::watch_disk(self.clone()));
         host.spawn(retirement::run(self.registry.clone()));
         host.spawn(repair::run(self.clone()));

@@ -185,10 +185,10 @@ impl Registry {
             } else if era.incarnation != term.incarnation {
                 return Ok(entry);
             }
-            entry.record.iter().for_each(|found| self.witness.late_orders.compare(found, &seen));
+            entry.record.iter().for_each(|found| self.witness.late_records.compare(found, &seen));
             tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
             // Its coordinator may have saved more than this, and must not build on that.
-            self.write(entry.revision, &RunRecord { coordinator: None, ..seen }).await?;
+            self.write(entry.revision, &RunRecord { coordinator: None, acknowledged: 0, ..seen }).await?;
         }
     }
 
@@ -232,7 +232,7 @@ impl Registry {
         if trust.term.number != entry.term {
             return Ok(None);
         }
-        (record.term, record.sequence) = (entry.term, record.sequence + 1);
+        (record.term, record.sequence, record.acknowledged) = (entry.term, record.sequence + 1, 0);
         if record.orders != entry.orders() {
             record.ordered_in = entry.term;
         }

@@ -177,7 +177,7 @@ async fn remove_garbage(
     files: Vec<FileName>,
     newest: &mut Option<KnownHead>,
 ) -> Vec<FileName> {
-    let Some(record) = cluster.registry.witness.recall(&run.id).await.filter(|record| record.run >= *run) else {
+    let Some(record) = cluster.registry.witness.recall_whole(&run.id).await.filter(|record| record.run >= *run) else {
         return files;
     };
     // Witnesses come and go with the files.

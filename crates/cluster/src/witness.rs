@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    Fleet, Reply, Request, attest::Shortfall, kept::KeptRecords, late_orders::LateOrders, machines,
+    Fleet, Reply, Request, attest::Shortfall, kept::KeptRecords, late_records::LateRecords, machines,
     read_back::ReadBack, watermarks::Watermarks, witness_state::StoredState,
 };
 
@@ -44,7 +44,7 @@ pub(crate) const MAX_CANVASSED: usize = 64;
 pub struct Witness {
     pub(crate) state: StoredState,
     pub(crate) watermarks: Watermarks,
-    pub(crate) late_orders: LateOrders,
+    pub(crate) late_records: LateRecords,
     fleet: Arc<Fleet>,
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
@@ -66,7 +66,7 @@ impl Witness {
             seen,
             has_read_disk,
             has_seen_all,
-            late_orders: LateOrders::default(),
+            late_records: LateRecords::default(),
             has_caught_up: false.into(),
             obstacle: Mutex::default(),
             state: StoredState::new(host.disk.clone()),
@@ -84,10 +84,23 @@ impl Witness {
 
     /// Notes a record that was read from the catalog or written to it.
     pub fn see(&self, record: RunRecord) {
-        self.seen.peek(|seen| seen.get(&record.run.id).map(|known| self.late_orders.compare(known, &record)));
-        if self.seen.peek(|seen| is_behind(seen.get(&record.run.id), &record)) {
+        let compare = |known: &RunRecord| {
+            self.late_records.compare(known, &record);
+            known.age() < record.age() || known.acknowledged < record.acknowledged
+        };
+        if self.seen.peek(|seen| seen.get(&record.run.id).is_none_or(compare)) {
             self.seen.update(|seen| keep_newer(seen, record));
         }
+    }
+
+    /// The newest record that this worker has seen, unless it lacks something of [a late one](crate::late_records).
+    pub(crate) async fn recall_whole(&self, id: &str) -> Option<RunRecord> {
+        self.until_read().await;
+        self.whole(id)
+    }
+
+    fn whole(&self, id: &str) -> Option<RunRecord> {
+        self.seen.peek(|seen| seen.get(id).filter(|_| !self.late_records.has(id)).cloned())
     }
 
     /// The newest record that this worker has seen. It may be out of date.
@@ -297,8 +310,10 @@ impl Witness {
         }
         self.see(record.clone());
         self.until_read().await;
-        let newest = || self.seen.peek(|seen| seen.get(&id).cloned());
-        let written = self.kept.write(record, wants_both, newest).await;
+        if timeout(WITNESS_TIMEOUT, self.late_records.until_without(&id)).await.is_err() {
+            return false;
+        }
+        let written = self.kept.write(record, wants_both, || self.whole(&id)).await;
         written.inspect_err(|error| tracing::warn!(run = id, %error, "cannot keep a copy of the run's record")).is_ok()
     }
 
@@ -338,11 +353,17 @@ pub(crate) fn is_behind(record: Option<&RunRecord>, other: &RunRecord) -> bool {
 
 /// Whether `new` tells a client something that must not be taken back. A new epoch or reason is not worth an fsync.
 pub(crate) fn is_news(old: Option<&RunRecord>, new: &RunRecord) -> bool {
-    is_behind(old, new) && old.is_none_or(|old| !old.has_gist_of(new))
+    let is_same_run = |old: &RunRecord| old.facts.submission == new.facts.submission;
+    let acknowledges_more = |old: &RunRecord| (old.acknowledged + 1..=old.saved_version()).contains(&new.acknowledged);
+    old.is_none_or(|old| {
+        (old.age() < new.age() && !old.has_gist_of(new)) || (is_same_run(old) && acknowledges_more(old))
+    })
 }
 
 fn keep_newer(records: &mut BTreeMap<String, RunRecord>, record: RunRecord) {
-    if is_behind(records.get(&record.run.id), &record) {
-        records.insert(record.run.id.clone(), record);
-    }
+    let Some(known) = records.get_mut(&record.run.id) else {
+        return drop(records.insert(record.run.id.clone(), record));
+    };
+    let older = if known.age() < record.age() { std::mem::replace(known, record) } else { record };
+    known.note_acknowledged(&older);
 }

@@ -97,6 +97,7 @@ mod tests {
             term: MOST,
             sequence: MOST,
             orders: MOST,
+            first_order: MOST,
             commands: vec![Some(MOST); 1 + crate::orders::RECENT_COMMANDS],
             ordered_in: MOST,
             phase: Phase::Cancelled,
@@ -117,6 +118,7 @@ mod tests {
                 moved: (0..MAX_MOVED_SHARDS).map(|shard| (usize::MAX - shard, MAX_RUN_WORKERS)).collect(),
             },
             saved: Some(Saved { head: file, history: DIGEST }),
+            acknowledged: MOST,
             // The most versions in flight, and those that are pinned ahead of them.
             batches: (0..1024 + 3).map(|version| (MOST - version, DIGEST)).collect(),
             held: false,

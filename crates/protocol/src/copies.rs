@@ -43,6 +43,19 @@ pub struct Member {
     pub gone: bool,
 }
 
+impl Member {
+    /// The entry that replaces the `listed` one. It keeps the failures, which are one more if that is of an earlier process,
+    /// unless that was drained. A request to drain this process stays too, as it may have come since the writer looked.
+    pub fn in_place_of(&self, listed: Option<Self>) -> Self {
+        let draining = self.draining || listed.as_ref().is_some_and(|it| it.life == self.life && it.draining);
+        let failures = match listed {
+            Some(listed) if listed.life != self.life && !listed.draining => listed.failures.down().up(),
+            listed => listed.map(|listed| listed.failures).unwrap_or_default(),
+        };
+        Self { failures: failures.merge(self.failures), draining, ..self.clone() }
+    }
+}
+
 /// All members, in the order in which they are asked to keep a group of a run's files. The one that writes the group
 /// comes first, since its copy need not cross the network, and those that drain come last. Everyone works out the same
 /// order, and it hardly changes when members come and go, so no one records where files are.
@@ -125,6 +138,13 @@ pub(crate) mod tests {
             gone: false,
         };
         machines.chars().enumerate().map(member).collect()
+    }
+
+    #[test]
+    fn only_a_new_process_ends_a_request_to_drain() {
+        let me = members("a").remove(0);
+        let asked = |life| Some(Member { draining: true, life, ..me.clone() });
+        assert!(me.in_place_of(asked(me.life)).draining && !me.in_place_of(asked(me.life + 1)).draining);
     }
 
     #[test]

@@ -26,6 +26,7 @@ pub mod frame;
 pub mod gateways;
 pub mod grid;
 pub mod halt;
+pub mod late_records;
 pub mod layout;
 pub mod ledger;
 pub mod orders;

@@ -48,6 +48,9 @@ pub struct RunRecord {
     pub sequence: u64,
     /// Counts what users have asked of this id. See [`RunStatus::orders`].
     pub orders: u64,
+    /// Which of those submitted this run.
+    #[serde(default)]
+    pub first_order: u64,
     /// The commands of the first of those and of the newest, if they named one. See [`crate::orders`].
     #[serde(default)]
     pub commands: Vec<Option<CommandId>>,
@@ -75,7 +78,10 @@ pub struct RunRecord {
     pub layout: Layout,
     /// What is saved.
     pub saved: Option<Saved>,
-    /// For the versions after that, the digest of the streams' batches. Every epoch must read the same.
+    /// Only in a witness's copy: the newest version that clients may have been shown. See [`crate::late_records`].
+    #[serde(default)]
+    pub acknowledged: Version,
+    /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
     /// A user or a [`Halt`] has paused it, so it does not resume by itself.
@@ -161,13 +167,15 @@ impl RunRecord {
     pub fn new(id: String, facts: Facts, deleted: Option<&RunRecord>) -> Self {
         // It counts on from the start of the day, so that copies of one submission agree on it.
         let today_ms = facts.submitted_at_ms / DAY_MS * DAY_MS;
+        let orders = deleted.map_or(1, |old| old.orders + 1);
         Self {
             run: RunKey { id, generation: deleted.map_or(today_ms, |old| today_ms.max(old.run.generation + 1)) },
             facts,
             real_places: RealPlaces::default(),
             term: 0,
             sequence: deleted.map_or(0, |old| old.sequence),
-            orders: deleted.map_or(1, |old| old.orders + 1),
+            orders,
+            first_order: orders,
             commands: deleted.map_or_else(Vec::new, |old| old.commands.clone()),
             ordered_in: 0,
             phase: Phase::Queued,
@@ -180,6 +188,7 @@ impl RunRecord {
             lean_width: None,
             layout: Layout::default(),
             saved: None,
+            acknowledged: 0,
             batches: BTreeMap::new(),
             held: false,
             halt: None,
@@ -379,30 +388,6 @@ impl RunRecord {
         found.is_none_or(|found| found.age() < self.age() || (found.age() == self.age() && !found.has_gist_of(self)))
     }
 
-    /// This record with the last order of a superseded one, if it has missed that. Not if it has had an order in a later
-    /// term, as nothing that was asked earlier may take effect after that.
-    pub fn with_order_of(&self, late: &Self) -> Option<Self> {
-        if late.orders <= self.orders || late.ordered_in < self.ordered_in {
-            return None;
-        }
-        let whole = || Self { sequence: self.sequence, coordinator: None, ..late.clone() };
-        if late.facts.submission != self.facts.submission {
-            return (late.run > self.run).then(whole);
-        } else if late.is_deleted() || self.is_deleted() {
-            return late.is_deleted().then(whole);
-        } else if (late.held || late.phase == Phase::Cancelled) && late.saved_version() > self.saved_version() {
-            // The run will not save these versions again, and clients have seen them.
-            return Some(Self { epoch: self.epoch.max(late.epoch), ..whole() });
-        }
-        let control = match late.phase {
-            Phase::Cancelled => Control::Cancel,
-            _ if late.held => Control::Pause,
-            _ => Control::Resume,
-        };
-        let mut ordered = Self { orders: late.orders, commands: late.commands.clone(), ..self.clone() };
-        ordered.control(control).is_ok().then_some(ordered)
-    }
-
     /// The run as clients see it.
     pub fn status(&self) -> RunStatus {
         RunStatus {
@@ -431,11 +416,11 @@ fn table_bytes(members: &[Member]) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::orders::{Quote, RECENT_COMMANDS};
 
-    fn led_under(fence: Fence) -> RunRecord {
+    pub(crate) fn led_under(fence: Fence) -> RunRecord {
         let (name, owner, destinations, sources) = Default::default();
         let facts = Facts {
             name,
@@ -514,19 +499,6 @@ mod tests {
         assert!(cancelled.supersedes(Some(&committed)) && !cancelled.supersedes(Some(&cancelled)));
         (cancelled.sequence, committed.term) = (9, 1);
         assert!(!cancelled.supersedes(Some(&committed)));
-    }
-
-    #[test]
-    fn a_missed_order_is_carried_out_unless_another_was_given_in_a_later_term() {
-        let (mut current, mut late) = (led_under(7), led_under(7));
-        late.take_order(Quote::default()).and_then(|()| late.control(Control::Pause)).unwrap();
-        let paused = current.with_order_of(&late).unwrap();
-        assert!(paused.held && paused.with_order_of(&late).is_none());
-        late.take_order(Quote::default()).unwrap();
-        late.delete(1);
-        assert!(paused.with_order_of(&late).unwrap().is_deleted());
-        (current.orders, current.ordered_in) = (current.orders + 1, 1);
-        assert_eq!(current.with_order_of(&late), None);
     }
 
     #[test]

@@ -1,0 +1,151 @@
+//! What is rescued from a record that a recovery has missed.
+//!
+//! A recovery does without a witness that an operator has declared gone, and without one whose name no disk has. Should that
+//! witness return, its record is superseded by one of a later term. But its orders, and the versions that clients may have
+//! seen, are not.
+//!
+//! A sound recovery also leaves records behind, with a commit that no one was told of. That must not raise a version after a
+//! cancel has been answered. [`RunRecord::acknowledged`] tells the two apart: no sound recovery ends up below it.
+
+use crate::{
+    checkpoint::RunKey,
+    record::RunRecord,
+    view::{Control, Phase},
+};
+
+/// So much of an id leaves room for what [`RunRecord::set_aside`] adds.
+const KEPT_ID_BYTES: usize = 100;
+
+impl RunRecord {
+    /// This record with what it has missed of a superseded one, if it has missed anything.
+    pub fn with_missed(&self, late: &Self) -> Option<Self> {
+        let is_same_run = late.facts.submission == self.facts.submission;
+        if !is_same_run || self.is_deleted() || late.acknowledged <= self.saved_version() {
+            return self.with_order_of(late);
+        }
+        let mut merged = Self { epoch: self.epoch.max(late.epoch), ..self.replaced_by(late) };
+        if !self.has_missed_order(late) && (self.orders, self.ordered_in) != (late.orders, late.ordered_in) {
+            (merged.orders, merged.ordered_in, merged.commands) = (self.orders, self.ordered_in, self.commands.clone());
+            // If this is refused, the run had ended before that order was given.
+            let _ = merged.control(self.last_control());
+        }
+        if self.phase == Phase::Failed && !merged.phase.has_ended() {
+            (merged.phase, merged.reason, merged.error_file) = (self.phase, self.reason.clone(), self.error_file);
+            merged.held = false;
+        }
+        Some(merged)
+    }
+
+    /// Whether this run took the id while the catalog had forgotten the other, which has saved versions or is deleted.
+    /// A run that follows a delete begins at a higher count of orders.
+    pub fn has_displaced(&self, late: &Self) -> bool {
+        late.facts.submission != self.facts.submission
+            && self.first_order <= late.first_order
+            && (late.acknowledged > 0 || late.is_deleted())
+    }
+
+    /// A displaced run under an id of its own, on which all workers agree. It does not go on by itself, as the run that has
+    /// its id is mostly doing the same work.
+    pub fn set_aside(&self) -> Self {
+        let (id, uid) = (&self.run.id, self.facts.submission.to_string());
+        let run = RunKey { id: format!("{id:.KEPT_ID_BYTES$}-recovered-{uid:.8}"), ..self.run };
+        let mut record = Self { run, coordinator: None, ..self.clone() };
+        if !record.is_stopped() && record.control(Control::Pause).is_ok() {
+            let cause = format!("the catalog had lost this run, and another has taken its id {id}");
+            record.reason = Some(format!("recovered: {cause}. `baton resume` goes on").into());
+        }
+        record
+    }
+
+    /// Takes over what another copy of this run's record knows to be acknowledged.
+    pub fn note_acknowledged(&mut self, other: &Self) {
+        if self.facts.submission == other.facts.submission && other.acknowledged <= self.saved_version() {
+            self.acknowledged = self.acknowledged.max(other.acknowledged);
+        }
+    }
+
+    /// This record with the last order of a superseded one, if it has missed that.
+    fn with_order_of(&self, late: &Self) -> Option<Self> {
+        if !self.has_missed_order(late) {
+            return None;
+        } else if late.facts.submission != self.facts.submission {
+            return (late.first_order > self.first_order).then(|| self.replaced_by(late));
+        } else if late.is_deleted() || self.is_deleted() {
+            return late.is_deleted().then(|| self.replaced_by(late));
+        }
+        let mut ordered = Self { orders: late.orders, commands: late.commands.clone(), ..self.clone() };
+        ordered.control(late.last_control()).is_ok().then_some(ordered)
+    }
+
+    /// Not if it has had an order in a later term, as nothing that was asked earlier may take effect after that.
+    fn has_missed_order(&self, late: &Self) -> bool {
+        late.orders > self.orders && late.ordered_in >= self.ordered_in
+    }
+
+    fn last_control(&self) -> Control {
+        match self.phase {
+            Phase::Cancelled => Control::Cancel,
+            _ if self.held => Control::Pause,
+            _ => Control::Resume,
+        }
+    }
+
+    fn replaced_by(&self, late: &Self) -> Self {
+        Self { sequence: self.sequence, coordinator: None, ..late.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Digest, Version,
+        checkpoint::{FileName, is_valid_id},
+        orders::Quote,
+        record::{Saved, tests::led_under},
+    };
+
+    fn saved(version: Version, acknowledged: Version) -> RunRecord {
+        let mut record = RunRecord { acknowledged, ..led_under(7) };
+        record.commit(Saved { head: FileName { group: 0, epoch: 1, version, digest: Digest(2) }, history: Digest(3) });
+        record
+    }
+
+    fn ordered(mut record: RunRecord, control: Control, ordered_in: u64) -> RunRecord {
+        record.take_order(Quote::default()).and_then(|()| record.control(control)).unwrap();
+        RunRecord { ordered_in, ..record }
+    }
+
+    #[test]
+    fn a_missed_order_is_carried_out_unless_another_was_given_in_a_later_term() {
+        let (mut current, mut late) = (led_under(7), ordered(led_under(7), Control::Pause, 0));
+        let paused = current.with_missed(&late).unwrap();
+        assert!(paused.held && paused.with_missed(&late).is_none());
+        late.take_order(Quote::default()).unwrap();
+        late.delete(1);
+        assert!(paused.with_missed(&late).unwrap().is_deleted());
+        (current.orders, current.ordered_in) = (current.orders + 1, 1);
+        assert_eq!(current.with_missed(&late), None);
+    }
+
+    #[test]
+    fn only_acknowledged_versions_return_after_a_cancel_and_the_cancel_stands() {
+        let cancelled = ordered(saved(2, 0), Control::Cancel, 1);
+        assert_eq!(cancelled.with_missed(&saved(3, 2)), None);
+        for late in [saved(3, 3), ordered(saved(3, 3), Control::Pause, 0)] {
+            let merged = cancelled.with_missed(&late).unwrap();
+            assert_eq!((merged.phase, merged.saved_version(), merged.orders), (Phase::Cancelled, 3, 2));
+            assert_eq!(merged.with_missed(&late), None);
+        }
+    }
+
+    #[test]
+    fn a_run_is_displaced_only_by_one_that_did_not_follow_its_delete() {
+        let mut late = saved(3, 3);
+        late.run.id = "x".repeat(128);
+        let facts = crate::record::Facts { submission: Digest(9), ..late.facts.clone() };
+        let [twin, successor] = [None, Some(&late)].map(|old| RunRecord::new(late.run.id.clone(), facts.clone(), old));
+        assert!(twin.has_displaced(&late) && !twin.has_displaced(&saved(3, 0)) && !successor.has_displaced(&late));
+        assert!(late.set_aside().held && is_valid_id(&late.set_aside().run.id));
+    }
+}
