@@ -7,6 +7,7 @@ look at a disk only before etcd started ([returning members](returning-catalog-m
 | Who | checks | and on damage |
 | --- | --- | --- |
 | A client (`etcd/answers.rs`) | every answer: the checksums, that a value and its revision agree, and that a refusal shows another revision | asks the next member |
+| A client (`etcd/confirm.rs`) | that a second member agrees with every read and every swap | asks the next pair |
 | A learner (`launcher/rejoin.rs`) | the checksum of every record, before it asks for its vote | discards its copy, and begins again |
 | A running member (`launcher/scrub.rs`) | the same, every 2 s or at most a tenth of the time, and that no majority of the members has other records at the same revision, or has carried out another number of writes | sets its data aside, and rejoins |
 | A launcher whose etcd keeps crashing (`launcher/crashes.rs`) | whether etcd runs on an empty folder, between two crashes | sets its data aside |
@@ -17,9 +18,8 @@ look at a disk only before etcd started ([returning members](returning-catalog-m
 A member's database can part from the others only where a transaction compares. A swap compares the record that holds the
 key's revision. If that is damaged, the member skips this swap and all later ones, and so the damaged record stays, and
 every read of the key shows it. A creation compares the versions of both of the key's records, so one bad bit cannot make
-it succeed. What is left is a read that fails once and is right afterwards. Only the comparison with the other members
-finds that, and until it has, the member may serve an old value. That is
-[an open bug](bugs/N-catalog-an-old-value-after-damage-that-vanishes.md).
+it succeed. What is left is a read that fails once and is right afterwards. Only a comparison with another member
+finds that, so clients [have every answer confirmed](bugs/N-catalog-an-old-value-after-damage-that-vanishes.md).
 
 A damaged member leaves only if the others have a quorum without it, or if all are present, when the launchers rebuild the
 cluster from the disks that are left. Otherwise it stays, as its log is sound and its answers are checked.
@@ -31,5 +31,4 @@ whose file does not hold exactly what it has acknowledged.
 ## What was not used
 
 etcd has a periodic check for corruption of its own. It raises an alarm that stops the whole cluster until an operator
-clears it, where one member should be replaced. Reading every answer from a majority would close the last gap above, but
-doubles every read.
+clears it, where one member should be replaced.

@@ -111,13 +111,15 @@ def test_a_web_page_does_not_read_an_open_etcd(tmp_path):
         assert "Access-Control-Allow-Origin" not in ask(Origin="http://other.example").headers
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="N-catalog-web-pages-write-to-a-plain-etcd")
 def test_a_web_page_does_not_write_to_an_open_etcd(tmp_path):
     with Fleet(tmp_path, 2, members=1) as fleet:
         address, entry = fleet.members[0].address, b'{"key": "eA=="}'
         headers = {"Origin": "http://other.example", "Content-Type": "text/plain"}
         request(address, "POST", "/v3/kv/put", body=entry, headers=headers)
         found = request(address, "POST", "/v3/kv/range", body=entry, headers={"Host": "[baton]"}).json
+        host, port = address.split(":")
+        with pytest.raises(ssl.SSLCertVerificationError):
+            http.client.HTTPSConnection(host, int(port) + 1).connect()
     assert "kvs" not in found
 
 

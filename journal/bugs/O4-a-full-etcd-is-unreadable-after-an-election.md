@@ -1,6 +1,6 @@
-# O4: A full etcd cannot be read after an election
+# O4: A full etcd could not be read after an election
 
-**State:** open. **Against:** P45.
+**State:** fixed. **Against:** P45.
 
 **How it showed.** etcd had reached its quota, and its leader was restarted. From then on the status said `no catalog quorum`,
 although two members never stopped. After 15 s the launchers gave up a sound disk, and rebuilt the cluster from another.
@@ -8,15 +8,13 @@ although two members never stopped. After 15 s the launchers gave up a sound dis
 **Cause.** After each election the launchers write a new stamp, which a full etcd refuses. They took that for the lack of a quorum,
 and clients waited for the stamp until their time was up.
 
-**What is fixed.** The reason is the true one, and no disk is given up. A launcher whose stamp is refused for lack of space reports that it has a quorum. A client that waits for a stamp asks
-whether etcd is full, and then fails with `the catalog refuses to write: etcd's database is full`.
+**Fix.** A launcher whose stamp is refused for lack of space reports that it has a quorum, and which stamp it would have written. A client
+that finds an old stamp in a full etcd asks that member's launcher, after each read. A launcher that has started from its disk overrules the
+others by removing the stamp, which takes no room.
 
-**What is open.** Runs cannot be read between such an election and the moment at which there is room again. Without a stamp a client
-cannot tell an election from a restart on old disks, and a full etcd takes no write that could carry one. Clients could ask the
-launchers instead. But a member that has started from its disk overrules the others by writing a stamp, so that would need a second
-way for the launchers to agree. It has not been tried.
+After a restart of the whole catalog the workers must write to it before it is believed. So a full etcd then still answers only with
+`the catalog refuses to write: etcd's database is full`, which is the true reason.
 
-**Test.** `crates/catalog/tests/catalog/full.rs` for what is fixed. `tests/faults/test_full_catalog.py` shows what is open, and is
-expected to fail.
+**Test.** `crates/catalog/tests/catalog/full.rs` and `tests/faults/test_full_catalog.py`.
 
-**Cost.** None known.
+**Cost.** While etcd is full, workers also call a member's third port. If a firewall stops that, they give the same reason.

@@ -17,6 +17,4 @@ would. [An independent check](attempts-security.md) has tried Chromium too.
 **Cost.** The members' URLs, which etcd keeps on disk, are now `https`. So the folder of an earlier `baton up --etcd` cannot
 be used. Other clients of the JSON gateway must send that `Host`.
 
-**What remains.** A member that is started by hand without `--tls` is protected only if it is given the option. It is no
-default there, because it locks out other clients of the gateway and changes the URLs that `etcdctl snapshot restore` needs.
-That stays [open](N-catalog-web-pages-write-to-a-plain-etcd.md).
+Members that are started by hand were [mended later](N-catalog-web-pages-write-to-a-plain-etcd.md).

@@ -3,16 +3,10 @@
 import json
 import urllib.request
 
-import pytest
-
 from harness import wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet
-
-
-class Unreadable(Exception):
-    pass
 
 
 def etcd(member, method, **request):
@@ -26,7 +20,6 @@ def leads(member):
     return status.get("leader") == status["header"]["member_id"]
 
 
-@pytest.mark.xfail(raises=Unreadable, strict=False, reason="O4, a known issue")
 def test_a_full_catalog_can_be_read_after_an_election(tmp_path):
     with Fleet(tmp_path, 3) as fleet:
         run = FedRun(fleet, tmp_path / "run")
@@ -37,10 +30,5 @@ def test_a_full_catalog_can_be_read_after_an_election(tmp_path):
         etcd(leader, "alarm", action="ACTIVATE", alarm="NOSPACE", memberID=1)
         leader.kill()
         wait_for("another leader", lambda: any(leads(member) for member in fleet.members if member is not leader))
-
-        def answer():
-            done = fleet.command("state", run.id, check=False)
-            return (done.returncode == 0 or "is full" in done.stderr) and done
-
-        if (done := wait_for("the state, or the true reason", answer)).returncode:
-            raise Unreadable(done.stderr)
+        wait_for("the state", lambda: fleet.command("state", run.id, check=False).returncode == 0)
+        assert fleet.status(run.id)["saved_version"] == 1

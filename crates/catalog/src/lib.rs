@@ -108,8 +108,8 @@ pub struct Options {
     pub listener: Option<std::net::TcpListener>,
     /// With these, every port of the node takes only machines of the fleet.
     pub credentials: Option<Arc<Credentials>>,
-    /// Without them, this keeps web pages out of etcd. See `launcher/browsers.rs`.
-    pub refuses_browsers: bool,
+    /// Without them, this keeps web pages out of etcd by the `Host`, and so saves a relay. See `launcher/browsers.rs`.
+    pub requires_own_host: bool,
 }
 
 /// Runs a catalog node, and returns only if it cannot. Call it outside any async runtime, on a thread that lasts:

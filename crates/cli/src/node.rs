@@ -91,7 +91,7 @@ pub struct CatalogArgs {
     /// Every etcd member's --listen, this one's too. Left out, this is the embedded catalog
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     members: Vec<String>,
-    /// Keep web pages out of an etcd member without --tls. Give it to all members or to none; it cannot change later
+    /// Keep web pages out of an etcd member without a relay. Other clients of its JSON gateway must send `Host: [baton]`
     #[arg(long)]
     refuse_browsers: bool,
     #[command(flatten)]
@@ -104,15 +104,15 @@ pub struct CatalogArgs {
 
 pub fn catalog(args: CatalogArgs) -> Result<()> {
     keep_files_private();
-    let CatalogArgs { dir, listen, members, refuse_browsers: refuses_browsers, exposure, logging, parent } = args;
+    let CatalogArgs { dir, listen, members, refuse_browsers: requires_own_host, exposure, logging, parent } = args;
     let listener = parent.attach()?;
     logging.start(None);
     let credentials = exposure.credentials(&listen, &dialled_as(&listen))?;
     stamp::check_format(&dir)?;
     if !members.is_empty() {
-        stamp::check_etcd_scheme(&dir, credentials.is_some(), refuses_browsers)?;
+        stamp::check_etcd_scheme(&dir, credentials.is_some())?;
     }
-    baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener, credentials, refuses_browsers })
+    baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener, credentials, requires_own_host })
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {

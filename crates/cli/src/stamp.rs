@@ -21,13 +21,10 @@ pub fn check_format(dir: &Path) -> Result<()> {
 }
 
 /// etcd keeps its members' URLs with its data, so a member cannot change between plain and TLS.
-pub fn check_etcd_scheme(dir: &Path, has_tls: bool, refuses_browsers: bool) -> Result<()> {
-    let ports = [(".scheme=", "--tls", has_tls), (".peer-scheme=", "--refuse-browsers", has_tls || refuses_browsers)];
-    for (kind, option, is_https) in ports {
-        if other_stamp(dir, kind, if is_https { "https" } else { "http" })?.is_some() {
-            let (dir, was) = (dir.display(), if is_https { "without" } else { "with" });
-            bail!("the etcd member in {dir} was started {was} {option}, which cannot change; give an empty --dir");
-        }
+pub fn check_etcd_scheme(dir: &Path, has_tls: bool) -> Result<()> {
+    if other_stamp(dir, ".scheme=", if has_tls { "https" } else { "http" })?.is_some() {
+        let (dir, was) = (dir.display(), if has_tls { "without" } else { "with" });
+        bail!("the etcd member in {dir} was started {was} --tls, which cannot change; give an empty --dir");
     }
     Ok(())
 }

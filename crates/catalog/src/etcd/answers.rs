@@ -19,13 +19,18 @@ pub(super) fn entries(answer: &Value) -> Option<Vec<Entry>> {
     of_values.eq(revisions.iter().map(|entry| (&entry.key, entry.revision))).then_some(values)
 }
 
-/// Whether this copy of a swap succeeded, or found that another copy had, unless the answer shows damage.
-pub(super) fn has_written(answer: &Value, expected: Option<Revision>, revision: Revision) -> Option<bool> {
+/// The entries, without their values, that this operation of a transaction has read, unless they are damaged.
+pub(super) fn revisions(answer: &Value, operation: usize) -> Option<Vec<Entry>> {
+    range(answer, operation, REVISIONS)
+}
+
+/// What the key is at after a swap to `revision`, unless the answer shows damage.
+pub(super) fn after_swap(answer: &Value, expected: Option<Revision>, revision: Revision) -> Option<Option<Revision>> {
     if answer["succeeded"] == true {
-        return Some(true);
+        return Some(Some(revision));
     }
-    let current = range(answer, 0, REVISIONS)?.pop().map(|entry| entry.revision);
-    (current != expected).then_some(current == Some(revision))
+    let current = revisions(answer, 0)?.pop().map(|entry| entry.revision);
+    (current != expected).then_some(current)
 }
 
 fn range(answer: &Value, operation: usize, family: &str) -> Option<Vec<Entry>> {

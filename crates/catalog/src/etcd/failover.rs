@@ -29,6 +29,8 @@ pub(super) struct Members {
     gateways: Vec<Gateway>,
     /// The member that last answered first.
     preferred: AtomicUsize,
+    /// The one that last confirmed another's answer.
+    second: AtomicUsize,
     breaker: Breaker,
 }
 
@@ -43,8 +45,13 @@ pub(super) struct Answer<'a, T> {
 
 impl Members {
     pub fn new(gateways: Vec<Gateway>) -> Members {
-        let preferred = AtomicUsize::new(rand::random_range(0..gateways.len()));
-        Members { gateways, preferred, breaker: Breaker::default() }
+        let first = rand::random_range(0..gateways.len());
+        let (preferred, second) = (first.into(), ((first + 1) % gateways.len()).into());
+        Members { gateways, preferred, second, breaker: Breaker::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.gateways.len()
     }
 
     pub async fn ask<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
@@ -52,7 +59,39 @@ impl Members {
         deadline: Instant,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        let (count, mut first) = (self.gateways.len(), 0);
+        self.ask_all_but(None, &self.preferred, deadline, attempt).await
+    }
+
+    /// The same, but any other member than `first` must answer.
+    pub async fn ask_another<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
+        &'a self,
+        first: &Gateway,
+        deadline: Instant,
+        attempt: impl Fn(&'a Gateway) -> F,
+    ) -> Result<Answer<'a, T>, Unavailable> {
+        self.ask_all_but(self.index_of(first), &self.second, deadline, attempt).await
+    }
+
+    /// After `second` has contradicted another member. Either may be wrong, so the pairs take turns until two agree.
+    pub fn take_next_pair(&self, second: &Gateway) {
+        let index = self.index_of(second).unwrap_or_default();
+        let first = self.preferred.swap(index, Ordering::Relaxed);
+        let third = (1..self.len()).map(|step| (index + step) % self.len()).find(|&other| other != first);
+        self.second.store(third.unwrap_or(first), Ordering::Relaxed);
+    }
+
+    fn index_of(&self, member: &Gateway) -> Option<usize> {
+        self.gateways.iter().position(|gateway| std::ptr::eq(gateway, member))
+    }
+
+    async fn ask_all_but<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
+        &'a self,
+        left_out: Option<usize>,
+        preferred: &AtomicUsize,
+        deadline: Instant,
+        attempt: impl Fn(&'a Gateway) -> F,
+    ) -> Result<Answer<'a, T>, Unavailable> {
+        let (count, mut first) = (self.len() - usize::from(left_out.is_some()), 0);
         let mut attempts = FuturesUnordered::new();
         let (mut begun, mut any_lost, mut next_at) = (0, false, Instant::now());
         let mut reason = String::from("no member answered in time");
@@ -73,7 +112,7 @@ impl Members {
                 biased;
                 Some((index, outcome)) = attempts.next() => match outcome {
                     Ok(value) => {
-                        self.preferred.store(index, Ordering::Relaxed);
+                        preferred.store(index, Ordering::Relaxed);
                         let others = attempts.map(|(_, outcome)| outcome).boxed();
                         return Ok(Answer { value, from: &self.gateways[index], others, any_lost });
                     }
@@ -96,9 +135,10 @@ impl Members {
                 }
                 () = is_due => {
                     if begun % count == 0 {
-                        first = self.preferred.load(Ordering::Relaxed);
+                        first = preferred.load(Ordering::Relaxed);
                     }
-                    let index = (first + begun) % count;
+                    let mut turns = (first..).map(|index| index % self.len()).filter(|&index| Some(index) != left_out);
+                    let index = turns.nth(begun % count).expect("it goes round for ever");
                     let outcome = attempt(&self.gateways[index]);
                     attempts.push(async move { (index, outcome.await) });
                     begun += 1;
@@ -119,7 +159,7 @@ mod tests {
     #[tokio::test]
     async fn a_slow_member_is_not_buried_under_copies_of_one_request() {
         let address = Address::parse("127.0.0.1:1").unwrap();
-        let (members, copies) = (Members::new(vec![Gateway { http: Http::new(None), address }]), AtomicUsize::new(0));
+        let (members, copies) = (Members::new(vec![Gateway::new(Http::new(None), address)]), AtomicUsize::new(0));
         let never_answer = |_| {
             copies.fetch_add(1, Ordering::Relaxed);
             std::future::pending::<Result<(), Failure>>()

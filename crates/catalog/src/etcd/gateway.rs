@@ -1,5 +1,7 @@
 //! One etcd member's JSON gateway, which needs neither gRPC nor `protoc`.
 
+use std::sync::{Arc, atomic::AtomicBool};
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use reqwest::header;
 use serde_json::{Value, json};
@@ -16,6 +18,8 @@ pub(super) const FULL: &str = "database space exceeded";
 pub(crate) struct Gateway {
     pub http: Http,
     pub address: Address,
+    /// Whether the last answer was believed on the launcher's word, as the next one then probably must be.
+    pub(super) was_full: Arc<AtomicBool>,
 }
 
 /// A request was not answered, or was answered with an error.
@@ -35,6 +39,10 @@ impl Failure {
 }
 
 impl Gateway {
+    pub fn new(http: Http, address: Address) -> Self {
+        Self { http, address, was_full: Arc::default() }
+    }
+
     /// Calls a method such as `kv/range`. In the answer, fields that are zero, false or empty are left out, and
     /// 64-bit numbers are strings.
     pub async fn call(&self, method: &str, request: &Value) -> Result<Value, Failure> {

@@ -8,8 +8,12 @@
 //! `etcdctl snapshot restore` counts terms from 1 again, so the term of a restored stamp can come round a second time.
 //! But it mostly gives the cluster a new id, and a stamp counts only in the cluster in which it was written. As the id can
 //! be the same, a launcher also lets a restored log skip a random number of terms.
+//!
+//! A full etcd takes no stamp. A launcher that would have renewed it says so in its report, and a client asks it after each
+//! read. One that would have begun another incarnation because it has started from its disk removes the stamp, which takes no
+//! room.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -19,6 +23,7 @@ use super::{
     gateway::{Failure, Gateway, decode, encode, items, number},
     record::{STAMP, seal, unseal},
 };
+use crate::launcher::unwritten_stamp;
 
 /// How often a client looks whether the launchers have written the new stamp. It slows down from the first to the
 /// second, as the launchers' write has to get past the reads of the whole fleet.
@@ -90,16 +95,26 @@ impl Gateway {
     }
 
     /// Repeats a transaction that only reads, until its answer comes with a current stamp. Gives the incarnation too.
-    /// Gives nothing if etcd is full, as no stamp can be written then.
+    /// Gives nothing if etcd is full, and the member's launcher does not vouch for the stamp.
     pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<Option<(Value, u64)>, Failure> {
         let mut pause = FIRST_POLL;
         loop {
             let answer = self.call("kv/txn", transaction).await?;
-            if let Some(stamp) = ObservedStamp::of(&answer).current() {
+            let seen = ObservedStamp::of(&answer);
+            if let Some(stamp) = seen.current() {
+                self.was_full.store(false, Relaxed);
                 return Ok(Some((answer, stamp.incarnation)));
             }
-            if pause > SUSPICIOUS_POLL && self.is_full().await? {
-                return Ok(None);
+            if (pause > SUSPICIOUS_POLL || self.was_full.load(Relaxed)) && self.is_full().await? {
+                // After the read, and each time: the same term can come round in a cluster that starts from old disks.
+                if let Some(renewed) = seen.stamp.map(|stamp| Stamp { term: seen.term, ..stamp })
+                    && unwritten_stamp(self).await == Some(renewed)
+                {
+                    self.was_full.store(true, Relaxed);
+                    return Ok(Some((answer, renewed.incarnation)));
+                } else if pause > SUSPICIOUS_POLL {
+                    return Ok(None);
+                }
             }
             sleep(pause).await;
             pause = SLOWEST_POLL.min(pause * 5 / 4);

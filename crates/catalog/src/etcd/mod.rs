@@ -2,6 +2,7 @@
 
 mod answers;
 mod breaker;
+mod confirm;
 mod failover;
 pub(crate) mod gateway;
 pub(crate) mod incarnation;
@@ -17,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use self::{
+    confirm::{Claim, Seen, writes},
     failover::Members,
     gateway::{FULL, Failure, Gateway, encode, prefix_end},
     incarnation::{ObservedStamp, read_stamp},
@@ -33,50 +35,48 @@ const LATE_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 pub(crate) struct Client {
     members: Members,
     era: Mutex<Era>,
+    /// The newest that an answer has shown.
+    seen: Mutex<Seen>,
 }
 
 /// A transaction that writes `revision` if the key is at `expected`.
 struct Swap {
     transaction: Value,
+    revision_key: String,
     expected: Option<Revision>,
     revision: Revision,
 }
 
 impl Swap {
-    /// Gives the answer, unless it is a refusal.
-    async fn send(&self, member: &Gateway) -> Result<Option<Value>, Failure> {
+    async fn send<'a>(&self, member: &'a Gateway) -> Result<Claim<'a>, Failure> {
         let answer = member.call("kv/txn", &self.transaction).await?;
-        let has_written = answers::has_written(&answer, self.expected, self.revision);
-        Ok(has_written.ok_or_else(|| member.damaged(true))?.then_some(answer))
+        let revision =
+            answers::after_swap(&answer, self.expected, self.revision).ok_or_else(|| member.damaged(true))?;
+        Ok(Claim { from: member, answer, revision })
     }
 }
 
 impl Client {
     pub fn new(http: &Http, addresses: &[Address]) -> Client {
-        let gateways = addresses.iter().map(|address| Gateway { http: http.clone(), address: address.clone() });
-        Client { members: Members::new(gateways.collect()), era: Mutex::default() }
+        let gateways = addresses.iter().map(|address| Gateway::new(http.clone(), address.clone()));
+        Client { members: Members::new(gateways.collect()), era: Mutex::default(), seen: Mutex::default() }
     }
 
-    /// `range` gives the keys that are meant within a family. A member whose answer is damaged is passed over.
-    async fn read(&self, range: impl Fn(&str) -> Value) -> Result<Vec<Entry>, Unavailable> {
-        let [values, revisions] = [VALUES, REVISIONS].map(|family| json!({ "request_range": range(family) }));
-        let transaction = &json!({ "success": [values, revisions, read_stamp()] });
-        let read = self.members.ask(Instant::now() + CALL_WITHIN, |member| async move {
-            let Some((answer, incarnation)) = member.read_stamped(transaction).await? else { return Ok(None) };
-            Ok(Some((answers::entries(&answer).ok_or_else(|| member.damaged(false))?, incarnation)))
-        });
-        let (entries, incarnation) = read.await?.value.ok_or_else(full)?;
-        self.era.lock().note(incarnation);
-        Ok(entries)
+    fn note(&self, seen: &Seen) {
+        self.era.lock().note(seen.incarnation);
+        let mut newest = self.seen.lock();
+        if newest.incarnation != seen.incarnation || newest.writes < seen.writes {
+            *newest = *seen;
+        }
     }
 
     /// For a write that could take effect twice if it were sent twice: a late copy of a removal would remove the
     /// key's next life, and a late copy of a creation would bring it back. It goes to a member that has just answered.
     async fn send_once<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
+        deadline: Instant,
         write: impl FnOnce(&'a Gateway) -> F,
     ) -> Result<T, Unavailable> {
-        let deadline = Instant::now() + CALL_WITHIN;
         let member = self.members.ask(deadline, Gateway::probe).await?.from;
         let answer = timeout_at(deadline, write(member)).await;
         let answer =
@@ -84,28 +84,31 @@ impl Client {
         answer.map_err(|failure| Unavailable::no_quorum(failure.reason))
     }
 
-    /// For a swap from one revision to another. The old one never returns, so at most one copy takes effect.
-    async fn replace(&self, swap: &Swap) -> Result<Option<Value>, Unavailable> {
-        let deadline = Instant::now() + CALL_WITHIN;
+    /// For a swap from one revision to another. The old one never returns, so at most one copy takes effect. Gives the
+    /// answer that says so, or else those of all copies.
+    async fn replace<'a>(&'a self, deadline: Instant, swap: &'a Swap) -> Result<Vec<Claim<'a>>, Unavailable> {
         let mut answer = self.members.ask(deadline, |member| swap.send(member)).await?;
+        let mut claims = vec![answer.value];
         // One copy may have succeeded, and have been overwritten since. So it is a refusal only if all were refused.
         let deadline = deadline.min(Instant::now() + LATE_ANSWERS_WITHIN);
         let in_doubt = || Unavailable::no_quorum("a member stopped answering in the middle of a write".into());
-        while answer.value.is_none() {
+        loop {
+            if let Some(success) = claims.pop_if(|claim| claim.revision == Some(swap.revision)) {
+                return Ok(vec![success]);
+            }
             match timeout_at(deadline, answer.others.next()).await.map_err(|_| in_doubt())? {
-                Some(Ok(value)) => answer.value = value,
+                Some(Ok(claim)) => claims.push(claim),
                 Some(Err(failure)) => answer.any_lost |= failure.in_doubt,
                 None if answer.any_lost => return Err(in_doubt()),
-                None => break,
+                None => return Ok(claims),
             }
         }
-        Ok(answer.value)
     }
 
     /// Notes which incarnation has taken a write. Just after an election only a later read can tell.
     async fn note_writer(&self, answer: &Value) -> Result<(), Unavailable> {
         match ObservedStamp::of(answer).current() {
-            Some(stamp) => self.era.lock().note(stamp.incarnation),
+            Some(stamp) => self.note(&Seen { incarnation: stamp.incarnation, writes: writes(answer) }),
             None => drop(self.get("").await?),
         }
         Ok(())
@@ -140,24 +143,29 @@ impl Catalog for Client {
             "success": [put(&value_key, &value), put(&revision_key, &[]), read_stamp()],
             "failure": [{ "request_range": { "key": encode(&revision_key) } }, read_stamp()],
         });
-        let swap = Swap { transaction, expected, revision };
-        let answer = match expected {
-            Some(_) => self.replace(&swap).await,
-            None => self.send_once(|member| swap.send(member)).await,
+        let swap = Swap { transaction, revision_key, expected, revision };
+        let (deadline, before) = (Instant::now() + CALL_WITHIN, *self.seen.lock());
+        let claims = match expected {
+            Some(_) => self.replace(deadline, &swap).await,
+            None => self.send_once(deadline, |member| swap.send(member)).await.map(|claim| vec![claim]),
         };
-        let Some(answer) = answer.map_err(note_if_full)? else { return Ok(None) };
-        self.note_writer(&answer).await?;
-        Ok(Some(revision))
+        for claim in claims.map_err(note_if_full)? {
+            if self.confirm(&swap, &claim, before, deadline).await? {
+                self.note_writer(&claim.answer).await?;
+                return Ok(Some(revision));
+            }
+        }
+        Ok(None)
     }
 
     async fn remove(&self, key: &str) -> Result<(), Unavailable> {
         let transaction = json!({ "success": removal(key) });
-        self.send_once(|member| member.call("kv/txn", &transaction)).await.map(drop)
+        self.send_once(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", &transaction)).await.map(drop)
     }
 
     async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
         let transaction = json!({ "compare": is_at(key, Some(revision)), "success": removal(key) });
-        self.send_once(|member| member.call("kv/txn", &transaction)).await.map(drop)
+        self.send_once(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", &transaction)).await.map(drop)
     }
 
     fn era(&self) -> Era {

@@ -43,7 +43,9 @@ impl Launcher {
         // The certificate that keeps browsers out would keep this launcher out too, and there is no data to protect.
         let mut peers = self.peers.clone();
         peers.refuses_browsers = false;
-        let Ok(mut etcd) = Etcd::start(&peers, self.bound, &self.disk.trial(), Start::Trial) else { return false };
+        let Ok(mut etcd) = Etcd::start(&peers, self.bound, &self.disk.trial(), Start::Trial).await else {
+            return false;
+        };
         let http = &self.peers.http;
         // Without a quorum, only the port for peers answers. The name tells this etcd from whatever else has the port.
         let url = http.url(self.peers.address(self.peers.me, Port::Peers), "/members");

@@ -146,7 +146,7 @@ mod tests {
             let log = member[1..].parse().ok().map(|index| Position { term: 2, index });
             let exit =
                 member.starts_with('c').then_some(Exit::Crashed).or(member.starts_with('x').then_some(Exit::Removed));
-            Some(Report { stage, log, exit, incarnation: None })
+            Some(Report { stage, log, exit, incarnation: None, unwritten_stamp: None })
         };
         let reports: Vec<_> = members.split(' ').map(report).collect();
         let step = |me| format!("{:?}", decide(&reports, me, Duration::from_secs(seconds)));

@@ -25,6 +25,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::peers::unwritten_stamp;
 use self::{
     crashes::Crashes,
     decide::{Step, decide},
@@ -48,8 +49,13 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     process::check_release().await?;
     let listener = http::listen(&peers.address(peers.me, Port::Launchers).to_string()).await?;
     let disk = Disk { root: options.dir.clone() };
-    let report =
-        Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), exit: None, incarnation: None }));
+    let report = Arc::new(Mutex::new(Report {
+        stage: Stage::Waiting,
+        log: disk.inspect(),
+        exit: None,
+        incarnation: None,
+        unwritten_stamp: None,
+    }));
     let (router, bound) = (peers.router(report.clone()), listener.local_addr()?);
     let mut launcher = Launcher {
         peers,
@@ -96,7 +102,7 @@ impl Launcher {
                 continue;
             }
             let outcome = self.take(step).await;
-            self.update(|report| report.incarnation = None);
+            self.update(|report| (report.incarnation, report.unwritten_stamp) = (None, None));
             if let Some(&damage) = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref) {
                 self.give_up_data(damage).await;
             }
@@ -176,7 +182,7 @@ impl Launcher {
         start: Start,
         attend: impl AsyncFnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let mut etcd = Etcd::start(&self.peers, self.bound, &self.disk.data(), start)?;
+        let mut etcd = Etcd::start(&self.peers, self.bound, &self.disk.data(), start).await?;
         tokio::select! {
             status = etcd.exit() => {
                 let status = status?;

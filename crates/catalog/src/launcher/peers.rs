@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::report::Report;
 use crate::{
     Options,
-    etcd::gateway::Gateway,
+    etcd::{gateway::Gateway, incarnation::Stamp},
     http::{Address, Http},
 };
 
@@ -32,8 +32,10 @@ pub(super) struct Peers {
     pub me: usize,
     pub http: Http,
     pub credentials: Option<Arc<Credentials>>,
-    /// Whether etcd must be told to. With credentials it lets in no browser anyway.
+    /// Whether web pages must be kept out. With credentials etcd lets in no browser anyway.
     pub refuses_browsers: bool,
+    /// Whether that is done by the `Host`, which locks out most other clients too, and not by a relay.
+    pub requires_own_host: bool,
 }
 
 impl Peers {
@@ -51,8 +53,15 @@ impl Peers {
         let own = parse(&options.listen)?;
         let me = members.binary_search(&own).ok().with_context(|| format!("{own} must be one of the members"))?;
         let credentials = options.credentials.clone();
-        let refuses_browsers = options.refuses_browsers && credentials.is_none();
-        Ok(Peers { members, me, http: Http::new(credentials.as_deref()), credentials, refuses_browsers })
+        let (refuses_browsers, requires_own_host) = (credentials.is_none(), options.requires_own_host);
+        Ok(Peers {
+            members,
+            me,
+            http: Http::new(credentials.as_deref()),
+            credentials,
+            refuses_browsers,
+            requires_own_host,
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -81,7 +90,7 @@ impl Peers {
     }
 
     pub fn gateway(&self, member: usize) -> Gateway {
-        Gateway { http: self.http.clone(), address: self.address(member, Port::Clients) }
+        Gateway::new(self.http.clone(), self.address(member, Port::Clients))
     }
 
     /// Answers the other launchers. The list of members goes along, as counting majorities of two lists is unsound.
@@ -92,8 +101,7 @@ impl Peers {
 
     pub async fn report(&self, member: usize) -> Option<Report> {
         let address = self.address(member, Port::Launchers);
-        let response = self.http.client.get(self.http.url(&address, REPORT_PATH)).timeout(REPORT_WITHIN).send().await;
-        let (members, report): (String, Report) = response.ok()?.json().await.ok()?;
+        let (members, report) = ask_for_report(&self.http, &address).await?;
         if members != self.names() {
             tracing::warn!("{address} was given other members ({members}); give every member the same list");
             tokio::time::sleep(REPORT_WITHIN).await;
@@ -105,4 +113,14 @@ impl Peers {
     fn names(&self) -> String {
         self.members.iter().map(Address::to_string).collect::<Vec<_>>().join(",")
     }
+}
+
+/// See [`Report::unwritten_stamp`].
+pub(crate) async fn unwritten_stamp(member: &Gateway) -> Option<Stamp> {
+    let address = Address { port: member.address.port.checked_add(Port::Launchers as u16)?, ..member.address.clone() };
+    ask_for_report(&member.http, &address).await?.1.unwritten_stamp
+}
+
+async fn ask_for_report(http: &Http, launcher: &Address) -> Option<(String, Report)> {
+    http.client.get(http.url(launcher, REPORT_PATH)).timeout(REPORT_WITHIN).send().await.ok()?.json().await.ok()
 }

@@ -12,7 +12,7 @@ use baton_security::Files;
 use tokio::process::{Child, Command};
 
 use super::{
-    browsers,
+    browsers::{self, Relay},
     peers::{Peers, Port},
 };
 use crate::etcd::gateway::HOST;
@@ -60,6 +60,7 @@ pub(super) const PHANTOM: &str = "phantom-member";
 pub(super) struct Etcd {
     _watchdog: watchdog::Watchdog,
     child: Child,
+    _relay: Option<Relay>,
 }
 
 /// Fails, with advice, unless the `etcd` on the path is of a tested release.
@@ -83,8 +84,11 @@ fn etcd() -> Command {
 
 impl Etcd {
     /// `bound` is the launcher's own socket. etcd listens on the same interface, which it takes only as a number.
-    pub fn start(peers: &Peers, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
-        let listen = |port| peers.url(port, SocketAddr::new(bound.ip(), peers.address(peers.me, port).port));
+    pub async fn start(peers: &Peers, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
+        let socket = |port| SocketAddr::new(bound.ip(), peers.address(peers.me, port).port);
+        let needs_relay = peers.credentials.is_none() && !peers.requires_own_host;
+        let relay = if needs_relay { Some(Relay::start(socket(Port::Clients)).await?) } else { None };
+        let for_clients = relay.as_ref().map_or(socket(Port::Clients), |relay| relay.hidden);
         let (state, members) = match &start {
             Start::New => ("new", (0..peers.len()).collect()),
             Start::Trial => ("new", vec![peers.me]),
@@ -97,8 +101,8 @@ impl Etcd {
         let mut command = etcd();
         command.args(SETTINGS).arg("--data-dir").arg(data).args([
             format!("--name=member-{}", peers.me),
-            format!("--listen-client-urls={}", listen(Port::Clients)),
-            format!("--listen-peer-urls={}", listen(Port::Peers)),
+            format!("--listen-client-urls={}", peers.url(Port::Clients, for_clients)),
+            format!("--listen-peer-urls={}", peers.url(Port::Peers, socket(Port::Peers))),
             format!("--advertise-client-urls={}", peers.http.url(peers.address(peers.me, Port::Clients), "")),
             format!("--initial-advertise-peer-urls={}", peers.peer_url(peers.me)),
             format!("--initial-cluster={}", members.join(",")),
@@ -106,8 +110,9 @@ impl Etcd {
             format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         ]);
         command.args(peers.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
-        if peers.refuses_browsers {
-            command.args(browsers::keep_out(data));
+        command.args(peers.refuses_browsers.then(|| browsers::keep_from_peers(data)));
+        if peers.requires_own_host {
+            command.arg(format!("--host-whitelist={HOST}"));
         } else if bound.ip().is_loopback() {
             // Against DNS rebinding. Beyond loopback, clients may know this machine by names that it does not know itself.
             let name = peers.address(peers.me, Port::Clients).host;
@@ -115,7 +120,7 @@ impl Etcd {
         }
         watchdog::die_with_launcher(&mut command);
         let child = command.stdin(Stdio::null()).kill_on_drop(true).spawn()?;
-        Ok(Etcd { _watchdog: watchdog::Watchdog::start(child.id().unwrap_or_default())?, child })
+        Ok(Etcd { _watchdog: watchdog::Watchdog::start(child.id().unwrap_or_default())?, child, _relay: relay })
     }
 
     pub async fn exit(&mut self) -> io::Result<ExitStatus> {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::disk::Position;
+use crate::etcd::incarnation::Stamp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Report {
@@ -13,6 +14,8 @@ pub(super) struct Report {
     pub exit: Option<Exit>,
     /// The incarnation that etcd was last seen to be part of, if it has been running ever since.
     pub incarnation: Option<u64>,
+    /// The stamp with which that incarnation would go on, if etcd were not too full to take it.
+    pub unwritten_stamp: Option<Stamp>,
 }
 
 impl Report {

@@ -19,19 +19,32 @@ impl Launcher {
             let may_go_on = |stamp: &Stamp| !self.has_started_from_disk || stamp.first_term == seen.term;
             if let Some(stamp) = seen.current().filter(may_go_on) {
                 self.has_started_from_disk = false;
-                self.update(|report| report.incarnation = Some(stamp.incarnation));
+                self.update(|report| (report.incarnation, report.unwritten_stamp) = (Some(stamp.incarnation), None));
                 return Ok(());
             }
+            // What was true at the election stays so, as a written stamp would.
+            let renewed = seen.stamp.map(|stamp| Stamp { term: seen.term, ..stamp });
+            let is_vouched_for = renewed.is_some() && self.report.lock().unwritten_stamp == renewed;
             let next = match seen.stamp.filter(may_go_on) {
-                Some(stamp) if self.has_run_throughout(stamp.incarnation).await => Stamp { term: seen.term, ..stamp },
+                Some(stamp) if is_vouched_for || self.has_run_throughout(stamp.incarnation).await => {
+                    Stamp { term: seen.term, ..stamp }
+                }
                 _ => {
                     Stamp { incarnation: rand::random(), first_term: seen.term, term: seen.term, cluster: seen.cluster }
                 }
             };
             match own.stamp(&seen, next).await {
                 Err(failure) if failure.is_full() => {
-                    // Members that rejoin meanwhile must not learn an incarnation that is over.
-                    self.update(|report| report.incarnation = report.incarnation.filter(|&it| it == next.incarnation));
+                    if self.has_started_from_disk && seen.stamp.is_some() {
+                        own.remove_stamp().await?;
+                    }
+                    // Members that rejoin meanwhile must not learn an incarnation that is over. While its stamp is there,
+                    // it may only be that too few reports have come in time.
+                    let stored = seen.stamp.filter(may_go_on).map(|stamp| stamp.incarnation);
+                    self.update(|report| {
+                        report.incarnation = report.incarnation.filter(|&it| Some(it) == stored);
+                        report.unwritten_stamp = renewed.filter(|&renewed| renewed == next);
+                    });
                     return Ok(());
                 }
                 outcome => outcome?,

@@ -21,12 +21,12 @@ pub const STUCK: Duration = Duration::from_secs(90);
 #[test]
 fn node() {
     let Ok(settings) = std::env::var("BATON_TEST_CATALOG_NODE") else { return };
-    let (dir, listen, members, refuses_browsers) = serde_json::from_str(&settings).unwrap();
+    let (dir, listen, members, requires_own_host) = serde_json::from_str(&settings).unwrap();
     // SAFETY: the call takes no pointer. It leaves no node behind if the tests are killed.
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
     // As in `baton catalog`, a log that cannot be written must not stop the node.
     tracing_subscriber::fmt().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).init();
-    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None, refuses_browsers })
+    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None, requires_own_host })
         .unwrap();
 }
 
@@ -46,7 +46,7 @@ pub const DISKS: [Disk; 5] = [Disk::Intact, Disk::Empty, Disk::Old, Disk::Damage
 pub struct Cluster {
     dir: TempDir,
     is_etcd: bool,
-    pub refuses_browsers: bool,
+    pub requires_own_host: bool,
     addresses: Vec<String>,
     processes: Vec<Option<Child>>,
 }
@@ -66,7 +66,7 @@ impl Cluster {
         let addresses = (0..members).map(|member| format!("127.{a}.{b}.{c}:{}", first_port(member))).collect();
         let processes = (0..members).map(|_| None).collect();
         let mut cluster =
-            Cluster { dir: tempfile::tempdir().unwrap(), is_etcd, refuses_browsers: false, addresses, processes };
+            Cluster { dir: tempfile::tempdir().unwrap(), is_etcd, requires_own_host: false, addresses, processes };
         cluster.start_all().await;
         cluster
     }
@@ -89,7 +89,7 @@ impl Cluster {
 
     pub fn start(&mut self, member: usize) {
         let members = if self.is_etcd { &self.addresses[..] } else { &[] };
-        let settings = (self.path(member, "disk"), &self.addresses[member], members, self.refuses_browsers);
+        let settings = (self.path(member, "disk"), &self.addresses[member], members, self.requires_own_host);
         let settings = serde_json::to_string(&settings).unwrap();
         let log = File::options().create(true).append(true).open(self.path(member, "log")).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());

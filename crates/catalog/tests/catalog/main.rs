@@ -3,6 +3,7 @@
 mod chaos;
 mod cluster;
 mod damage;
+mod dissent;
 mod doubt;
 mod faults;
 mod full;

@@ -40,7 +40,7 @@ async fn restore_with(token: &str, part: &str) {
     let incarnation = client.era().incarnation;
 
     cluster.kill(&[0]).await;
-    let peer_url = format!("http://{}:{}", address.split_once(':').unwrap().0, first_port(0) + 1);
+    let peer_url = format!("https://{}:{}", address.split_once(':').unwrap().0, first_port(0) + 1);
     let member = ["--name=member-0", "--data-dir", &restored];
     let peers = ["--initial-advertise-peer-urls", &peer_url, &format!("--initial-cluster=member-0={peer_url}")];
     assert!(
@@ -51,8 +51,14 @@ async fn restore_with(token: &str, part: &str) {
     // The operator starts etcd by hand to look at the data, so the launcher's start is the second here too.
     let url = format!("http://{address}");
     let urls = ["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer_url];
-    let mut etcd =
-        Command::new("etcd").args(member).args(urls).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let mut etcd = Command::new("etcd")
+        .args(member)
+        .args(urls)
+        .arg("--peer-auto-tls")
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
     timeout(STUCK, async { while !etcdctl(&["--endpoints", &address, "get", "any"]).await {} }).await.unwrap();
     etcd.kill().await.unwrap();
     fs::remove_dir_all(format!("{data}/{part}")).unwrap();
