@@ -1,25 +1,23 @@
-# O3: Each large run keeps 4 MB in etcd
+# O3: Each large run over other files keeps 4 MB in etcd
 
 **State:** open. **Against:** P93.
 
-**How it showed.** Each run over a large input keeps 4 MB in etcd until it is deleted, so one run for each analyst
-outgrows the catalog's disk. An input of 32 GiB or more has about half a million digests, which are 4 MB. (Here the
-input is 512 hard links to one file, of which the workflow reads one small column.) Every submission puts its own copy
-of them into the catalog, also if the files are the very same, and it stays after the run has ended. After about one run
-for each of 120 analysts, an etcd member's folder has passed 1 GB, and no member has even restarted yet, which keeps a
-second copy in `etcd.old`. By arithmetic, and not tried: some 2,000 such runs reach etcd's quota of 8 GiB. Compacting
-then frees nothing, and `baton delete` is refused, as it has to write a tombstone.
+**How it showed.** An input of 32 GiB or more has 4 MB of digests. Every submission put its own copy of them into the catalog, also if
+the files were the very same, and it stayed until the run was deleted. After about one run for each of 120 analysts, an etcd member's
+folder had passed 1 GB. By arithmetic, and not tried: some 2,000 such runs reach etcd's quota of 8 GiB. Compacting then frees nothing, and
+`baton delete` is refused, as it has to write a tombstone.
 
-**Cause.** `SubmissionStore::write` (crates/cluster/src/submissions.rs) stores each encoded submission whole, under a
-digest that includes a random number, with the pinned inputs' digests in it (`MOST_BLOCKS` in
-crates/connectors/src/store/folder/digests.rs). Only `delete` removes it. etcd's log has it once more, until a snapshot.
-The cause comes from reading the code, and may be incomplete.
+**Cause.** Each submission was stored whole, under a digest that includes a random number.
 
-**Fix.** None yet. Two were considered and not built. Removing a run's submission from the catalog when it ends would give up what
-`test_a_finished_run_outlives_the_loss_of_its_replicas_disks_and_then_of_the_catalog` checks, as the catalog's copy is then the last.
-Sharing equal lists of digests between runs needs reference counts in the catalog, and helps only runs that read the same columns of
-the same files.
+**What is fixed.** A submission of over 512 KiB is cut into pieces by its contents, and equal pieces are stored once
+(`cluster/src/pieces.rs`). So a further run over the same files and columns adds only its first and its last piece or two.
 
-**Test.** `tests/known_bugs/catalog/every-run-keeps-megabytes-in-etcd.py`, which is expected to fail:
-`scripts/known-bugs O3`. Default settings. It needs about 2.5 GB of free disk. The control is the folder's size after
-the first run.
+**What is open.** A run over other files, or over other columns of large Parquet files, still adds its list. The catalog must keep that:
+once the run's replicas have lost their disks, it is all that tells whether the inputs are still the ones that were read (P18). It could
+keep one digest for each file, and have the rest made again from the inputs when it is needed. That would make the lists smaller, though not
+bounded, as they still name every file. It has not been built.
+
+**Test.** `tests/faults/test_large_submissions.py`. Its second test shows what is open, and is expected to fail.
+
+**Cost.** A large submission is read and written in some 30 calls where it took 8, and a delete reads the lists of all large submissions
+twice. Not measured. The catalog's keys have changed.

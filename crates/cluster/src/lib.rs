@@ -15,7 +15,7 @@
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `watermarks` | how far readers may see each run |
 //! | `recovery`, `late_records` | bringing a restarted catalog up to date from the witnesses |
-//! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
+//! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
 mod attest;
@@ -30,6 +30,7 @@ mod kept;
 mod late_records;
 mod message;
 pub mod partial_partitions;
+mod pieces;
 mod read_back;
 mod recovery;
 mod registry;

@@ -7,14 +7,12 @@ use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{Digest, copies::DURABLE_COPIES, record::RunRecord};
 use baton_store::Store;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::join, stream};
+use futures::future::join;
 
-use crate::{Fleet, machines, witness::WITNESS_TIMEOUT};
+use crate::{Fleet, machines, pieces, witness::WITNESS_TIMEOUT};
 
-/// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
-const CHUNK_BYTES: usize = 512 << 10;
-/// The embedded catalog holds only so much of unfinished requests.
-const CHUNKS_AT_ONCE: usize = 16;
+/// A value in the catalog is at most 1 MiB, and the list of a large input's files is more. Those go in [`pieces`].
+const MOST_WHOLE_BYTES: usize = 512 << 10;
 
 /// The submissions in the catalog, in their encoded form.
 pub struct SubmissionStore {
@@ -65,15 +63,18 @@ impl SubmissionStore {
 
     /// Its encoded form, if the catalog has all of it.
     pub async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
-        let chunks = self.catalog.list(&prefix(digest)).await?;
-        let bytes = Bytes::from(Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
+        let bytes = match self.catalog.get(&key(digest)).await? {
+            Some(whole) => whole.value,
+            None => pieces::read(&*self.catalog, digest).await?,
+        };
         Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))
     }
 
     /// Puts the spare copy into the catalog, if that has lost the submission.
     pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
         let digest = record.facts.submission;
-        if self.catalog.get(&chunk_key(digest, 0)).await?.is_none()
+        if self.catalog.get(&key(digest)).await?.is_none()
+            && !pieces::has(&*self.catalog, digest).await?
             && let Ok(spare) = self.store.get(&record.run, record.submission_file()).await
         {
             self.write(digest, &spare).await?;
@@ -83,24 +84,18 @@ impl SubmissionStore {
 
     /// Removes it from the catalog. The spare copies go with the run's other files.
     pub async fn remove(&self, digest: Digest) -> Result<(), Unavailable> {
-        for chunk in self.catalog.list(&prefix(digest)).await? {
-            self.catalog.remove(&chunk.key).await?;
-        }
-        Ok(())
+        self.catalog.remove(&key(digest)).await?;
+        pieces::remove(&*self.catalog, digest).await
     }
 
     async fn write(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
-        let write =
-            async |(number, chunk)| self.catalog.swap(&chunk_key(digest, number), None, bytes.slice_ref(chunk)).await;
-        let writes = Vec::from_iter(bytes.chunks(CHUNK_BYTES).enumerate().map(write));
-        stream::iter(writes).buffered(CHUNKS_AT_ONCE).try_collect::<Vec<_>>().await.map(drop)
+        match bytes.len() {
+            ..=MOST_WHOLE_BYTES => self.catalog.swap(&key(digest), None, bytes.clone()).await.map(drop),
+            _ => pieces::write(&*self.catalog, digest, bytes).await,
+        }
     }
 }
 
-fn chunk_key(digest: Digest, number: usize) -> String {
-    format!("{}{number:06}", prefix(digest))
-}
-
-fn prefix(digest: Digest) -> String {
-    format!("submissions/{digest}/")
+fn key(digest: Digest) -> String {
+    format!("submissions/{digest}")
 }
