@@ -12,7 +12,7 @@ For so long the disk counts as stalled. The code above already knew how to do wi
 
 | kind of call | overdue if none of its kind is answered for | or if it has itself waited for |
 | --- | --- | --- |
-| fsync, removal, listing | 5 s | 30 s |
+| fsync, removal, listing, the probe | 5 s | 30 s |
 | read of a file, counted from its last MiB | 5 s | 8 s |
 | spilling, and reading that back | 8 s | 30 s |
 
@@ -22,6 +22,8 @@ that answers after all may only be slow, so its deadline doubles, up to 64 times
 The kinds are judged apart. With one breaker for the whole disk, a slow fsync on a busy host would have spilled rows refused, and
 so end an epoch. With one clock for all, reads from the page cache would hide a stall of the fsyncs. The cache's writes have
 the lowest priority and may starve on a sound machine, so their time decides nothing.
+
+Each worker also has its disk take one byte every second, so that a stall shows while there is nothing to save.
 
 ## Silence is no evidence
 
@@ -39,9 +41,11 @@ if it was to coordinate it hands the run over. An epoch that is under way is not
 worker's own copy is waited for no longer than any other, and columns come from their source. Only a worker that needs
 its spilled rows, or a table that it has promised from its disk, or has no memory left for what it cannot spill, ends the epoch.
 
+A coordinator that has saved nothing for a second looks at its own disk and at one other. If either has stalled, it asks the fleet, and
+pauses the run unless two machines have sound disks (`coordinator/stalled_disks.rs`).
+
 ## What is left
 
-- A stall shows only when the disk is used. A worker whose fsyncs hang, and that has written nothing since, still counts as healthy.
 - A call that never returns keeps its worker left out until that is restarted, even if the folder has been mounted anew.
 - The log is written synchronously, because the audit log must be. A worker whose log blocks falls silent, and is taken for lost.
 - A worker does not start on a disk that answers nothing.

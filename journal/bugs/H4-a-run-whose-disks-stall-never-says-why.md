@@ -9,8 +9,10 @@ with no reason.
 
 **Fix.** Those members answer that their disks do not, and the run pauses with that reason. In a large fleet it does so
 after 7 s, while further members are still being asked. See [the design](../stalled-disks.md).
+A run that has nothing to save yet says so too, as each worker probes its disk.
 
 **Test.** `tests/faults/test_stalled_disks.py::test_a_run_that_cannot_save_for_stalled_disks_says_so`; the story
 `stalled_disks`, which allows 10 s on up to 40 machines.
 
-**Cost.** A run whose disks all become very slow may show that pause for a while, until their deadlines have grown.
+**Cost.** One small fsync a second on each worker, and one health check a second for each run that is saving nothing.
+A run whose disks all become very slow may show that pause for a while, until their deadlines have grown.

@@ -5,6 +5,8 @@ import re
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import baton, claims_data, wait_for
 from harness.feed import FedRun
 
@@ -85,13 +87,14 @@ def test_the_next_epoch_and_readers_do_without_a_stalled_disk(cache, tmp_path):
         fleet.wait_for_status(run, "the worker to be taken back", lambda status: stalled.name in status["workers"])
 
 
-def test_a_run_that_cannot_save_for_stalled_disks_says_so(cache, tmp_path):
+@pytest.mark.parametrize("fed", [2, 3], ids=["it waits for its stream", "it has a version to save"])
+def test_a_run_that_cannot_save_for_stalled_disks_says_so(fed, cache, tmp_path):
     with Fleet(tmp_path, 3, members=1, **stallable_disks(cache)) as fleet:
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
         for worker in fleet.workers[1:]:
             worker.stall_disk()
-        run.feed(3)
+        run.feed(fed)
         assert "its disk does not answer" in fleet.wait_for_phase(run.id, "paused")["reason"]
         assert fleet.status(run.id)["saved_version"] == 2
         for worker in fleet.workers[1:]:

@@ -22,7 +22,7 @@ use crate::{
     replay::{Replay, checkpoint_of},
     saver::Saver,
     scale_out::{self, PreparationTime},
-    sharding, stragglers, unreadable,
+    sharding, stalled_disks, stragglers, unreadable,
     worker_group::{Blocklist, Gathered, Shortage},
 };
 
@@ -82,6 +82,7 @@ pub(crate) async fn run(
         Err(outcome) = coordinating.work(gathered, blocklist, preparation) => outcome,
         (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
         Err(retryable_failure) = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
+        never = stalled_disks::watch(lease, &coordinating.loop_end, worker_group) => match never {},
         Err(outcome) = coordinating.renew() => outcome,
         outcome = coordinating.yield_reservation() => outcome,
     };

@@ -36,6 +36,7 @@ mod saver;
 mod scale_out;
 mod sharding;
 mod splits;
+mod stalled_disks;
 mod stragglers;
 mod streams;
 mod takeover;

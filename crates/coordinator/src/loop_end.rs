@@ -49,6 +49,8 @@ pub(crate) struct LoopEnd {
     /// Why nothing can be saved, if that is so: for each worker that cannot store its files, and for the saver.
     obstacles: Mutex<BTreeMap<Option<Rank>, String>>,
     pub(crate) shortage: Mutex<Option<Shortage>>,
+    /// Why nothing could be saved, if too many disks have stalled.
+    pub(crate) stalled_disks: Mutex<Option<String>>,
     /// The batch of a stream that the next version waits for.
     awaited: Mutex<Option<String>>,
 }
@@ -69,6 +71,7 @@ impl LoopEnd {
             retryable_failure,
             obstacles,
             shortage: Mutex::default(),
+            stalled_disks: Mutex::default(),
             awaited,
         }
     }
@@ -192,6 +195,7 @@ impl LoopEnd {
             Some(Shortage::OneMachine(reason)) => (None, Some(reason)),
             None => (None, None),
         };
+        let one_machine = one_machine.or(self.stalled_disks.lock().clone());
         match self.obstacles.lock().values().next().cloned().or(one_machine) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {

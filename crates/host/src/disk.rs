@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -124,6 +125,14 @@ impl Disk for Folder {
             file.sync_all()
         };
         self.at(path, |files, path| files.stage(fill, |temporary| files.move_in_durably(temporary, path))).await
+    }
+
+    async fn probe(&self) {
+        let write = |files: &Files, _: &Path| {
+            let lock = files.lock.lock().try_clone()?;
+            lock.write_all_at(&[0], 0).and_then(|()| lock.sync_data())
+        };
+        let _ = self.at("", write).await;
     }
 
     async fn space(&self) -> Option<Space> {

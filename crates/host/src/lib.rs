@@ -221,6 +221,8 @@ pub trait Disk: Send + Sync {
     /// once they are fsynced, so no one, and no later process, can read back bytes that the disk has failed to take.
     /// After [`stalled`] it may be either.
     async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()>;
+    /// Has the device take a byte, only to see whether it answers.
+    async fn probe(&self) {}
     /// How large and how full the file system is, if it tells.
     async fn space(&self) -> Option<Space> {
         None

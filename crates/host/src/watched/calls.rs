@@ -24,16 +24,18 @@ pub(super) enum Kind {
     Look,
     Spill,
     ReadSpilled,
+    Probe,
 }
 
 impl Kind {
-    const ALL: [Self; 6] = [Self::Sync, Self::Change, Self::Read, Self::Look, Self::Spill, Self::ReadSpilled];
+    const ALL: [Self; 7] =
+        [Self::Sync, Self::Change, Self::Read, Self::Look, Self::Spill, Self::ReadSpilled, Self::Probe];
 
     /// In ticks: how long a call may wait while no other of its kind is answered, and how long while others are.
     fn deadlines(self) -> (u32, u32) {
         match self {
             // A run must say within 10 s that it cannot save.
-            Self::Sync | Self::Change | Self::Look => (10, 60),
+            Self::Sync | Self::Change | Self::Look | Self::Probe => (10, 60),
             // A read shows its own progress, and the answers to others may only come from the system's cache.
             Self::Read => (10, 16),
             // Giving these up may cost an epoch.

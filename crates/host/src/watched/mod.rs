@@ -9,16 +9,20 @@ mod calls;
 use std::{
     io::{self, ErrorKind},
     sync::{Arc, Weak, mpsc},
+    time::Duration,
 };
 
 use async_trait::async_trait;
 use baton_sandbox::Payer;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::calls::{Admission, Call, Calls, Kind, TICK};
 use crate::{Disk, Runtime, Shared, Space, Spilled};
+
+const PROBE_GAP: Duration = Duration::from_secs(1);
 
 /// The error of a call that was given up or refused.
 pub fn stalled() -> io::Error {
@@ -35,6 +39,7 @@ pub fn watched(disk: Arc<dyn Disk>, runtime: Arc<dyn Runtime>) -> Arc<dyn Disk> 
     let (calls, dropped) = Default::default();
     let watch = Arc::new(Watch { disk, runtime, calls, ticked_at: Mutex::new(Instant::now()), dropped });
     watch.runtime.spawn(Box::pin(keep_time(Arc::downgrade(&watch))));
+    watch.runtime.spawn(Box::pin(keep_probing(Arc::downgrade(&watch))));
     Arc::new(Watched(watch))
 }
 
@@ -52,6 +57,15 @@ struct Watch {
 async fn keep_time(watch: Weak<Watch>) {
     while watch.upgrade().map(|watch| watch.tick()).is_some() {
         sleep(TICK).await;
+    }
+}
+
+/// Otherwise a stall would show only once something had to be saved.
+async fn keep_probing(watch: Weak<Watch>) {
+    loop {
+        sleep(PROBE_GAP).await;
+        let Some(watch) = watch.upgrade() else { return };
+        let _ = watch.call((Kind::Probe, ".probe", 0), async |disk, _| disk.probe().map(Ok).await).await;
     }
 }
 

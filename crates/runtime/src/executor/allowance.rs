@@ -156,12 +156,7 @@ impl Executor {
             return Ok(());
         }
         let (limit, name) = (limit >> 20, &self.fleet.me.name);
-        let disk = match (is_exhausted, self.host.disk.is_stalled()) {
-            (true, true) => ", whose disk does not answer",
-            (true, false) => ", whose disk can take no more",
-            (false, _) => "",
-        };
-        Err(EvalError::NoRoom(format!("its tables take over {limit} MiB on {name}{disk}")))
+        Err(EvalError::NoRoom(format!("its tables take over {limit} MiB on {name}")))
     }
 }
 

@@ -298,7 +298,9 @@ impl Executor {
         let is_fetching = || version == BEFORE_LOOP && self.plan.stages.iter().any(|stage| !stage.fetches().is_empty());
         match &fault {
             Fault::RetryableFailure(RetryableFailure::NoRoom(cause)) if self.memory.is_disk_full() => {
-                fault = Fault::RetryableFailure(RetryableFailure::CannotSpill(cause.clone()));
+                let trouble = if self.host.disk.is_stalled() { "does not answer" } else { "can take no more" };
+                let cause = format!("{cause}; that is a worker whose disk {trouble}");
+                fault = Fault::RetryableFailure(RetryableFailure::CannotSpill(cause));
             }
             Fault::RetryableFailure(RetryableFailure::DamagedSpill) => self.memory.cache.clear(),
             Fault::RetryableFailure(RetryableFailure::DamagedCache) => self.memory.cache.files.forget_tables(),

@@ -60,7 +60,9 @@ pub async fn all_but_one(cluster: Arc<Cluster>, seed: u64) {
     let mut stalled = cluster.nodes();
     let sound = stalled.remove(chance.below(stalled.len()));
     set(&cluster, &stalled, DriveHealth::Stalled);
-    stream.deliver(SAVED + 1).expect("/tmp can be written");
+    // It may have nothing to save.
+    let last = SAVED + chance.within(0..=1);
+    (SAVED + 1..=last).for_each(|day| stream.deliver(day).expect("/tmp can be written"));
     sleep(TIME_TO_NOTICE).await;
     let status = run.status_at(sound).await;
     let blames_a_disk = |reason: &str| reason.contains("disk does not answer");
@@ -68,7 +70,7 @@ pub async fn all_but_one(cluster: Arc<Cluster>, seed: u64) {
         return world.violate(pauses::RULE, format!("with one disk that answers, the status is {status:?}"));
     }
     set(&cluster, &stalled, DriveHealth::Sound);
-    finish_stream(&cluster, &stream, &run, SAVED + 2).await;
+    finish_stream(&cluster, &stream, &run, last + 1).await;
     world.count("runs that blamed stalled disks");
 }
 

@@ -239,6 +239,10 @@ impl Disk for Process {
         self.on_drive(path, sync).await
     }
 
+    async fn probe(&self) {
+        let _ = self.on_drive("", |_, _| Ok(())).await;
+    }
+
     async fn read(&self, path: &str) -> io::Result<Bytes> {
         let node = self.id.node;
         let read = move |world: &World, path: &str| {
