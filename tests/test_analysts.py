@@ -134,12 +134,16 @@ def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what, k
         office = Office(cluster, tmp_path, data)
         office.submit("bad", "bob", bad, data="synthetic:claims=2000000")
         office.submit("good", "ann", iterations=50)
-        assert "too little room" in cluster.wait_for_phase("bad", "paused")["reason"]
+        paused = cluster.wait_for_phase("bad", "paused")
+        assert "too little room" in paused["reason"]
         office.check("good")
         assert cluster.status("good")["epoch"] == 1
         assert max(map(peak_bytes, cluster.nodes("worker"))) < 800 << 20
         cluster.command("resume", "bad")
-        cluster.wait_for_status("bad", "a second try", lambda status: status["epoch"] == 2 and status["reason"])
+        again = cluster.wait_for_status(
+            "bad", "a second try", lambda status: status["epoch"] > paused["epoch"] and status["phase"] == "paused"
+        )
+        assert "too little room" in again["reason"]
 
 
 def test_a_step_that_would_take_days_holds_up_no_one_and_can_be_cancelled(tmp_path, data):

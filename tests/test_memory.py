@@ -93,7 +93,8 @@ def test_values_that_are_too_large_together_pause_their_run(tmp_path, what):
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
         run = cluster.submit(one_step(tmp_path, PAUSING[what]), "synthetic:claims=1000000")
         status = cluster.wait_for_phase(run, "paused")
-        assert "too little room" in status["reason"] and status["epoch"] == 1
+        logs = "".join(log.read_text() for log in (cluster.folder / "logs").iterdir())
+        assert "too little room" in status["reason"] and status["epoch"] == 1 + logs.count("with a plainer plan")
         assert max(sizes_mib(cluster, "VmHWM")) < 800
 
 

@@ -1,6 +1,6 @@
 # C4: Memory is not counted for the groups of settled rows
 
-**State:** open. **Against:** P7, P75, P77.
+**State:** fixed. **Against:** P7, P75, P77.
 
 **How it showed.** The groups of settled rows take memory that nothing counts or limits, and kill the workers of a run
 that fits. Two workers have 512 MiB each. The workflow computes sixty statistics for each of 450,000 policies, over the
@@ -12,10 +12,15 @@ at that size.
 `PartialGroups`, and keep all groups in `Remainder::groups`. `Pass::crowded` limits their number, to one for eight rows,
 and nothing limits their bytes: `room` covers only the copies of rows in doubt. `make_pass` in
 crates/runtime/src/executor/skipping.rs gives a pass no `Claim` and no supervisor, as a lane has. A pass also lacks the
-check `is_too_wide` that `Aggregate::add` makes of its arguments. The cause comes from reading the code, and may be
-incomplete.
+check `is_too_wide` that `Aggregate::add` makes of its arguments.
 
-**Fix.** None yet.
+**Fix.** All that skipping allocates in an epoch on a worker is charged to one account
+(crates/runtime/src/executor/skipping.rs): boxes, samples, proofs, copies and settled groups. It may have a quarter of
+the budget, and is the first to be stopped if the worker passes its own. The pass then ends at its next check, which
+comes with each aggregate call, and the epoch runs all rows from then on. The run loses no epoch. The test's peak is 353
+MiB, and 285 without skipping.
 
-**Test.** `tests/known_bugs/skipping/settled-groups-kill-the-workers.py`, which is expected to fail: `scripts/known-bugs
-C4`. Only `--memory` is not the default. A larger budget takes more claims.
+**Test.** `tests/hostile/cases/optimizing/settled_groups_too_large_to_keep.yaml`
+
+**Cost.** A run whose skipping would take over a quarter of a worker skips nothing there for the rest of the epoch, in
+any of its stages. The time is not measured.

@@ -1,6 +1,6 @@
 # C5: Memory is not counted for a proof over many steps
 
-**State:** open. **Against:** P7, P75, P77.
+**State:** fixed. **Against:** P7, P75, P77.
 
 **How it showed.** The proof over one batch holds the results of all steps at once, for rows that a filter has dropped,
 and kills a worker. Two workers have 512 MiB each. A cutoff keeps one claim in 150, and those go through a model of 16
@@ -12,10 +12,11 @@ that size.
 `Action::Project` is evaluated for the whole batch, at both ends, and its result is held while its readers are visited.
 `Proof::bytes`, which `MOST_BYTES_PER_ROW` limits, counts only the arguments of aggregates. The budget in
 crates/columns/src/eval/budget.rs starts afresh with each step, and a pass has no `Claim` (`make_pass` in
-crates/runtime/src/executor/skipping.rs). The cause comes from reading the code, and may be incomplete.
+crates/runtime/src/executor/skipping.rs).
 
-**Fix.** None yet.
+**Fix.** A proof is charged to the account of [C4](C4-settled-groups-kill-the-workers.md), and checks it at each
+operator and each step of an expression. The test's peak is 414 MiB, and 237 without skipping.
 
-**Test.** `tests/known_bugs/skipping/a-proof-over-many-steps-kills-a-worker.py`, which is expected to fail:
-`scripts/known-bugs C5`. Only `--memory` is not the default. Each lane of a pass takes as much, so a worker with more
-threads is no safer; a larger budget for each thread takes a larger model.
+**Test.** `tests/hostile/cases/optimizing/proof_over_many_steps.yaml`
+
+**Cost.** See [C4](C4-settled-groups-kill-the-workers.md).

@@ -1,6 +1,6 @@
 # C7: Memory is not counted for columns from the cache on disk
 
-**State:** open. **Against:** P75.
+**State:** fixed. **Against:** P75.
 
 **How it showed.** A query that stays within the memory budget on a fresh cluster takes several times the budget once
 its columns are on disk. A file has 4 million claims and 48 columns of rates that seldom change, so it is small and is
@@ -12,9 +12,14 @@ there.
 **Cause.** crates/runtime/src/executor/scan.rs. `open` reads the whole cache file of every column of the split, and
 `Scan::begin` decodes all of them, before the first batch. None of that is counted or claimed. One file is limited to a
 twelfth of the memory (memory/cache/files.rs), but a split may have any number of columns, and the disk cache may hold
-four times the memory. The cause comes from reading the code, and may be incomplete.
+four times the memory.
 
-**Fix.** None yet.
+**Fix.** A column's file is read only if it fits in memory that nothing else needs, and is counted until its scan ends
+(`Memory::read_column`). Otherwise the column comes from the source. Its batches are decoded one by one, as their rows
+are due. If a run lacks room all the same, it goes on without cached columns, as in
+[H31](H31-hoisted-join-pauses-a-small-run.md). The peak of the case above is now 394 MiB, where it was 1,641, and is 351
+on a fresh cluster.
 
-**Test.** `tests/known_bugs/caches/columns-from-the-disk-cache-pass-the-budget.py`, which is expected to fail:
-`scripts/known-bugs C7`. The settings are the defaults.
+**Test.** `tests/hostile/test_used_cache.py::test_many_columns_on_disk_are_not_all_read_at_once`
+
+**Cost.** A worker whose memory is full reads columns from the source although they are on its disk. Not measured.

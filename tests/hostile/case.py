@@ -29,6 +29,7 @@ class HostileCase:
     delivery: str | None = None
     resume_and_cancel: bool = False
     most_mib: int | None = None
+    falls_back: bool | None = None
 
     def write(self, folder, claims):
         """Returns the paths of the workflow and of its data root, which is `claims` unless the case has its own."""

@@ -55,6 +55,8 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
         cluster.command("results", beside, "--follow", "--out", tmp_path / "beside")
         oracle.compare(innocent[2], tmp_path / "beside")
 
+        if case.falls_back is not None:
+            assert ("; the run goes on with" in cluster.command("explain", "bad").stdout) == case.falls_back
         if case.expect:
             cluster.command("results", "bad", "--out", tmp_path / "got")
             tables = oracle.read_output(tmp_path / "got")

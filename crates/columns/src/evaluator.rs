@@ -39,7 +39,8 @@ impl Evaluator {
         })
     }
 
-    /// One column for each expression. One that only names a column gives that column, unread.
+    /// One column for each expression. One that only names a column gives that column, unread. All results must fit in
+    /// memory at once, so a caller that can take them a few at a time uses [`Self::each_piece`].
     pub fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
         match self.at_once(batch, iteration) {
             Err(EvalError::NoRoom(_)) if batch.rows() > 1 => self.evaluate_in_pieces(batch, iteration),
@@ -52,26 +53,27 @@ impl Evaluator {
         Supervisor::without_yielding(|| self.evaluate(batch, iteration))
     }
 
-    /// For rows whose values on the way are too large to have all at once. The results must not be.
+    /// For rows whose values on the way are too large to have all at once. The results are there twice while they are
+    /// joined, so they may have half of the thread's memory.
     #[cold]
     fn evaluate_in_pieces(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
-        let most_bytes = 2 * most_bytes(batch.rows()).max(batch.bytes());
+        let most_bytes = (2 * most_bytes(batch.rows()).max(batch.bytes())).max(Supervisor::memory_bytes() / 2);
         let (mut pieces, mut bytes) = (Vec::new(), 0);
-        self.each_piece(batch, iteration, |piece| {
+        self.each_piece(batch, iteration, |_, piece| {
             bytes += piece.bytes();
             pieces.push(piece);
-            let cause = || format!("its expressions give over {} MiB for one batch of rows", most_bytes >> 20);
+            let cause = || format!("its expressions give over {} MiB for rows that it needs at once", most_bytes >> 20);
             if bytes <= most_bytes { Ok(()) } else { Err(EvalError::NoRoom(cause())) }
         })?;
         Ok(Batch::concat(&pieces).columns().to_vec())
     }
 
-    /// Gives the results to `take`: all at once, or else in order for as many rows at a time as there is room for.
+    /// Gives rows and their results to `take`: all at once, or else in order, as many at a time as there is room for.
     pub fn each_piece(
         &self,
         batch: &Batch,
         iteration: &Iteration,
-        mut take: impl FnMut(Batch) -> Result<(), EvalError>,
+        mut take: impl FnMut(Batch, Batch) -> Result<(), EvalError>,
     ) -> Result<(), EvalError> {
         let (mut done, mut step) = (0, batch.rows());
         while done < batch.rows() {
@@ -79,8 +81,9 @@ impl Evaluator {
             match self.at_once(&rows, iteration) {
                 Err(EvalError::NoRoom(_)) if rows.rows() > 1 => step = rows.rows() / 2,
                 columns => {
-                    take(Batch::new(columns?, rows.rows()))?;
+                    let results = Batch::new(columns?, rows.rows());
                     done += rows.rows();
+                    take(rows, results)?;
                 }
             }
         }

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 use crate::{
     CoordinatorService,
     epoch::{self, Outcome},
-    failures, full_disks,
+    failures, fallback, full_disks,
     lease::Lease,
     offer, probation, replay,
     scale_out::PreparationTime,
@@ -207,6 +207,7 @@ pub(crate) async fn coordinate(
             }
             cause => cause,
         };
+        let cause = fallback::try_plainer_plan(&lease, &submission, worker_group, cause).await;
         if let RetryableFailure::NoRoom(cause) = &cause
             && !record.is_stopped()
             && lease.record().replans.revision().is_none()

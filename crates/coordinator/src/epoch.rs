@@ -115,13 +115,7 @@ impl Coordinating<'_> {
             return Err(Outcome::Done);
         }
 
-        let mut sizing = sharding::sizing(service, &record.layout, self.worker_group);
-        sizing.all_rule_columns = record.all_rule_columns;
-        sizing.all_tie_breakers = record.all_tie_breakers;
-        sizing.tracks_errors = self.loop_end.tracks_errors;
-        if record.must_not_fetch {
-            sizing.disabled_rules = service.tuning.disabled_rules.and_fetching().into();
-        }
+        let sizing = sharding::sizing_of_run(service, &record, record.replans.fallback(), self.worker_group);
         let start = Start {
             run: record.run.clone(),
             crash_scope: self.crash_scope.clone(),
@@ -135,6 +129,7 @@ impl Coordinating<'_> {
             revision: replan::revision(&record),
             is_tight: sharding::overflow(service, self.submission, self.worker_group) > 0,
             may_be_slow: record.may_be_slow,
+            is_frugal: record.replans.fallback().is_some(),
             capacities: record.layout.capacities(&record.workers),
             parts_each: sharding::parts_each(service, self.submission, self.worker_group),
             owners: record.layout.owners(&record.workers),

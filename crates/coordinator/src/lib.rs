@@ -20,6 +20,7 @@ mod coordinate;
 mod durability;
 mod epoch;
 mod failures;
+mod fallback;
 mod forecast;
 mod full_disks;
 mod lease;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use baton_optimizer::DisabledRules;
 use baton_plan::Sizing;
-use baton_protocol::{copies::Member, layout::Layout};
+use baton_protocol::{copies::Member, layout::Layout, record::RunRecord, replans::Fallback};
 use baton_submission::Submission;
 
 use crate::{CoordinatorService, worker_group::names};
@@ -48,6 +49,30 @@ pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group
         table_bytes: service.fleet.me.table_bytes,
         strategy: service.tuning.strategy,
         disabled_rules: service.tuning.disabled_rules.into(),
+    }
+}
+
+/// The same, after what the run's epochs have found out, and with this `fallback`.
+pub(crate) fn sizing_of_run(
+    service: &CoordinatorService,
+    record: &RunRecord,
+    fallback: Option<Fallback>,
+    worker_group: &[Member],
+) -> Sizing {
+    let disabled = service.tuning.disabled_rules;
+    let disabled = if record.must_not_fetch { disabled.and_fetching() } else { disabled };
+    let disabled = match fallback {
+        None => disabled,
+        Some(Fallback::Frugal) => disabled.and_spending(),
+        Some(Fallback::AsWritten) => disabled.and_spending().and_venturing(),
+        Some(Fallback::NoRules) => DisabledRules::all(),
+    };
+    Sizing {
+        all_rule_columns: record.all_rule_columns,
+        all_tie_breakers: record.all_tie_breakers,
+        tracks_errors: record.tracks_errors || service.tuning.always_tracks_errors,
+        disabled_rules: disabled.into(),
+        ..sizing(service, &record.layout, worker_group)
     }
 }
 

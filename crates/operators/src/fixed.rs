@@ -3,6 +3,7 @@
 use arrow::array::Array;
 use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, Lineage, Values};
 use baton_plan::{Expr, columns_of};
+use baton_sandbox::Supervisor;
 
 use crate::Result;
 
@@ -45,7 +46,8 @@ impl Computed {
     /// The values of all the fixed rows. `None` if one fails: a filter may have dropped that row, and then it is no
     /// error.
     pub fn of_bases(&self, lineage: &Lineage, iteration: &Iteration) -> Option<Vec<Column>> {
-        self.evaluate(&Batch::new(lineage.bases().to_vec(), lineage.base_rows()), iteration).ok()
+        let bases = Batch::new(lineage.bases().to_vec(), lineage.base_rows());
+        Supervisor::speculate(|| self.evaluate(&bases, iteration)).ok()
     }
 }
 

@@ -19,7 +19,7 @@ impl Operation for Project {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        self.0.each_piece(&batch, next.iteration, |piece| next.emit(piece))
+        self.0.each_piece(&batch, next.iteration, |_, piece| next.emit(piece))
     }
 
     fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {

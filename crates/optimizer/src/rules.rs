@@ -29,6 +29,8 @@ pub(crate) enum When {
 enum Apply {
     /// It goes by the graph alone, so it does the same in every plan of a run.
     Graph(fn(Graph) -> Graph),
+    /// Likewise, but it is told whether to be cautious: see [`DisabledRules::and_venturing`].
+    Moves(fn(Graph, bool) -> Graph),
     /// It goes by sizes, so each replan decides anew. These rules run last, when each node has its scope.
     Sized(fn(Facts, Sizing) -> Facts),
     /// It leaves the graph alone, and gives the layout one more choice.
@@ -71,7 +73,7 @@ pub(crate) const RULES: &[Rule] = {
         // Before push-down, which can then take filters to both sides of these joins.
         rule("simplify-outer-joins", Enabled, Graph(outer_joins::simplify_outer_joins)),
         // Before hoisting, so that an expression is computed ahead of the loop only for the rows that are left.
-        rule("push-down", Enabled, Graph(pushdown::push_down)),
+        rule("push-down", Enabled, Moves(pushdown::push_down_with)),
         // After push-down, which has brought each reader's filters to the shared node.
         rule("filter-shared-steps", Enabled, Graph(shared_filters::filter_shared_steps)),
         // After push-down, which has brought the filters below the joins, where this looks for them.
@@ -79,7 +81,7 @@ pub(crate) const RULES: &[Rule] = {
         // After the rules that filter tables, as it gives some a second reader. Before ordering, which it clears the way for.
         rule("free-comma-joins", Enabled, Graph(comma_joins::free_comma_joins)),
         // After the rules that filter its tables, whose sizes it goes by.
-        rule("order-joins", Enabled, Graph(join_order::order_joins)),
+        rule("order-joins", Enabled, Moves(join_order::order_joins)),
         // After ordering, which has put the joins that drop the most rows first.
         rule("distribute-joins-over-unions", Enabled, Graph(union_joins::distribute_joins_over_unions)),
         // After ordering, as it gives nodes a second reader, and so would fix the order that was written.
@@ -151,6 +153,7 @@ impl Rewritten {
         let rules = active(graph, sizing);
         let graph = in_turns(&rules).fold(drop_unread(graph.clone()), |graph, rule| match rule {
             Apply::Graph(apply) => apply(graph),
+            Apply::Moves(apply) => apply(graph, DisabledRules(sizing.disabled_rules).is_cautious()),
             Apply::Sized(_) | Apply::Layout | Apply::Stages(_) => graph,
         });
         Self { facts: Facts::of(scopes::assign_scopes(graph)), sizing, rules }
@@ -159,7 +162,7 @@ impl Rewritten {
     /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
     pub fn shaped_by(&self, counts: &Counts) -> Facts {
         in_turns(&self.rules).fold(self.facts.clone(), |facts, rule| match rule {
-            Apply::Graph(_) | Apply::Layout | Apply::Stages(_) => facts,
+            Apply::Graph(_) | Apply::Moves(_) | Apply::Layout | Apply::Stages(_) => facts,
             Apply::Sized(apply) => apply(facts.counted(counts), self.sizing),
         })
     }

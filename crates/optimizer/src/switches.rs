@@ -16,7 +16,22 @@ pub struct DisabledRules(pub(crate) u64);
 
 /// The other bits are for the positions in [`RULES`].
 const RANDOM: DisabledRules = DisabledRules(1 << 63);
-const _: () = assert!(RULES.len() < 63);
+/// The rules that move work make only the moves without which a workflow may never end.
+const CAUTIOUS: u64 = 1 << 62;
+const _: () = assert!(RULES.len() < 62);
+
+/// These spend memory to save time.
+const SPENDING: [&str; 2] = ["skip-settled-rows", "reuse-fixed-keys"];
+/// These may do work for rows that never get to it as the workflow is written.
+const VENTURING: [&str; 7] = [
+    "join-partition-totals",
+    "filter-shared-steps",
+    "infer-filters",
+    "distribute-joins-over-unions",
+    "reduce-by-semi-joins",
+    "hoist-fixed-parts",
+    "search-text-early",
+];
 
 /// The names of the rules that can be switched off, in the order in which they run.
 pub fn optional_rules() -> impl Iterator<Item = &'static str> {
@@ -30,13 +45,36 @@ fn switches() -> impl Iterator<Item = (usize, &'static str)> {
 }
 
 impl DisabledRules {
+    /// Every rule that has a switch.
+    pub fn all() -> Self {
+        Self(switches().map(|(position, _)| 1 << position).sum())
+    }
+
     pub(crate) fn contains(self, position: usize) -> bool {
         self.0 & 1 << position != 0
     }
 
     /// These, and also the rule that lets a join fetch by key.
     pub fn and_fetching(self) -> Self {
-        Self(self.0 | 1 << position_of(FETCH_BY_KEY))
+        self.and(&[FETCH_BY_KEY])
+    }
+
+    /// These, and also the rules that spend memory to save time.
+    pub fn and_spending(self) -> Self {
+        self.and(&SPENDING)
+    }
+
+    /// These, and also the moves that may make more work of a workflow than it is as written.
+    pub fn and_venturing(self) -> Self {
+        Self(self.and(&VENTURING).0 | CAUTIOUS)
+    }
+
+    fn and(self, names: &[&str]) -> Self {
+        Self(names.iter().fold(self.0, |bits, name| bits | 1 << position_of(name)))
+    }
+
+    pub(crate) fn is_cautious(self) -> bool {
+        self.0 & CAUTIOUS != 0
     }
 
     /// Makes the draw, if it is `random`. All workers come to the same one.
@@ -46,7 +84,7 @@ impl DisabledRules {
         }
         let mut hasher = Xxh3::new();
         (0..graph.nodes.len()).for_each(|node| (graph.width(node), &graph.nodes[node].origin).hash(&mut hasher));
-        Self((self.0 | hasher.digest()) & !RANDOM.0)
+        Self((self.0 | hasher.digest() & !CAUTIOUS) & !RANDOM.0)
     }
 }
 
@@ -63,7 +101,7 @@ impl FromStr for DisabledRules {
         };
         match text {
             "" | "none" => Ok(Self(0)),
-            "all" => Ok(Self(switches().map(|(position, _)| 1 << position).sum())),
+            "all" => Ok(Self::all()),
             "random" => Ok(RANDOM),
             names => names.split(',').try_fold(0, |bits, name| Ok(bits | bit(name)?)).map(Self),
         }

@@ -47,7 +47,7 @@ mod tests {
         quota::{Resource, Usage},
         real_places::RealPlaces,
         record::{Coordinator, Facts, RunRecord, Saved},
-        replans::Replans,
+        replans::{Fallback, Lack, Replans},
         retry_status::RetryStatus,
         text::Text,
         view::Phase,
@@ -75,6 +75,9 @@ mod tests {
                 replans.add(MOST - number, MOST, &long(MAX_ENTRY_BYTES), &Bytes::from(vec![255; MAX_REVISION_BYTES]));
             }
         }
+        let revision = replans.revision().cloned().unwrap();
+        replans.fall_back(Fallback::AsWritten, MOST, MOST, Lack::Halted(full()));
+        replans.add(MOST, MOST, &long(MAX_ENTRY_BYTES), &revision);
         retry_status.full_disks = [retry_status.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
         let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
         let record = RunRecord {

@@ -17,6 +17,39 @@ pub struct Replans {
     revision: Option<Bytes>,
     /// A later plan has run out of memory, so the run keeps to its first.
     has_given_up: bool,
+    /// Set while the run does without some optimizations.
+    #[serde(default)]
+    fallen: Option<Fallen>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Fallen {
+    to: Fallback,
+    /// The epoch that ended last for a lack, and the version that was saved by then.
+    epoch: Epoch,
+    after: Version,
+    /// See [`Replans::lack_after`].
+    lack: Lack,
+}
+
+/// Why a plan could not go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lack {
+    /// Of memory or disk.
+    Room(Reason),
+    /// Its work has taken too long, or has crashed.
+    Halted(Reason),
+}
+
+/// What a run does without, as it has lacked room or time with it. Each leaves out all that the one before does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fallback {
+    /// No memory is spent to save time: not on settled rows, on fixed keys, or on cached columns.
+    Frugal,
+    /// No join, filter or expression is moved to where it may meet more rows.
+    AsWritten,
+    /// Every rule that has a switch is off.
+    NoRules,
 }
 
 /// One change of plan.
@@ -38,9 +71,38 @@ pub fn stretch_of(version: Version, first: Version) -> u32 {
 }
 
 impl Replans {
-    /// All of them, the oldest first.
+    /// Those that came of counted rows, the oldest first.
     pub fn changes(&self) -> &[Replan] {
         &self.changes
+    }
+
+    /// The same, and then the one that led to the present [`Fallback`].
+    pub fn history(&self) -> Vec<Replan> {
+        self.changes.iter().cloned().chain(self.fallen.iter().map(Fallen::change)).collect()
+    }
+
+    /// What the run does without, if anything.
+    pub fn fallback(&self) -> Option<Fallback> {
+        self.fallen.as_ref().map(|fallen| fallen.to)
+    }
+
+    /// What the run lacks, if its present plan has had this `latest` lack. That is what the first plan lacked, as a plainer
+    /// one may fail at a step that is not to blame. But a halt goes first: resuming it lifts the limit on time.
+    pub fn lack_after(&self, latest: Lack) -> Lack {
+        match (self.fallen.as_ref().map(|fallen| &fallen.lack), &latest) {
+            (None, _) | (Some(Lack::Room(_)), Lack::Halted(_)) => latest,
+            (Some(earlier), _) => earlier.clone(),
+        }
+    }
+
+    /// An epoch has ended for a `lack`, and the next is to have a plainer plan.
+    pub fn fall_back(&mut self, to: Fallback, epoch: Epoch, after: Version, lack: Lack) {
+        (self.revision, self.fallen) = (None, Some(Fallen { to, epoch, after, lack: self.lack_after(lack) }));
+    }
+
+    /// The plainest plan has not helped, so the optimizations were not to blame.
+    pub fn end_fallback(&mut self) {
+        self.fallen = None;
     }
 
     /// What the planner is to be given.
@@ -50,7 +112,7 @@ impl Replans {
 
     /// Whether there may be another.
     pub fn has_room(&self) -> bool {
-        !self.has_given_up && self.changes.len() < MOST_REPLANS
+        !self.has_given_up && self.fallen.is_none() && self.changes.len() < MOST_REPLANS
     }
 
     /// An epoch ends for a better plan. It can do so only once, so a write that is made twice does no harm.
@@ -78,9 +140,36 @@ impl Replans {
     }
 }
 
+impl Fallen {
+    fn change(&self) -> Replan {
+        let how = match self.to {
+            Fallback::Frugal => "without the optimizations that take memory",
+            Fallback::AsWritten => "with its joins and filters where they were written",
+            Fallback::NoRules => "without the optimizer's rules",
+        };
+        let (Lack::Room(cause) | Lack::Halted(cause)) = &self.lack;
+        Replan { epoch: self.epoch, after: self.after, reason: format!("{cause}; the run goes on {how}").into() }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_that_no_plan_suits_is_paused_for_its_first_halt_or_else_its_first_lack() {
+        let (room, halted) = (|cause: &str| Lack::Room(cause.into()), |cause: &str| Lack::Halted(cause.into()));
+        let mut replans = Replans::default();
+        replans.fall_back(Fallback::Frugal, 1, 0, room("first"));
+        assert_eq!(replans.lack_after(room("second")), room("first"));
+        replans.fall_back(Fallback::AsWritten, 2, 0, halted("second"));
+        assert_eq!(
+            [room("third"), halted("third")].map(|it| replans.lack_after(it)),
+            [(); 2].map(|()| halted("second"))
+        );
+        replans.end_fallback();
+        assert_eq!(replans, Replans::default());
+    }
 
     #[test]
     fn a_run_changes_its_plan_only_so_often() {

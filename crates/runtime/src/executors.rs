@@ -40,7 +40,8 @@ pub struct Executors {
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) store: Store,
     pub(crate) inputs: Arc<Inputs>,
-    pub(crate) plans: Arc<Plans>,
+    /// What this worker has lately made of workflows.
+    pub plans: Arc<Plans>,
     pub(crate) meters: Meters,
     pub(crate) isolation: Isolation,
     pub(crate) running: Mutex<BTreeMap<Fence, Arc<Executor>>>,

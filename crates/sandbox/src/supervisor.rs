@@ -14,8 +14,11 @@ use parking_lot::Mutex;
 
 /// How long work goes on in the process before it offers its thread to other work.
 const TIME_SLICE: Duration = Duration::from_millis(50);
+/// The size of the token bucket for [speculation](Supervisor::speculate).
+const SPECULATION_TIME: Duration = Duration::from_secs(5);
 
 thread_local! {
+    static IS_SPECULATING: Cell<bool> = const { Cell::new(false) };
     static CURRENT: RefCell<Option<Arc<Supervisor>>> = const { RefCell::new(None) };
     /// When this thread's work is next to offer its thread. `None` while it must keep it.
     static SLICE_END: Cell<Option<Duration>> = const { Cell::new(None) };
@@ -25,8 +28,8 @@ thread_local! {
 pub struct Supervisor {
     is_cancelled: AtomicBool,
     memory_bytes: usize,
-    /// A token bucket of processor time in sandboxes: its size, and what is in it.
-    time: Option<(Duration, Mutex<Duration>)>,
+    time: Option<Bucket>,
+    speculation_time: Bucket,
     yield_thread: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -42,13 +45,17 @@ impl Drop for CancelOnDrop {
 /// What [`Supervisor::checkpoint`] unwinds with.
 struct Abandoned;
 
+/// A token bucket of processor time in sandboxes: its size, and what is in it.
+type Bucket = (Duration, Mutex<Duration>);
+
 impl Supervisor {
     /// `memory_bytes` is one thread's share of the memory, from which callers derive their limits. `time` is how much
     /// processor time the owner's jobs may take beyond what they earn. `yield_thread` returns when it is again the
     /// owner's turn.
     pub fn new(memory_bytes: usize, time: Option<Duration>, yield_thread: impl Fn() + Send + Sync + 'static) -> Self {
-        let time = time.map(|time| (time, Mutex::new(time)));
-        Self { is_cancelled: false.into(), memory_bytes, time, yield_thread: Box::new(yield_thread) }
+        let full = |size| (size, Mutex::new(size));
+        let (time, speculation_time) = (time.map(full), full(SPECULATION_TIME));
+        Self { is_cancelled: false.into(), memory_bytes, time, speculation_time, yield_thread: Box::new(yield_thread) }
     }
 
     /// Runs `work` on this thread, on the owner's behalf.
@@ -89,6 +96,24 @@ impl Supervisor {
         with_slice_end(None, work)
     }
 
+    /// Runs `work` that may apply functions to values which no row brings to them, and whose caller has another way if it
+    /// fails. Its time comes from a bucket of its own, which is limited even where the owner's is not.
+    pub fn speculate<T>(work: impl FnOnce() -> T) -> T {
+        struct Restore(bool);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                IS_SPECULATING.set(self.0);
+            }
+        }
+        let _restore = Restore(IS_SPECULATING.replace(true));
+        work()
+    }
+
+    /// Whether this is speculation, and that has once overdrawn its bucket. It then gets no more sandboxes.
+    pub fn has_speculated_in_vain() -> bool {
+        IS_SPECULATING.get() && Self::time_left().is_some_and(|left| left.is_zero())
+    }
+
     /// Called between the steps of long work. Once in each time slice, it lets other work have this thread.
     pub fn yield_if_due() {
         if SLICE_END.get().is_some_and(|end| end <= coarse_now()) {
@@ -113,16 +138,20 @@ impl Supervisor {
 
     /// The processor time that is left in the bucket, if there is a limit.
     pub fn time_left() -> Option<Duration> {
-        Self::with(|current| current.time.as_ref().map(|(_, left)| *left.lock()))?
+        Self::with(|current| current.bucket().map(|(_, left)| *left.lock()))?
     }
 
     /// Puts into the bucket what a job has earned, and takes out what it has used.
     pub fn account(earned: Duration, used: Duration) {
         Self::with(|current| {
-            let Some((size, left)) = &current.time else { return };
+            let Some((size, left)) = current.bucket() else { return };
             let mut left = left.lock();
             *left = (*left + earned).saturating_sub(used).min(*size);
         });
+    }
+
+    fn bucket(&self) -> Option<&Bucket> {
+        if IS_SPECULATING.get() { Some(&self.speculation_time) } else { self.time.as_ref() }
     }
 
     pub(crate) fn yield_thread() {
@@ -159,6 +188,18 @@ fn with_slice_end<T>(end: Option<Duration>, work: impl FnOnce() -> T) -> T {
     }
     let _restore = Restore(SLICE_END.replace(end));
     work()
+}
+
+#[test]
+fn speculation_has_a_limit_of_its_own() {
+    for time in [None, Some(Duration::from_secs(1))] {
+        Arc::new(Supervisor::new(0, time, || ())).run(|| {
+            assert!(!Supervisor::speculate(Supervisor::has_speculated_in_vain));
+            Supervisor::speculate(|| Supervisor::account(Duration::ZERO, Duration::MAX));
+            assert!(Supervisor::speculate(Supervisor::has_speculated_in_vain));
+            assert!(Supervisor::time_left() == time && !Supervisor::has_speculated_in_vain());
+        });
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One evaluation of a graph of expressions over bounds. The ordinary interpreter computes the parts that do not vary.
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
+use baton_sandbox::ensure_memory;
 use datafusion_expr::Operator;
 
 use super::{Bounds, BoundsContext, Mask, arithmetic, functions, logic, rules::HitBounds, value::any};
@@ -52,6 +53,7 @@ impl BoundsFrame<'_> {
         if let Some(known) = &self.known[id] {
             return known.clone();
         }
+        ensure_memory(0);
         let node = &self.dag.nodes[id];
         let bounds = if self.is_exact[id] { self.exactly(id) } else { self.compute(&node.form, node.is_total) };
         let bounds = bounds.filter(|_| self.exact.has_room());

@@ -19,6 +19,7 @@ mod value;
 use std::ops::RangeInclusive;
 
 use baton_expr::Expr;
+use baton_sandbox::{Supervisor, ensure_memory};
 
 use self::frame::BoundsFrame;
 pub use self::{mask::Mask, rules::RuleBounds, value::Bounds};
@@ -49,13 +50,16 @@ impl BoundsEvaluator {
     /// Compiles `expressions`.
     pub fn new(expressions: &[Expr]) -> Self {
         let mut builder = DagBuilder::default();
-        let roots = expressions.iter().map(|expression| builder.add(expression)).collect();
+        let roots =
+            expressions.iter().inspect(|_| ensure_memory(0)).map(|expression| builder.add(expression)).collect();
         Self { dag: builder.finish(), roots }
     }
 
     /// The bounds of each expression, and the rows for which any of them may fail. The bounds of such a row mean nothing.
     pub fn evaluate(&self, columns: &[Bounds], rows: usize, context: BoundsContext) -> (Vec<Bounds>, Mask) {
-        let mut values = BoundsFrame::evaluate(&self.dag, &self.roots, columns, rows, context);
+        // No guard keeps a row from a function here, and no filter.
+        let mut values =
+            Supervisor::speculate(|| BoundsFrame::evaluate(&self.dag, &self.roots, columns, rows, context));
         let fails = values.iter_mut().map(|value| std::mem::replace(&mut value.fails, Mask::None));
         let fails = fails.fold(Mask::None, |all, fails| all.or(&fails));
         (values, fails)

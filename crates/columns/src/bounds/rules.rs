@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_expr::{Expr, RuleCall, RuleFunction, ScopeColumn, columns_of};
+use baton_sandbox::ensure_memory;
 use datafusion_common::ScalarValue;
 
 use super::{Bounds, BoundsContext, BoundsEvaluator, Mask, value::any};
@@ -61,10 +62,18 @@ impl RuleBounds {
             Some(Expr::column(columns.len() + parameters.len() - 1, data_type.clone()))
         };
         let position = |column| columns.binary_search(&column).expect("it was collected above");
-        let predicates = shape.templates.iter().map(|template| template.filled(position, &mut number));
+        let predicates =
+            shape.templates.iter().inspect(|_| ensure_memory(0)).map(|template| template.filled(position, &mut number));
         let predicates = BoundsEvaluator::new(&predicates.collect::<Option<Vec<_>>>()?);
         let (state, scope, ids) = (call.state, call.scope.clone(), shape.ids.clone());
         Some(Self { state, scope, ids, is_float: shape.is_float, weights, columns, parameters, predicates })
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        // A node's arguments are on the heap.
+        let nodes = 2 * size_of_val(&self.predicates.dag.nodes[..]);
+        nodes + size_of_val(&self.parameters[..]) + size_of_val(&self.weights[..]) + size_of_val(&self.ids[..])
     }
 
     pub(super) fn serves(&self, site: &RuleSite) -> bool {
@@ -81,6 +90,7 @@ impl RuleBounds {
         let end = |value: &ScalarValue| Column::constant(value.clone(), rows);
         arguments.extend(self.parameters.iter().map(|(low, high)| Bounds::between(end(low), end(high), Mask::None)));
         let (predicates, fails) = self.predicates.evaluate(&arguments, rows, context);
+        ensure_memory(2 * predicates.len() * rows / 8);
         HitBounds {
             rules: self,
             surely: predicates.iter().map(|predicate| predicate.surely_true().bits(rows)).collect(),

@@ -10,6 +10,7 @@ use std::cell::LazyCell;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_expr::EvalError;
+use baton_sandbox::Supervisor;
 
 use super::{
     Context, Dag, Kernels, NodeId, RuleSite,
@@ -132,7 +133,8 @@ impl<'a> Frame<'a> {
         let mut listed = vec![Column::null(&DataType::Null, combinations.count()); self.batch.columns().len()];
         effort.columns.iter().zip(combinations.list()).for_each(|(node, column)| listed[position(node)] = column);
         let listed = Batch::new(listed, combinations.count());
-        let results = Frame::new(self.dag, &listed, self.iteration, self.kernels).compute(&self.dag.nodes[id].form);
+        let mut frame = Frame::new(self.dag, &listed, self.iteration, self.kernels);
+        let results = Supervisor::speculate(|| frame.compute(&self.dag.nodes[id].form));
         Some(combinations.look_up(&results.ok()?))
     }
 
@@ -157,7 +159,8 @@ impl<'a> Frame<'a> {
             Recall::Wanted => {
                 // Later versions repay even the plain path. Should a row fail, the guard finds out whether it counts.
                 let speculation = (std::mem::replace(&mut self.is_speculating, false), self.doubts.take());
-                let answer = self.compute(form);
+                let answer =
+                    if speculation.0 { Supervisor::speculate(|| self.compute(form)) } else { self.compute(form) };
                 (self.is_speculating, self.doubts) = speculation;
                 answer.inspect(|answer| column.remember(question, answer))
             }
@@ -223,7 +226,7 @@ impl<'a> Frame<'a> {
         }
         if let Some(most) = self.most_combinations().filter(|_| !function.may_explode())
             && let Some(combinations) = Combinations::of(&arguments, most)
-            && let Ok(results) = call.apply(&combinations.list(), combinations.count())
+            && let Ok(results) = Supervisor::speculate(|| call.apply(&combinations.list(), combinations.count()))
         {
             return Ok(combinations.look_up(&results));
         }

@@ -5,7 +5,8 @@
 use std::cell::RefCell;
 
 use arrow::{array::Array, buffer::BooleanBuffer, datatypes::DataType};
-use baton_expr::Constant;
+use baton_expr::{Constant, EvalError};
+use baton_sandbox::Supervisor;
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
@@ -169,7 +170,12 @@ fn results(call: &Call, arguments: &[Column], size: usize, rows: usize) -> Optio
         }
     };
     let arguments: Vec<Column> = arguments.iter().map(spread).collect::<Option<_>>()?;
-    let results = by_rows(call, &arguments).or_else(|| call.apply(&arguments, size).ok()).map(|all| all.compact());
+    let results = by_rows(call, &arguments).map_or_else(|| Supervisor::speculate(|| call.apply(&arguments, size)), Ok);
+    if let Err(EvalError::Halted(_) | EvalError::Interrupted(_)) = results {
+        // That says something about this run, and nothing about the entries.
+        return None;
+    }
+    let results = results.ok().map(|all| all.compact());
     MEMORY.with_borrow_mut(|memory| {
         memory.make_room(bytes + results.as_ref().map_or(0, Column::bytes));
         memory.results.insert(question, results.clone());

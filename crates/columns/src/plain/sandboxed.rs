@@ -93,6 +93,9 @@ impl Call<'_> {
             }
             _ => return None,
         };
+        if Supervisor::has_speculated_in_vain() {
+            return Some(Err(EvalError::Halted(format!("{name} has no time left for rows that may not need it"))));
+        }
         let sent =
             |(column, &is_literal): (&Column, _)| if is_literal { column.repeat(0, rows) } else { column.clone() };
         // The last column is there for its type, which is the result's.

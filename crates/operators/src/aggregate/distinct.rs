@@ -54,7 +54,13 @@ impl Operation for Distinct {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        self.merge(self.spec.evaluate(&batch, next.iteration)?, next)
+        let (spec, rows, held_bytes) = (self.spec.clone(), batch.rows(), self.held_bytes());
+        spec.each_piece(batch, next.iteration, |keys| {
+            if keys.rows() < rows {
+                next.reserve(self.held_bytes().saturating_sub(held_bytes))?;
+            }
+            self.merge(keys, next)
+        })
     }
 
     fn merge(&mut self, mut batch: Batch, next: &mut Downstream) -> Result<()> {

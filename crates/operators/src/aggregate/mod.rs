@@ -215,13 +215,17 @@ impl Operation for Aggregate {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        let values = self.spec.evaluate(&batch, next.iteration)?;
-        if self.spec.is_streaming && self.rows == 0 && self.first.is_none() && !values.is_too_wide() {
-            self.first = Some(values);
-            return next.reserve_for_row(self.first.as_ref().expect("it was just set"));
-        }
-        self.add_first(next)?;
-        self.add(values, next)
+        let (spec, rows, held_bytes) = (self.spec.clone(), batch.rows(), self.held_bytes());
+        spec.each_piece(batch, next.iteration, |values| {
+            if values.rows() < rows {
+                next.reserve(self.held_bytes().saturating_sub(held_bytes))?;
+            }
+            if spec.is_streaming && self.rows == 0 && self.first.is_none() && !values.is_too_wide() {
+                return next.reserve_for_row(self.first.insert(values));
+            }
+            self.add_first(next)?;
+            self.add(values, next)
+        })
     }
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {

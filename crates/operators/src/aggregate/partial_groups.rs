@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_columns::{Batch, Kernels};
 use baton_plan::Aggregation;
+use baton_sandbox::check_memory;
 
 use super::{call::Call, grouping::find_groups, radix_partitions::Groups};
 use crate::{Result, keys::KeyTable};
@@ -29,9 +30,12 @@ impl PartialGroups {
     /// Takes rows, given their keys and then the arguments of each call.
     pub fn update(&mut self, values: &Batch) -> Result<()> {
         let (keys, mut arguments) = values.columns().split_at(self.aggregation.keys.len());
+        // Each group may keep its own copy of a text that the rows share.
+        check_memory(values.excessive_text_bytes().unwrap_or(0))?;
         let grouping = find_groups(&mut self.groups, keys, values.rows(), Kernels::Fast)?;
         self.calls.iter_mut().zip(&self.aggregation.calls).try_for_each(|(call, planned)| {
             let own = arguments.split_off(..planned.arguments.len()).expect("each call has its arguments");
+            check_memory(0)?;
             call.update(&grouping, self.groups.len(), own)
         })
     }
@@ -40,11 +44,13 @@ impl PartialGroups {
     pub fn merge(&mut self, partials: &Batch) -> Result<()> {
         let (keys, states) = partials.columns().split_at(self.aggregation.keys.len());
         let grouping = find_groups(&mut self.groups, keys, partials.rows(), Kernels::Fast)?;
+        check_memory(partials.bytes())?;
         Call::merge_all(&mut self.calls, &grouping, self.groups.len(), states)
     }
 
     /// The keys of each group, and then its states.
     pub fn into_partials(self) -> Result<Batch> {
+        check_memory(self.calls.iter().map(Call::held_bytes).sum())?;
         Groups { count: self.groups.len(), keys: self.groups.into_keys()?, calls: self.calls }.into_partials()
     }
 }

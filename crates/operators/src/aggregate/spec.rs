@@ -107,11 +107,17 @@ impl AggregateSpec {
         (self.phase == Phase::Partial && !self.is_streaming && self.kernels == Kernels::Fast).then_some(&self.trials)
     }
 
-    /// The keys of these rows, and then their arguments, or their states if they are partial groups.
-    pub(super) fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Batch> {
+    /// Gives `take` the keys of these rows, and then their arguments, or their states if they are partial groups. Large
+    /// values come for a few rows at a time.
+    pub(super) fn each_piece(
+        &self,
+        batch: Batch,
+        iteration: &Iteration,
+        mut take: impl FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
         match self.phase {
-            Phase::Merge => Ok(batch.clone()),
-            Phase::Whole | Phase::Partial => Ok(Batch::new(self.values.evaluate(batch, iteration)?, batch.rows())),
+            Phase::Merge => take(batch),
+            Phase::Whole | Phase::Partial => self.values.each_piece(&batch, iteration, |_, values| take(values)),
         }
     }
 

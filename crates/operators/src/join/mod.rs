@@ -326,28 +326,31 @@ impl Operation for Join {
         if self.suits_bands(&left, &index.rows) {
             return self.push_bands(left, &index.rows, next);
         }
-        let JoinSpec { nulls_match, kernels, .. } = *self.spec;
+        let spec = self.spec.clone();
+        let JoinSpec { nulls_match, kernels, .. } = *spec;
         if let Some(fixed) = self.spec.fixed.as_ref().filter(|_| !self.spec.keeps_right())
             && let Some(entries) = next.entries()
             && let Some(found) = fixed.find(&left, (&index, nulls_match), &entries, next.iteration)
         {
             return self.push_found(left, &index, found, next);
         }
-        let key = self.spec.left_key.evaluate(&left, next.iteration)?;
-        if let Some(condition) = self.spec.condition.as_ref().filter(|_| key.is_empty() && kernels == Kernels::Fast)
+        if let Some(condition) =
+            spec.condition.as_ref().filter(|_| spec.right_exprs.is_empty() && kernels == Kernels::Fast)
             && (2..=left.rows()).contains(&index.rows.rows())
             && !self.spec.keeps_right()
         {
             return self.matcher.push_row_by_row(left, &index.rows, condition, next);
         }
-        // A right or full join must know which of the right's rows were found, which only ids tell.
-        let found = match self.spec.keeps_right() && index.rows.rows() > 0 {
-            true => Found::Ids(index.keys.find(&key, left.rows(), nulls_match)?),
-            false => index.find(&key, left.rows(), nulls_match, kernels, |rows| {
-                self.spec.right_key.evaluate(rows, next.iteration)
-            })?,
-        };
-        self.push_found(left, &index, found, next)
+        spec.left_key.each_piece(&left, next.iteration, |left, key| {
+            // A right or full join must know which of the right's rows were found, which only ids tell.
+            let found = match spec.keeps_right() && index.rows.rows() > 0 {
+                true => Found::Ids(index.keys.find(key.columns(), left.rows(), nulls_match)?),
+                false => index.find(key.columns(), left.rows(), nulls_match, kernels, |rows| {
+                    spec.right_key.evaluate(rows, next.iteration)
+                })?,
+            };
+            self.push_found(left, &index, found, next)
+        })
     }
 
     fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {

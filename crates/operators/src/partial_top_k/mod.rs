@@ -92,8 +92,13 @@ impl PartialTopK {
     }
 
     pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
+        let spec = self.spec.clone();
+        spec.leading.each_piece(&rows, iteration, |rows, values| self.add_piece(rows, values.columns(), iteration))
+    }
+
+    /// `values` are the leading ones of `rows`.
+    fn add_piece(&mut self, rows: Batch, values: &[Column], iteration: &Iteration) -> Result<()> {
         let limit = self.spec.limit(iteration);
-        let values = self.spec.leading.evaluate(&rows, iteration)?;
         let (keys, order) = values.split_at(self.spec.key_types.len());
         let groups = if keys.is_empty() { None } else { Some(self.groups.insert(keys, rows.rows())?) };
         self.thresholds.resize(self.groups.len());

@@ -11,6 +11,7 @@ use std::{
 
 use arrow::buffer::BooleanBuffer;
 use baton_columns::{BATCH_ROWS, Batch, Mask};
+use baton_sandbox::check_memory;
 
 use super::proof::{Premises, Proof, Rankings};
 use crate::{OperatorStats, Result, aggregate::PartialGroups};
@@ -183,6 +184,8 @@ impl PassLane {
     fn take(&mut self, pass: &Pass, piece: &Piece) -> Result<()> {
         let batch = piece.rows();
         let proof = Proof::new(&pass.premises, &mut self.rankings, &batch);
+        // A proof that lacks room only puts rows in doubt.
+        check_memory(0)?;
         let (rows, settled) = (batch.rows(), proof.doubt.complement());
         for given in &proof.contributions {
             let values = match given.rows.and(&settled) {

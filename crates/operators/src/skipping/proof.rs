@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::{Batch, Bounds, BoundsContext, BoundsEvaluator, Iteration, Mask};
 use baton_plan::Aggregation;
+use baton_sandbox::ensure_memory;
 
 use super::{
     SkipSpec,
@@ -141,6 +142,7 @@ impl<'a> Proof<'a> {
     }
 
     fn visit(&mut self, step: &'a Step, columns: &[Bounds], reach: &Reach) {
+        ensure_memory(0);
         let open = reach.maybe.without(&self.doubt);
         let is_exhausted = self.entering.len() >= self.doubted.len() + MOST_EXTRA_VISITS
             || self.bytes > self.rows * MOST_BYTES_PER_ROW;

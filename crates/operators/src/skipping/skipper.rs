@@ -41,6 +41,8 @@ pub struct Skipper {
     row_bytes: f64,
     /// For all copies.
     room_bytes: usize,
+    /// For the retired boxes, with their remainders.
+    most_bytes: usize,
     /// Each was made from the one before, so it serves only if all their boxes hold the state.
     levels: Vec<Level>,
     /// For each depth, when to try a level there.
@@ -95,6 +97,7 @@ impl Skipper {
             tracker: Tracker::new(spec.clone(), table.rows),
             row_bytes: bytes as f64 / table.rows as f64,
             room_bytes: most_bytes.min(bytes / TABLE_PART),
+            most_bytes,
             table: Arc::new(table),
             levels: Vec::new(),
             attempts: [Attempts::FIRST; MOST_LEVELS],

@@ -202,6 +202,13 @@ impl StateBox {
             && (0..self.parts.len()).all(holds)
     }
 
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let intervals = self.parts.iter().flatten().map(|(_, intervals)| 2 * size_of_val(&intervals.low[..]));
+        let tables = self.tables.iter().map(|(_, table)| table.bytes());
+        intervals.chain(tables).chain(self.rules.iter().map(RuleBounds::bytes)).sum()
+    }
+
     /// `iteration` is in the box.
     pub fn context<'a>(&'a self, iteration: &'a Iteration) -> BoundsContext<'a> {
         BoundsContext { iteration, versions: &self.versions, rules: &self.rules }

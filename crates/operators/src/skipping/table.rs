@@ -142,6 +142,11 @@ impl TableBounds {
         let index = Index::with_keys(&Batch::new(stored, shape.keys.rows.rows()), shape.keys.keys.clone());
         Self { shape: shape.clone(), index, columns }
     }
+
+    /// About how much memory it takes. Its keys are there twice, as rows and in their index.
+    pub fn bytes(&self) -> usize {
+        self.index.rows.bytes() + 2 * self.shape.keys.rows.bytes()
+    }
 }
 
 /// One end of each interval, in a column's own type. `round` takes it inwards to a value that the type has.

@@ -186,7 +186,7 @@ impl Operation for Window {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        self.rows.add(&batch, &self.spec.partition_by.evaluate(&batch, next.iteration)?)
+        self.spec.partition_by.each_piece(&batch, next.iteration, |rows, key| self.rows.add(&rows, key.columns()))
     }
 
     fn held_bytes(&self) -> usize {

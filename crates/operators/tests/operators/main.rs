@@ -11,5 +11,6 @@ mod model;
 mod order;
 mod prepared;
 mod reuse;
+mod skipping;
 mod table;
 mod window;

@@ -15,8 +15,15 @@ use super::{
 
 /// Moves what can be moved, through nodes that nothing else reads.
 pub(crate) fn push_down(graph: Graph) -> Graph {
+    push_down_with(graph, false)
+}
+
+/// If it `is_cautious`, it moves no join with a fixed table, which may multiply rows that it now never sees; and no filter
+/// that can fail, as those may be slow.
+pub(crate) fn push_down_with(graph: Graph, is_cautious: bool) -> Graph {
     let readers = graph.reader_counts();
-    let mut pusher = Pusher { varies: Vec::new(), is_shared: Vec::new(), one_row_states: one_row_states(&graph) };
+    let one_row_states = one_row_states(&graph);
+    let mut pusher = Pusher { varies: Vec::new(), is_shared: Vec::new(), one_row_states, is_cautious };
     rebuild(graph, |graph, old, node| {
         let new = match &node.relation {
             Relation::Filter(input, condition) => pusher.filter(graph, &node, *input, condition),
@@ -38,6 +45,7 @@ pub(super) struct Pusher {
     pub varies: Vec<bool>,
     is_shared: Vec<bool>,
     pub one_row_states: Vec<bool>,
+    is_cautious: bool,
 }
 
 impl Pusher {
@@ -57,7 +65,8 @@ impl Pusher {
     fn filter(&mut self, graph: &mut Graph, filter: &Node, mut input: NodeId, condition: &Expr) -> Option<NodeId> {
         let mut staying: Vec<Expr> = Vec::new();
         for conjunct in condition.conjuncts() {
-            let may_move = !conjunct.can_fail() || (staying.is_empty() && !conjunct.depends_on_version());
+            let may_move =
+                !conjunct.can_fail() || (staying.is_empty() && !conjunct.depends_on_version() && !self.is_cautious);
             input = match may_move.then(|| self.sink_filter(graph, filter, input, conjunct)).flatten() {
                 Some(filtered) => filtered,
                 None => {
@@ -123,7 +132,7 @@ impl Pusher {
     fn join(&self, graph: &mut Graph, node: &Node, left: NodeId, right: NodeId, join: &Join) -> Option<NodeId> {
         let is_plain =
             |key: &(Expr, Expr)| [&key.0, &key.1].iter().all(|side| !side.can_fail() && !side.depends_on_version());
-        if !self.varies[left] || self.varies[right] || join.kind.keeps_right_rows() {
+        if self.is_cautious || !self.varies[left] || self.varies[right] || join.kind.keeps_right_rows() {
             return None;
         }
         if join.keys.is_empty() || join.condition.is_some() || !join.keys.iter().all(is_plain) {

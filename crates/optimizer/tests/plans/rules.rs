@@ -163,3 +163,17 @@ fn switches_are_read_as_they_are_written_and_unknown_names_are_refused() {
         assert!(text.parse::<DisabledRules>().unwrap_err().contains("hoist-fixed-parts"));
     }
 }
+
+#[test]
+fn a_plan_that_ventures_nothing_moves_no_join_but_to_avoid_a_cross_join() {
+    let cautious = Sizing { disabled_rules: DisabledRules::default().and_venturing().into(), ..sizing(4) };
+    let through_state = "out: SELECT count(*) AS x FROM claims c JOIN bar b ON b.region = c.region \
+                         JOIN policies p ON p.policy_id = c.policy_id";
+    assert_ne!(explain(through_state, cautious), explain(through_state, sizing(4)));
+    assert_eq!(explain(through_state, cautious), explain(through_state, without("push-down,order-joins")));
+
+    let listed = "out: SELECT a.claim_id FROM claims a, policies p, claims c \
+                  WHERE a.claim_id = c.claim_id AND p.policy_id = c.policy_id + 1";
+    assert!(explain(listed, without("all")).contains("cross join"));
+    assert!(!explain(listed, cautious).contains("cross join"));
+}

@@ -188,7 +188,7 @@ impl Executor {
             meter: executors.meters.start(&start, rank, &plan),
             tables: Tables::new(&topology),
             sinks: Sinks::new(&topology, &start, host.runtime.threads()),
-            skippers: skipping::Skippers::new(&plan),
+            skippers: skipping::Skippers::new(&plan, memory),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
             pinned: Mutex::new(if may_use_cache { memory.cache.pin(&plan, &start) } else { Pinned::default() }),

@@ -3,8 +3,13 @@
 //!
 //! A source gives the rows of a split in the same order each time, so columns of different reads line up. It need not
 //! give them in the same batches.
+//!
+//! The cache changes nothing but the time. So a file is read only into memory that is spare, and cached rows come in
+//! batches of a bounded size, whichever columns were read together when they were kept.
 
-use std::{collections::VecDeque, sync::Arc};
+mod cached;
+
+use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use baton_columns::{BATCH_ROWS, Batch, Column};
@@ -13,9 +18,10 @@ use baton_plan::{EdgeId, Source, StageId};
 use baton_protocol::explanation::{Amount, Scanned};
 use bytes::Bytes;
 
+use self::cached::CachedColumn;
 use super::{Executor, lane::Feed, stage::read_split};
 use crate::{
-    memory::{Key, SpillBuffer, SplitKey, Stored},
+    memory::{Counted, Key, SpillBuffer, SplitKey, Stored},
     message::{Fault, Piece},
 };
 
@@ -32,6 +38,8 @@ struct Scan {
     columns: Vec<Scanning>,
     /// It gives the columns that are not cached.
     source: Option<std::iter::Peekable<Feed>>,
+    /// What is left of the source's latest batch.
+    fresh: Option<Batch>,
 }
 
 struct Scanning {
@@ -40,7 +48,7 @@ struct Scanning {
     key: Key,
     origin: Origin,
     /// What is left of it, if it is cached.
-    rest: VecDeque<Column>,
+    rest: CachedColumn,
     /// Its batches so far, for as long as it is to be kept.
     recorded: Option<Vec<Arc<SpillBuffer>>>,
     amount: Amount,
@@ -50,8 +58,11 @@ enum Origin {
     /// No operator that runs reads it, so NULLs stand in for it.
     Unread,
     Memory,
-    /// The file, until it is decoded.
-    Disk(Bytes),
+    /// The file, until it has been checked.
+    Disk {
+        file: Bytes,
+        _counted: Counted,
+    },
     Source,
 }
 
@@ -64,27 +75,31 @@ pub(super) async fn open(executor: &Arc<Executor>, stage: StageId, piece: Piece,
         return Box::new(std::iter::empty());
     };
     let (read, split_key) = (executor.program.read_without(stage, unwanted), SplitKey::of(plan, input, &split));
-    let is_on = cache.columns.is_on() && executor.may_use_cache;
+    let is_on = cache.columns.is_on() && executor.may_use_cache && !executor.start.is_frugal;
     let mut columns = Vec::new();
     for (at, &position) in positions.iter().enumerate() {
-        let (key, mut rest) = (Key::column(plan, input, split_key, position), VecDeque::new());
+        let (key, mut rest) = (Key::column(plan, input, split_key, position), CachedColumn::default());
         let origin = if !checked.contains(&position) && read.as_ref().is_some_and(|read| !read.contains(&at)) {
             Origin::Unread
         } else if !is_on {
             Origin::Source
         } else if let Some(parts) = cache.get(key) {
             let batches = parts[0].spill_buffers.iter().map(|buffer| buffer.batch().expect("a column is not spilled"));
-            rest.extend(batches.map(|batch| batch.column(0).clone()));
+            rest = CachedColumn::decoded(batches.map(|batch| batch.column(0).clone()));
             Origin::Memory
         } else {
-            cache.files.read(key).await.map_or(Origin::Source, Origin::Disk)
+            executor
+                .memory
+                .read_column(key)
+                .await
+                .map_or(Origin::Source, |(file, _counted)| Origin::Disk { file, _counted })
         };
-        let is_recorded = is_on && matches!(origin, Origin::Source | Origin::Disk(_));
+        let is_recorded = is_on && matches!(origin, Origin::Source | Origin::Disk { .. });
         let recorded = is_recorded.then(Vec::new);
         columns.push(Scanning { position, key, origin, rest, recorded, amount: Amount::default() });
     }
-    let scan = Scan { executor: executor.clone(), stage, input, columns, source: None };
-    let has_files = scan.columns.iter().any(|column| matches!(column.origin, Origin::Disk(_)));
+    let scan = Scan { executor: executor.clone(), stage, input, columns, source: None, fresh: None };
+    let has_files = scan.columns.iter().any(|column| matches!(column.origin, Origin::Disk { .. }));
     let rows = move || {
         let mut scan = Some(scan.begin(split));
         std::iter::from_fn(move || match scan.as_mut()?.next_batch() {
@@ -101,9 +116,9 @@ impl Scan {
     /// A file that fails its check is a miss.
     fn begin(mut self, split: Split) -> Self {
         for column in &mut self.columns {
-            let Origin::Disk(file) = &mut column.origin else { continue };
-            match self.executor.memory.cache.files.decode(column.key, &std::mem::take(file)) {
-                Some(batches) => column.rest.extend(batches.iter().map(|batch| batch.column(0).clone())),
+            let Origin::Disk { file, .. } = &mut column.origin else { continue };
+            match self.executor.memory.cache.files.check(column.key, &std::mem::take(file)) {
+                Some(batches) => column.rest = CachedColumn::encoded(batches),
                 None => column.origin = Origin::Source,
             }
         }
@@ -117,9 +132,20 @@ impl Scan {
     }
 
     fn next_batch(&mut self) -> Result<Option<Batch>, Fault> {
-        let fresh = self.read_source()?;
-        let cached = self.columns.iter().find_map(|column| column.rest.front()).filter(|_| self.source.is_none());
-        let Some(rows) = fresh.as_ref().map(Batch::rows).or(cached.map(Column::rows)) else { return Ok(None) };
+        let fresh = if self.fresh.is_some() { self.fresh.take() } else { self.read_source()? };
+        let wanted = match &fresh {
+            Some(fresh) => Some(fresh.rows()),
+            None if self.source.is_some() => None,
+            None => self.columns.iter_mut().find_map(|column| column.rest.next_rows()),
+        };
+        let Some(mut rows) = wanted else { return Ok(None) };
+        while rows > 1 && self.cached_bytes(rows) > MOST_KEPT_BYTES {
+            // Up to the end of the first batch that ends, nothing is copied.
+            let unjoined = self.columns.iter_mut().filter_map(|column| column.rest.next_rows()).min();
+            rows = unjoined.filter(|&unjoined| unjoined < rows).unwrap_or(rows / 2);
+        }
+        self.fresh = fresh.as_ref().filter(|all| rows < all.rows()).map(|all| all.slice(rows, all.rows() - rows));
+        let fresh = fresh.map(|all| all.slice(0, rows));
         let is_too_large = fresh.as_ref().is_some_and(|batch| batch.is_too_wide() || batch.bytes() > MOST_KEPT_BYTES);
         let mut fresh = fresh.iter().flat_map(Batch::columns).cloned();
         let (memory, schema) = (&self.executor.memory, &self.executor.plan.graph.inputs[self.input].schema);
@@ -127,7 +153,7 @@ impl Scan {
         for column in &mut self.columns {
             let values = match column.origin {
                 Origin::Unread => Some(Column::null(schema.field(column.position).data_type(), rows)),
-                Origin::Memory | Origin::Disk(_) => take_rows(&mut column.rest, rows),
+                Origin::Memory | Origin::Disk { .. } => column.rest.take(rows),
                 Origin::Source => fresh.next(),
             };
             let Some(mut values) = values else { return Err(self.misaligned()) };
@@ -145,6 +171,12 @@ impl Scan {
             columns.push(values);
         }
         Ok(Some(Batch::new(columns, rows)))
+    }
+
+    /// What the next rows of the cached columns will take, counted only until that is too much.
+    fn cached_bytes(&mut self, rows: usize) -> usize {
+        let add = |bytes, column: &mut Scanning| bytes + column.rest.bytes(rows, MOST_KEPT_BYTES.saturating_sub(bytes));
+        self.columns.iter_mut().fold(0, add)
     }
 
     /// What is to be kept is joined into batches as large as a prepared table's, which can then share them.
@@ -180,7 +212,7 @@ impl Scan {
             let total = match origin {
                 Origin::Unread => continue,
                 Origin::Memory => &mut scanned.memory,
-                Origin::Disk(_) => &mut scanned.disk,
+                Origin::Disk { .. } => &mut scanned.disk,
                 Origin::Source => &mut scanned.source,
             };
             total.add(&Amount { columns: 1, ..amount });
@@ -199,27 +231,4 @@ impl Scan {
         self.columns.iter().for_each(|column| self.executor.memory.cache.discard(column.key));
         Fault::garbled("the cached columns of a split have other rows than the source")
     }
-}
-
-/// The next rows of a column, if it has so many. Mostly they are its next batch.
-fn take_rows(rest: &mut VecDeque<Column>, rows: usize) -> Option<Column> {
-    let (mut pieces, mut lacking) = (Vec::new(), rows);
-    while lacking > 0 {
-        let next = rest.pop_front()?;
-        let taken = next.rows().min(lacking);
-        if taken < next.rows() {
-            rest.push_front(next.slice(taken, next.rows() - taken));
-        }
-        pieces.push(next.slice(0, taken));
-        lacking -= taken;
-    }
-    if pieces.len() == 1 { pieces.pop() } else { Some(Column::concat(&pieces)) }
-}
-
-#[test]
-fn columns_line_up_whatever_their_batches() {
-    let batch = |values: &[f64]| Column::from_floats(values.to_vec(), None);
-    let mut rest = VecDeque::from([batch(&[0.0, 1.0, 2.0]), batch(&[3.0]), batch(&[4.0, 5.0])]);
-    let mut take = |rows| take_rows(&mut rest, rows).map(|column| column.floats().unwrap().to_vec());
-    assert_eq!([take(2), take(3), take(2)], [Some(vec![0.0, 1.0]), Some(vec![2.0, 3.0, 4.0]), None]);
 }

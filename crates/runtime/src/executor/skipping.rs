@@ -3,32 +3,57 @@
 //! The versions of a stage take turns at this, so that one pass serves all that are in flight. A turn needs compute
 //! threads and nothing else, so waiting for one cannot deadlock. What the passes have found outlasts the epoch, in
 //! the worker's cache.
+//!
+//! All that skipping allocates is charged to an account of its own: boxes, proofs, copies and settled groups. If that
+//! passes its limit, or the worker its budget, the epoch skips no more rows.
 
 use std::sync::Arc;
 
 use baton_operators::{Decision, Part, Pass, PassLane, Remainder};
 use baton_plan::{EvalError, Placement, Plan, Source};
+use baton_sandbox::Account;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 
 use super::{Executor, effort::Purpose, lane::Slot};
-use crate::memory::{SkipperLoan, Stored};
+use crate::memory::{Memory, SkipperLoan, Stored};
 
 /// The copies of rows in doubt may take this part of a worker's memory, for each run.
 const MEMORY_PART: usize = 16;
+/// All of skipping may take this part, and at least enough for the proofs over a few batches.
+const ACCOUNT_PART: usize = 4;
+const LEAST_ACCOUNT_BYTES: usize = 64 << 20;
 /// Fewer rows are not worth a lane of their own in a pass.
 const PASS_LANE_ROWS: usize = 128 << 10;
 
 /// One for each part of a sharded stage, and else one; `None` where nothing can be skipped.
 type OfStage = Vec<Option<Box<SkipperLoan>>>;
 
-/// By stage. They are made at their first use.
-pub(super) struct Skippers(Vec<Mutex<Option<OfStage>>>);
+pub(super) struct Skippers {
+    /// They are made at their first use.
+    by_stage: Vec<Mutex<Option<OfStage>>>,
+    account: Arc<Account>,
+}
 
 impl Skippers {
-    pub fn new(plan: &Plan) -> Self {
-        Self(plan.stages.iter().map(|_| Mutex::default()).collect())
+    pub fn new(plan: &Plan, memory: &Memory) -> Self {
+        let account = Account::optional(LEAST_ACCOUNT_BYTES.max(memory.budget_bytes as usize / ACCOUNT_PART));
+        Self { by_stage: plan.stages.iter().map(|_| Mutex::default()).collect(), account }
     }
+}
+
+/// Once the account is stopped, the skippers go back to the cache, which can drop them. The next version may be far off.
+fn give_up_on_shortage(executor: &Arc<Executor>) {
+    let weak = Arc::downgrade(executor);
+    executor.skippers.account.on_stop(move |shortage| {
+        let Some(executor) = weak.upgrade() else { return };
+        tracing::info!(run = executor.start.run.id, %shortage, "no more settled rows are skipped");
+        executor.clone().spawn(async move {
+            for skippers in &executor.skippers.by_stage {
+                *skippers.lock().await = None;
+            }
+        });
+    });
 }
 
 /// For each part of a sharded stage, or else once: what to run in place of the source, if anything.
@@ -37,7 +62,10 @@ pub(super) async fn remainders(slot: &Slot) -> Vec<Option<Arc<Remainder>>> {
     let stage = &executor.plan.stages[slot.stage];
     let (true, Source::Table(table)) = (stage.skips_settled_rows, &stage.source) else { return Vec::new() };
     let parts = executor.tables.get(*table, version).await;
-    let mut skippers = executor.skippers.0[slot.stage].lock().await;
+    let mut skippers = executor.skippers.by_stage[slot.stage].lock().await;
+    if executor.skippers.account.shortage().is_some() {
+        return Vec::new();
+    }
     let is_in_memory = |part: &Arc<Stored>| part.loading_bytes() == 0;
     if !slot.has_lasting_source || !slot.lookups.iter().flatten().all(is_in_memory) {
         // A skipper would keep the rows from leaving memory.
@@ -45,6 +73,7 @@ pub(super) async fn remainders(slot: &Slot) -> Vec<Option<Arc<Remainder>>> {
         return Vec::new();
     }
     let skippers = skippers.get_or_insert_with(|| {
+        give_up_on_shortage(executor);
         let sources = parts.chunks(if stage.placement == Placement::Sharded { 1 } else { parts.len().max(1) });
         let most_bytes = most_bytes(executor) / sources.len().max(1);
         let Executor { memory, program, plan, start, .. } = &**executor;
@@ -108,5 +137,7 @@ async fn compute<T: Send + 'static>(
     slot: &Slot,
     work: impl FnOnce() -> Result<T, EvalError> + Send + 'static,
 ) -> Option<T> {
+    let account = slot.opened.executor.skippers.account.clone();
+    let work = move || account.run(work)?;
     slot.opened.executor.compute_for(Purpose::Settling, slot.opened.version, Some(slot.stage), work).await.ok()
 }

@@ -191,6 +191,8 @@ pub struct Start {
     pub is_tight: bool,
     /// Its functions have no limit of time.
     pub may_be_slow: bool,
+    /// The run has lacked room, so its scans neither read cached columns nor keep any.
+    pub is_frugal: bool,
     /// Whether workers offer the prepared tables on their disks. They do not once one has been found damaged.
     pub may_restore: bool,
     /// The first version to run.

@@ -34,7 +34,7 @@ impl Figures<'_> {
             epochs: self.reading.epochs,
             versions: workers.values().map(|worker| worker.versions).max().unwrap_or(0),
             absent: absent.filter(|_| record.epoch == self.reading.epoch).map(|(_, name)| name.clone()).collect(),
-            replans: record.replans.changes().to_vec(),
+            replans: record.replans.history(),
             once: self.part(Scope::Once, |worker| worker.once),
             in_loop: self.part(Scope::EachVersion, |worker| worker.in_loop),
             stages: (0..self.plan.stages.len()).map(|stage| self.stage(stage)).collect(),

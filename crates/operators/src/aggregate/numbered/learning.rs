@@ -118,7 +118,7 @@ impl Learning {
     }
 
     /// Numbers the rows that it holds, if there are any, and adds them up.
-    pub fn number(&mut self, next: &Downstream) -> Result<Option<Totals>> {
+    pub fn number(&mut self, next: &mut Downstream) -> Result<Option<Totals>> {
         let (Held { rows, keys, reservations, .. }, spec) = (std::mem::take(&mut self.held), &self.spec);
         if rows.is_empty() {
             return Ok(None);
@@ -130,10 +130,10 @@ impl Learning {
             let are_sent_apart = spec.plain.phase == Phase::Partial && !routing.has_bundles(next);
             (are_sent_apart || are_many).then(|| routing.targets(keys, next))
         })?);
-        let mut totals = Totals::new(spec.clone(), numbering.clone());
+        let mut totals = Totals::new(spec.clone(), numbering.clone(), next)?;
         rows.into_iter().try_for_each(|rows| totals.add(rows, next.iteration))?;
         drop(reservations);
-        let reservation = self.entries.reserve(numbering.bytes(spec.plain.aggregation.calls.len()));
+        let reservation = self.entries.reserve(numbering.bytes(spec.group_bytes));
         self.has_given_up |= reservation.is_none();
         if self.has_given_up {
             (self.numberings, self.reservations) = Default::default();

@@ -124,7 +124,7 @@ impl Numbered {
             if totals.is_some() {
                 self.flush(next)?;
             }
-            self.mode = Mode::Using(learned.clone(), Some(Totals::new(self.spec.clone(), numbering.clone())));
+            self.mode = Mode::Using(learned.clone(), Some(Totals::new(self.spec.clone(), numbering.clone(), next)?));
         }
         let Mode::Using(_, Some(totals)) = &mut self.mode else { unreachable!("there are totals now") };
         totals.add(Rows::of(&self.spec, batch, key, next.iteration)?, next.iteration).map(|()| true)
@@ -163,9 +163,10 @@ impl Operation for Numbered {
         self.others.get_or_insert_with(|| Aggregate::new(self.spec.plain.clone())).push(batch, next)
     }
 
-    /// The numbered groups have memory reserved for them.
+    /// The numbers, and the rows that wait for theirs, have memory reserved for them.
     fn held_bytes(&self) -> usize {
-        self.others.as_ref().map_or(0, Aggregate::held_bytes)
+        let totals = if let Mode::Using(_, Some(totals)) = &self.mode { totals.held_bytes() } else { 0 };
+        totals + self.others.as_ref().map_or(0, Aggregate::held_bytes)
     }
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {

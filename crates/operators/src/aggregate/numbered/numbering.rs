@@ -154,10 +154,10 @@ impl Numbering {
         Ok(Self { batches, keys, groups, fixed_results: OnceLock::new() })
     }
 
-    /// About how much memory it takes, with the states of so many calls.
-    pub fn bytes(&self, calls: usize) -> usize {
+    /// About how much memory it takes, with fixed results of so many bytes for each group.
+    pub fn bytes(&self, group_bytes: usize) -> usize {
         let keys: usize = self.keys.iter().map(Batch::bytes).sum();
-        keys + self.batches.values().map(|rows| rows.bytes()).sum::<usize>() + 8 * calls * self.groups
+        keys + self.batches.values().map(|rows| rows.bytes()).sum::<usize>() + group_bytes * self.groups
     }
 }
 

@@ -16,6 +16,8 @@ pub(crate) struct NumberedSpec {
     pub(super) key: Computed,
     pub(super) fixed: Calls,
     pub(super) varying: Calls,
+    /// About what the states of one group take.
+    pub(super) group_bytes: usize,
     /// How its groups will be sent, in terms of its keys.
     pub(super) routing: Option<Routing>,
 }
@@ -41,6 +43,7 @@ impl NumberedSpec {
             },
             fixed: Calls::new(&plain, fixed),
             varying: Calls::new(&plain, varying),
+            group_bytes: plain.calls(1).iter().map(Call::held_bytes).sum(),
             routing: Routing::ahead(plan, &pipe.readers, &Vec::from_iter((0..keys.len()).map(Some))),
             plain,
         }

@@ -10,6 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use baton_columns::{Batch, Column, Iteration, Lineage, simd};
 use baton_digest::Digest;
 use baton_functions::Grouping;
+use baton_sandbox::check_memory;
 
 use super::{
     NumberedSpec,
@@ -19,6 +20,7 @@ use crate::{
     Result,
     aggregate::{Phase, call::Call},
     fixed::fixed_copy,
+    lane::Downstream,
 };
 
 /// What an aggregate needs of one batch.
@@ -54,10 +56,12 @@ pub(super) struct Totals {
 }
 
 impl Totals {
-    pub fn new(spec: Arc<NumberedSpec>, numbering: Arc<Numbering>) -> Self {
+    /// Fails if there is no room for the states. A call makes those of all groups at its first row.
+    pub fn new(spec: Arc<NumberedSpec>, numbering: Arc<Numbering>, next: &mut Downstream) -> Result<Self> {
+        next.reserve(spec.group_bytes * numbering.groups)?;
         let call = |&at: &usize| Call::new(&spec.plain.aggregation.calls[at], 0, spec.plain.kernels);
         let [fixed, varying] = [&spec.fixed, &spec.varying].map(|calls| calls.positions.iter().map(call).collect());
-        Self {
+        Ok(Self {
             spec,
             fixed,
             varying,
@@ -66,7 +70,11 @@ impl Totals {
             batches: 0,
             put_off: Vec::new(),
             digests: Some(Vec::new()),
-        }
+        })
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.fixed.iter().chain(&self.varying).map(Call::held_bytes).sum()
     }
 
     /// Whether it has numbers for the fixed keys with this digest.
@@ -131,6 +139,7 @@ impl Totals {
         }
         let pieces = |calls: Vec<Call>| -> Result<Vec<CallColumns>> {
             let columns = |call: Call| {
+                check_memory(0)?;
                 let call = call.with_groups(numbering.groups, seen.as_ref());
                 if wants_states { call.into_state() } else { Ok(vec![call.into_results()?]) }
             };
@@ -172,6 +181,7 @@ fn update<'a>(
     phase: Phase,
 ) -> Result<()> {
     calls.iter_mut().zip(values).try_for_each(|(call, values)| {
+        check_memory(0)?;
         if call.must_track(values) {
             call.track(seen.to_vec());
         }

@@ -23,20 +23,14 @@ impl Skipper {
         self.retired.retain(|_| keeps_retired);
     }
 
-    /// What the copies of the retired boxes take.
+    /// What the retired boxes take, with their remainders.
     pub fn retired_bytes(&self) -> usize {
-        self.retired.iter().map(|level| level.remainder.footprint()).sum()
+        self.retired.iter().map(Level::footprint).sum()
     }
 
     /// The same for all of its boxes.
     pub fn bytes(&self) -> usize {
-        self.retired_bytes()
-            + self
-                .levels
-                .iter()
-                .filter(|level| !level.is_reused)
-                .map(|level| level.remainder.footprint())
-                .sum::<usize>()
+        self.retired_bytes() + self.levels.iter().filter(|level| !level.is_reused).map(Level::footprint).sum::<usize>()
     }
 
     /// The versions that follow are those of another run.
@@ -68,7 +62,9 @@ impl Skipper {
         let left = self.levels.drain(depth..).next();
         if let Some(widest) = left.filter(|widest| depth == 0 && self.keeps_retired && !widest.is_reused)
             && self.retired.len() < MOST_RETIRED
-            && self.retired_bytes() + widest.remainder.footprint() <= self.room_bytes
+            && self.retired_bytes() + widest.footprint() <= self.most_bytes
+            && self.retired.iter().chain([&widest]).map(|level| level.remainder.footprint()).sum::<usize>()
+                <= self.room_bytes
         {
             self.retired.push(Level { is_reused: true, ..widest });
         }
@@ -82,6 +78,12 @@ impl Skipper {
             self.levels.push(best);
             self.attempts[1..].fill(Attempts::FIRST);
         }
+    }
+}
+
+impl Level {
+    fn footprint(&self) -> usize {
+        self.state.bytes() + self.remainder.footprint()
     }
 }
 

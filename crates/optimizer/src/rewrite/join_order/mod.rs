@@ -54,8 +54,9 @@ fn members(mut tables: Tables) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Reorders each tree of joins whose inner nodes have no other reader, if that is clearly cheaper.
-pub(crate) fn order_joins(graph: Graph) -> Graph {
+/// Reorders each tree of joins whose inner nodes have no other reader, if that is clearly cheaper. If it
+/// `is_cautious` it believes no price, and only gets rid of cross joins.
+pub(crate) fn order_joins(graph: Graph, is_cautious: bool) -> Graph {
     let varies = varying_nodes(&graph);
     let join_graphs = JoinGraph::all(&graph, &varies, &Fallibility::of(&graph.nodes));
     if join_graphs.is_empty() {
@@ -66,7 +67,7 @@ pub(crate) fn order_joins(graph: Graph) -> Graph {
     for (root, joins) in join_graphs {
         let model = Model::new(&joins, &estimates, graph.iterations);
         let ((tree, price), written) = (search::cheapest(&model), model.price_as_written());
-        let is_cheaper = price.cost < written.cost * MOST_COST_RATIO && model.can_judge(&tree);
+        let is_cheaper = !is_cautious && price.cost < written.cost * MOST_COST_RATIO && model.can_judge(&tree);
         if is_cheaper || price.cross_joins < written.cross_joins {
             better[root] = Some((joins, tree));
         }

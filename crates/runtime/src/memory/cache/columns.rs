@@ -10,9 +10,10 @@ use std::sync::{
 
 use baton_columns::{Batch, Column};
 use baton_protocol::explanation::Scanned;
+use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::Extent;
+use super::{Extent, Key};
 use crate::memory::{Keeping, Memory, SpillBuffer, spill_buffer::Counted};
 
 /// The budget of the cached columns, and their figures.
@@ -56,6 +57,14 @@ impl Memory {
         let batch = Batch::new(vec![column.clone()], column.rows());
         let spill_buffer = SpillBuffer::in_memory(batch, column.bytes(), Counted::new(0, &self.held_bytes));
         Some((column, spill_buffer))
+    }
+
+    /// The file of a column, if there is one and it fits in memory that nothing else needs. It counts against that for as
+    /// long as the second result is held.
+    pub(crate) async fn read_column(&self, key: Key) -> Option<(Bytes, Counted)> {
+        let bytes = self.cache.files.size(key)? as usize;
+        let counted = self.make_spare_room(bytes).then(|| self.count(bytes))?;
+        Some((self.cache.files.read(key).await?, counted))
     }
 
     /// Puts rows to rest that are only worth keeping in memory that nothing else needs.

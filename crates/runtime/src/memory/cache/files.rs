@@ -58,7 +58,12 @@ impl Files {
         Self { host: host.clone(), budget_bytes, most_file_bytes, index, restored_bytes, damaged_files }
     }
 
-    /// The bytes of the entry's file, if there is one. They have yet to pass [`Self::decode`].
+    /// The size of the entry's file, if there is one.
+    pub fn size(&self, key: Key) -> Option<u64> {
+        self.index.lock().by_key.get(&key).map(|file| file.bytes)
+    }
+
+    /// The bytes of that file. They have yet to pass [`Self::check`] or [`Self::decode`].
     pub async fn read(&self, key: Key) -> Option<Bytes> {
         let path = self.path(key, self.index.lock().by_key.get(&key)?);
         // A column can be read from its source. A table has been promised, so it is worth a try.
@@ -72,12 +77,20 @@ impl Files {
         outcome.ok()
     }
 
-    /// The entry's batches, if the file is sound. This belongs on a compute thread.
+    /// A column's batches in their wire form, if the file is sound. This belongs on a compute thread.
+    pub fn check(&self, key: Key, file: &Bytes) -> Option<Vec<Bytes>> {
+        let batches = format::check(self.host.runtime.build_id(), key, file);
+        if batches.is_none() {
+            self.reject(key);
+        }
+        batches
+    }
+
+    /// Likewise a table's batches, decoded.
     pub fn decode(&self, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
         let batches = format::decode(self.host.runtime.build_id(), key, file);
         match &batches {
             None => self.reject(key),
-            Some(_) if key.is_column() => {}
             Some(_) => drop(self.restored_bytes.fetch_add(file.len() as u64, Relaxed)),
         }
         batches

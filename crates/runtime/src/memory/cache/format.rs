@@ -24,15 +24,20 @@ pub(super) fn encode(build: u128, key: Key, batches: &[Batch]) -> Bytes {
     file.into()
 }
 
-pub(super) fn decode(build: u128, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
+/// The batches in their wire form.
+pub(super) fn check(build: u128, key: Key, file: &Bytes) -> Option<Vec<Bytes>> {
     let (mut body, _) = file.split_last_chunk().filter(|(body, found)| digest(build, key, body) == **found)?;
     let mut batches = Vec::new();
     while let Some((length, rest)) = body.split_first_chunk() {
         let (batch, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
-        batches.push(Batch::decode(file.slice_ref(batch)).ok()?);
+        batches.push(file.slice_ref(batch));
         body = rest;
     }
     Some(batches)
+}
+
+pub(super) fn decode(build: u128, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
+    check(build, key, file)?.into_iter().map(|batch| Batch::decode(batch).ok()).collect()
 }
 
 fn digest(build: u128, key: Key, body: &[u8]) -> [u8; 16] {

@@ -1,0 +1,75 @@
+//! An optimization never pauses a run. Before a run is paused for lack of room or time, plainer plans are tried.
+//!
+//! Nobody has to know which optimization was to blame, or whether any was. All plans give the same rows, and a
+//! checkpoint holds nothing of a plan, so the next epoch goes on from it as after any retryable failure.
+
+use std::sync::Arc;
+
+use baton_host::Turn;
+use baton_plan::{Operator, Pipe, Plan, Replan, Stage};
+use baton_protocol::{
+    copies::Member,
+    replans::{Fallback, Lack},
+};
+use baton_runtime::RetryableFailure;
+use baton_sandbox::Account;
+use baton_submission::Submission;
+
+use crate::{lease::Lease, sharding};
+
+/// If `failure` would pause the run and a plainer plan is left, has the record name that plan. Gives the failure that the
+/// coordinator is to act on.
+pub(crate) async fn try_plainer_plan(
+    lease: &Lease,
+    submission: &Submission,
+    worker_group: &[Member],
+    failure: RetryableFailure,
+) -> RetryableFailure {
+    let (service, record) = (&lease.service, lease.record());
+    let lack = match &failure {
+        // Such a run first goes back to the plan that it began with.
+        RetryableFailure::NoRoom(_) if record.replans.revision().is_some() => return failure,
+        RetryableFailure::NoRoom(cause) => Lack::Room(cause.as_str().into()),
+        RetryableFailure::Halted(cause) => Lack::Halted(cause.as_str().into()),
+        _ => return failure,
+    };
+    let plan = async |fallback| {
+        let sizing = sharding::sizing_of_run(service, &record, fallback, worker_group);
+        let (turn, first) = (Turn::brief(&record.facts.owner, &record.run.id), Replan::default());
+        let account = Account::open();
+        service
+            .executors
+            .plans
+            .plan(turn, &account, &submission.definition, sizing, &first)
+            .await
+            .ok()
+            .map(|(_, plan)| plan)
+    };
+    let present = record.replans.fallback();
+    let failed = plan(present).await;
+    let is_worth_trying = |plainer: Arc<Plan>| failed.as_ref().is_none_or(|failed| may_do_better(&plainer, failed));
+    for fallback in [Fallback::Frugal, Fallback::AsWritten, Fallback::NoRules] {
+        // Cached columns take room too, and no plan shows them.
+        let spares_cache = fallback == Fallback::Frugal && matches!(lack, Lack::Room(_));
+        if Some(fallback) > present && (spares_cache || plan(Some(fallback)).await.is_some_and(is_worth_trying)) {
+            tracing::info!(run = record.run.id, ?fallback, "the run goes on with a plainer plan");
+            let after = record.saved_version();
+            let _ = lease.write(|record| record.replans.fall_back(fallback, lease.epoch, after, lack.clone())).await;
+            return RetryableFailure::Regroup;
+        }
+    }
+    if present.is_some() {
+        let _ = lease.write(|record| record.replans.end_fallback()).await;
+    }
+    match record.replans.lack_after(lack) {
+        Lack::Room(cause) => RetryableFailure::NoRoom(cause.to_string()),
+        Lack::Halted(cause) => RetryableFailure::Halted(cause.to_string()),
+    }
+}
+
+/// A further cross join would not run out of room, but go on for days, where a pause says what is wrong.
+fn may_do_better(plainer: &Plan, failed: &Plan) -> bool {
+    let is_cross_join = |pipe: &&Pipe| matches!(&pipe.operator, Operator::Join(_, join) if join.keys.is_empty());
+    let cross_joins = |plan: &Plan| plan.stages.iter().flat_map(Stage::operators).filter(is_cross_join).count();
+    cross_joins(plainer) <= cross_joins(failed) && format!("{plainer:#}") != format!("{failed:#}")
+}
