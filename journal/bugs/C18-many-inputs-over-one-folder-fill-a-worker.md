@@ -17,6 +17,9 @@ MiB. Pinning stops there, and the workflow is refused with the line of the input
 to an account of its request. The cache of decoded submissions is bounded in bytes, and no longer only in number. For
 the splits, see [their own entry](N-coordinator-the-list-of-splits-had-no-bound.md).
 
+Submissions with over 4,096 files are stored one at a time. Without that, 40 at once, each just within the limit, took a
+worker with 512 MiB to 1,068 MiB. With it the peak was 615 MiB, and over half were refused.
+
 **Test.** `tests/hostile/cases/schemas/one_folder_as_every_input.yaml`.
 
 **Cost.** The smallest workers refuse a workflow with over about 100,000 files with long names. The limit is in

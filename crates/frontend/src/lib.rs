@@ -57,6 +57,8 @@ pub struct Worker {
     room: Arc<Room>,
     /// Held while a request has a run planned again, so that all such requests together take one thread.
     planning: Arc<tokio::sync::Mutex<()>>,
+    /// Held while a submission with long lists of files is stored.
+    storing: Arc<tokio::sync::Mutex<()>>,
     request: Option<Arc<Request>>,
 }
 
@@ -100,6 +102,7 @@ impl Worker {
             misses: Arc::default(),
             room,
             planning: Arc::default(),
+            storing: Arc::default(),
             request: None,
         }
     }

@@ -17,6 +17,9 @@ use futures::future::maybe_done;
 
 use crate::{Parts, Worker, deliveries, unavailable};
 
+/// A submission is copied several times as it is stored, which cannot be stopped. So those with more files take turns.
+const FEW_FILES: usize = 4096;
+
 impl Worker {
     /// Gets ready for a submission that is about to come. Nothing checks who asks, so no client may reach this.
     pub async fn check_ahead(self, request: Submit) {
@@ -61,6 +64,8 @@ impl Worker {
         checked.as_mut().await;
         let (submission, summary, sources) = checked.take_output().expect("it is done")?;
 
+        let files: usize = submission.inputs.iter().map(|input| input.files.len()).sum();
+        let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
         let bytes = codec::encode(&submission);
         let facts = Facts {
             name: summary.name.as_str().into(),
@@ -81,6 +86,7 @@ impl Worker {
         record.real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
         self.check_access(&record)?;
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
+        drop((bytes, turn));
         if let Err(refusal) = self.check_permission().await {
             let _ = parts.submissions.remove(record.facts.submission).await;
             return Err(refusal);

@@ -83,10 +83,9 @@ pub(crate) fn read_by(readers: &[Pipe]) -> Read {
 
 /// Gives `None` if the pipe may read any column.
 fn note_read(pipe: &Pipe, read: &mut BTreeSet<usize>) -> Option<()> {
-    let later = || read_by(&pipe.readers);
     match &pipe.operator {
         Operator::Project(values) => {
-            let later = later();
+            let later = read_by(&pipe.readers);
             let is_wanted = |at: &usize| later.as_ref().is_none_or(|later| later.contains(at));
             let is_read = |(at, value): &(usize, &Expr)| is_wanted(at) || !matches!(value.kind, ExprKind::Column(_));
             values.iter().enumerate().filter(is_read).for_each(|(_, value)| note_columns(value, read));
@@ -106,8 +105,7 @@ fn note_read(pipe: &Pipe, read: &mut BTreeSet<usize>) -> Option<()> {
         _ => return None,
     }
     // These operators leave their input's columns where they were.
-    read.extend(later()?.iter());
-    Some(())
+    pipe.readers.iter().try_for_each(|reader| note_read(reader, read))
 }
 
 fn note_columns(value: &Expr, read: &mut BTreeSet<usize>) {

@@ -237,6 +237,7 @@ impl Compiler<'_> {
         let coalesces = (may_be_sparse && self.kernels == Kernels::Fast && !reuse_hits && !pipes.iter().all(gathers))
             .then(|| read_by(pipes));
         let compile = |pipe: &Pipe| {
+            baton_sandbox::Supervisor::checkpoint();
             self.operators += 1;
             CompiledPipe {
                 edges: edges_of(pipe),

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::AtomicU64},
+    time::Duration,
 };
 
 use baton_cluster::{Fleet, Registry};
@@ -17,6 +18,8 @@ use baton_store::Store;
 use baton_submission::Plans;
 use parking_lot::Mutex;
 
+use tokio::time::timeout;
+
 use crate::{
     executor::Executor,
     isolation::{CrashScope, Isolation, Permit},
@@ -25,6 +28,8 @@ use crate::{
     meter::{Meters, Reading, Survey, gather},
 };
 
+/// Work for a run that has not begun is given up after this, as no `cancel` reaches it.
+const FORECAST_TIME: Duration = Duration::from_secs(2);
 /// How much is written to find out whether the disk takes spilled rows.
 const TRIAL_BYTES: usize = 1 << 20;
 
@@ -45,6 +50,8 @@ pub struct Executors {
     pub(crate) meters: Meters,
     pub(crate) isolation: Isolation,
     pub(crate) running: Mutex<BTreeMap<Fence, Arc<Executor>>>,
+    /// The epochs that this worker coordinates, and is still planning.
+    pub(crate) planning: Mutex<BTreeSet<Fence>>,
     /// The ids that [`Executors::next_orphan`] has yet to give.
     pub(crate) orphans: Shared<BTreeSet<String>>,
 }
@@ -62,6 +69,7 @@ impl Executors {
         let (host, memory, (meters, isolation, running, orphans, sorted_sink_rows)) =
             (fleet.host.clone(), Arc::new(memory), Default::default());
         Arc::new(Self {
+            planning: Mutex::default(),
             memory,
             traces,
             sorted_sink_rows,
@@ -137,13 +145,15 @@ impl Executors {
     async fn try_answer(self: &Arc<Self>, request: Request) -> Option<Reply> {
         Some(match request {
             Request::CompileAhead(forecast) => {
-                self.plans.compile_ahead(Turn::brief(&forecast.owner, &forecast.id), &forecast.definition).await;
+                let turn = Turn::brief(&forecast.owner, &forecast.id);
+                _ = timeout(FORECAST_TIME, self.plans.compile_ahead(turn, &forecast.definition)).await;
                 Reply::Yes
             }
             Request::PlanAhead(forecast) => {
                 let Forecast { owner, id, definition, sizing } = *forecast;
                 let account = baton_sandbox::Account::optional(usize::MAX);
-                _ = self.plans.plan(Turn::brief(&owner, &id), &account, &definition, sizing, &Replan::default()).await;
+                let (turn, revision) = (Turn::brief(&owner, &id), Replan::default());
+                _ = timeout(FORECAST_TIME, self.plans.plan(turn, &account, &definition, sizing, &revision)).await;
                 Reply::Yes
             }
             Request::Start(start) => {
@@ -156,6 +166,7 @@ impl Executors {
                 self.get(fence)?.hear_coordinator();
                 Reply::Alive { draining: self.fleet.is_draining() }
             }
+            Request::IsRunning(fence) if self.planning.lock().contains(&fence) => Reply::Yes,
             Request::IsRunning(fence) => self.get(fence).map(|_| Reply::Yes)?,
             Request::Effort(fence) => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
             Request::Statistics(fence, stretch) => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),

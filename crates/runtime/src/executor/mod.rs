@@ -173,7 +173,9 @@ impl Executor {
 
         let account = Account::open();
         let planning = executors.plans.plan(start.turn(0), &account, &start.definition, start.sizing, &start.revision);
-        let (program, plan) = planning.await.map_err(|error| error.to_string())?;
+        let planned = succession::while_epoch_lasts(executors, &start, loop_end.is_some(), planning).await;
+        let (program, plan) =
+            planned.ok_or("the epoch ended while it was being planned")?.map_err(|error| error.to_string())?;
 
         let topology = Topology::new(plan.clone(), rank, &start);
         let may_use_cache = baton_connectors::is_allowed(&start.definition.data);

@@ -2,10 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use baton_protocol::Fence;
 use tokio::time::sleep;
 
 use super::Executor;
-use crate::message::{Reply, Request};
+use crate::{
+    Executors,
+    message::{Reply, Request, Start},
+};
 
 /// The coordinator's heartbeats are counted this often. Counting, and not timing, keeps a worker that was paused from
 /// blaming it.
@@ -21,6 +25,44 @@ const SUCCESSION_GAP: Duration = Duration::from_millis(100);
 /// In a grid, only so many at the head of that line keep a link to the coordinator for no other purpose than to see it
 /// break.
 const WATCHING_SUCCESSORS: usize = 4;
+
+/// A worker that is still planning for an epoch asks this often whether that goes on.
+const PLANNING_CHECK: Duration = Duration::from_secs(1);
+
+/// Waits for `planning`, unless the epoch ends first. Nothing else would tell a worker that has not joined yet.
+pub(super) async fn while_epoch_lasts<T>(
+    executors: &Executors,
+    start: &Start,
+    is_coordinator: bool,
+    planning: impl Future<Output = T>,
+) -> Option<T> {
+    struct Noted<'a>(&'a Executors, Fence);
+    impl Drop for Noted<'_> {
+        fn drop(&mut self) {
+            self.0.planning.lock().remove(&self.1);
+        }
+    }
+    if is_coordinator {
+        executors.planning.lock().insert(start.fence);
+        let _noted = Noted(executors, start.fence);
+        return Some(planning.await);
+    }
+    let (coordinator, question) = (&start.worker_group[start.coordinator], Request::IsRunning(start.fence));
+    let end = async {
+        // A single no may have come just as the coordinator went from planning to running.
+        let mut denials = 0;
+        while denials < 2 {
+            sleep(if denials == 0 { PLANNING_CHECK } else { HEARTBEAT_CHECK }).await;
+            let goes_on = matches!(executors.fleet.call(coordinator, &question).await, Ok(Reply::Yes));
+            denials = if goes_on { 0 } else { denials + 1 };
+        }
+    };
+    tokio::select! {
+        biased;
+        planned = planning => Some(planned),
+        () = end => None,
+    }
+}
 
 impl Executor {
     pub(crate) fn hear_coordinator(&self) {

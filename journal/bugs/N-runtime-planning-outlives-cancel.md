@@ -1,0 +1,20 @@
+# Planning could take minutes, and went on after `cancel`
+
+**State:** fixed. **Against:** P77, P96.
+
+**How it showed.** A chain of 1,989 steps, each with a scalar subquery, was accepted. Each worker then planned it for
+over a minute on one thread, and went on after the run was cancelled.
+
+**Cause.** Finding the columns that an operator's readers use took cubic time in the length of such a chain
+(`crates/operators/src/coalesce.rs`). The dry run compiles the operators of another plan, which was quick. And nothing
+told a worker that was still planning that its epoch had ended.
+
+**Fix.** That search now takes quadratic time, and other work may have the thread before each operator. A worker that
+has been planning for a second asks the coordinator whether the epoch goes on, and gives up if not. Planning ahead for a
+run that has not begun is given up after 2 s. In a trial by hand, the workers were idle 3 s after a `cancel` in the
+middle of planning.
+
+**Test.** `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` shows the time. No test cancels a run
+while it is being planned.
+
+**Cost.** A workflow that takes over 2 s to compile or to plan may have 2 s of that done twice.
