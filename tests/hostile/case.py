@@ -30,6 +30,7 @@ class HostileCase:
     resume_and_cancel: bool = False
     most_mib: int | None = None
     falls_back: bool | None = None
+    known_bug: str | None = None
 
     def write(self, folder, claims):
         """Returns the paths of the workflow and of its data root, which is `claims` unless the case has its own."""

@@ -35,7 +35,9 @@ def innocent(tmp_path_factory):
 
 
 @pytest.mark.parametrize("case", load_hostile_cases())
-def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
+def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path, request):
+    if case.known_bug:
+        request.applymarker(pytest.mark.xfail(reason=case.known_bug, strict=False))
     workflow, data = case.write(tmp_path, claims)
     with contextlib.ExitStack() as stack:
         variables = {"BATON_POSTGRES_DB": stack.enter_context(Postgres()).url} if case.delivery else {}
@@ -65,9 +67,9 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
         for flood in case.floods:
             with flooded(cluster, watch, **flood):
                 check_innocent(f"flooded-{case.floods.index(flood)}")
-        for request in case.requests:
+        for asked in case.requests:
             for node in cluster.nodes("worker"):
-                check_request(node["address"], **request)
+                check_request(node["address"], **asked)
         if case.delivery:
             wait_for(f"a delivery with `{case.delivery}`", lambda: is_delivery(cluster, case.delivery), PROMISED_S)
         if case.resume_and_cancel:

@@ -115,3 +115,12 @@ def many_files(root):
     pq.write_table(pa.table({"a": [1]}), parts / "first.parquet")
     for number in range(1, 8000):
         (parts / f"{'part-' * 46}{number}.parquet").hardlink_to(parts / "first.parquet")
+
+
+def claims_in_small_files(root):
+    """100,000 rows, in 50 files."""
+    (claims := root / "claims").mkdir()
+    for number in range(50):
+        ids = range(2000 * number, 2000 * (number + 1))
+        columns = {"claim_id": ids, "policy_id": [n * 7 % 9973 for n in ids], "amount_cents": [n * n for n in ids]}
+        pq.write_table(pa.table(columns), claims / f"{number}.parquet")

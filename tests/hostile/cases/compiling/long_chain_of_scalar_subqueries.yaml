@@ -6,11 +6,11 @@ state:
 steps:
   s0: SELECT claim_id AS k FROM claims WHERE claim_id < 100
 @chain@
-  total: SELECT count(*) AS n FROM s1500
+  total: SELECT count(*) AS n FROM s1800
 sinks:
   o: {from: total}
 ---
 outcome: finished
 expect: {sinks/o: [[1, 98]]}
 repeat:
-  chain: ["  s{next}: SELECT k FROM s{n} WHERE k > (SELECT v FROM z)\n", 1500]
+  chain: ["  s{next}: SELECT k FROM s{n} WHERE k > (SELECT v FROM z)\n", 1800]
