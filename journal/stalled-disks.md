@@ -17,7 +17,8 @@ For so long the disk counts as stalled. The code above already knew how to do wi
 | spilling, and reading that back | 8 s | 30 s |
 
 A write gets 1 s more for each 16 MiB. Time is counted in ticks, so a process that was paused does not blame its disk. A disk
-that answers after all may only be slow, so its deadline doubles, up to 64 times. Each quick answer halves it again.
+that answers after all may only be slow, so its deadline doubles, up to 64 times. Five quick answers in a row undo that.
+When one was enough, the deadlines of a slow disk never settled.
 
 The kinds are judged apart. With one breaker for the whole disk, a slow fsync on a busy host would have spilled rows refused, and
 so end an epoch. With one clock for all, reads from the page cache would hide a stall of the fsyncs. The cache's writes have
@@ -30,7 +31,8 @@ Each worker also has its disk take one byte every second, so that a stall shows 
 - A write that was given up is no copy. It may still take effect, so a path has one call at a time, and none while one that
   was given up is under way. Otherwise a late write or removal could undo a newer one that has been acknowledged.
 - A read that was given up does not show that the file is absent. Its worker counts as not heard, and no file of the cache is
-  removed for it.
+  removed for it. If it lists the file, an epoch that is under way waits 30 s for it before the saved versions are computed again.
+  Without that, disks that were only slow had a whole run computed again.
 - A stalled disk vouches for nothing. Its stamp changes only if a call that was given up then fails. At first every stall
   changed it, and a disk that was only slow then had all its files to read again.
 

@@ -79,11 +79,17 @@ impl<'a> Durability<'a> {
         }
         let mut files = head.files();
         files.extend(self.sink_files.iter().chain([&name]));
+        let mut missed_at = None;
         loop {
             let asked_at = Instant::now();
             let obstacle = match self.evidence.gather(&files).await {
                 Ok(()) => None,
                 Err(Unproven::NotDurable(error)) => Some(error.to_string()),
+                Err(Unproven::Missing(missing))
+                    if missing.is_worth_awaiting(*missed_at.get_or_insert_with(Instant::now)) =>
+                {
+                    Some(format!("a saved file is on a disk that does not answer ({missing})"))
+                }
                 Err(Unproven::Missing(missing)) => return Err(missing),
             };
             self.loop_end.note_obstacle(None, obstacle.clone());

@@ -240,13 +240,19 @@ impl Coordinating<'_> {
 
     /// Returns when a file of the checkpoint has gone missing, or has been found again.
     async fn review(&self, lost: Option<FileName>) -> Result<(), Deposed> {
-        let service = &self.lease.service;
+        let (service, mut missed_at) = (&self.lease.service, None);
         loop {
             sleep(REVIEW_GAP).await;
             let record = self.lease.record();
             if record.missing.is_some() {
-                let is_whole = checkpoint_of(&service.store, &record).await.is_ok();
+                let missing = checkpoint_of(&service.store, &record).await.err();
+                let since = *missed_at.get_or_insert_with(Instant::now);
+                if missing.as_ref().is_some_and(|missing| missing.is_worth_awaiting(since)) {
+                    continue;
+                }
+                let is_whole = missing.is_none();
                 if is_whole {
+                    missed_at = None;
                     self.lease.write(|record| record.missing = None).await?;
                 }
                 if is_whole == lost.is_some() {

@@ -55,6 +55,8 @@ pub enum Reply {
     Contents(Bytes),
     /// There is no such file to send.
     Lacking,
+    /// The file is believed to be there, but the disk does not answer.
+    Stalled,
     /// Which of the files are there.
     Holding(Holding),
     /// The file could not be written or read.
@@ -135,9 +137,10 @@ impl LocalStore {
             Request::Put(run, name, contents) => {
                 self.put(&run, name, contents).await.map(|()| Reply::Fsynced(self.machine.clone()))
             }
-            Request::Get(run, name) => {
-                self.try_get(&run, &name).await.map(|it| it.map_or(Reply::Lacking, Reply::Contents))
-            }
+            Request::Get(run, name) => match self.try_get(&run, &name).await {
+                Err(error) if is_stall(&error) && self.lists(&run, &name) => Ok(Reply::Stalled),
+                outcome => outcome.map(|it| it.map_or(Reply::Lacking, Reply::Contents)),
+            },
             Request::Lacks(run, names) => self.holding(&run, names, false).await.map(Reply::Holding),
             Request::Verify(run, names) => self.holding(&run, names, true).await.map(Reply::Holding),
         };

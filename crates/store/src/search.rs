@@ -31,6 +31,7 @@ const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(300);
 const WAVE_GAP: Duration = Duration::from_millis(100);
 /// Each wave is this many times as large as the one before, so five of them cover 1,000 members.
 const WAVE_GROWTH: usize = 4;
+const STALLED_COPY_TIME: Duration = Duration::from_secs(30);
 const REMEMBERED_SUPPLIERS: usize = 256;
 /// A reason names so many of the members that were not heard.
 const NAMED_MEMBERS: usize = 3;
@@ -43,6 +44,16 @@ pub struct Missing {
     pub file: FileName,
     /// The members that did not answer, or could not read their disks.
     pub unheard: BTreeSet<String>,
+    /// Whether one of those believes that it has a copy, on a disk that does not answer.
+    pub is_on_stalled_disk: bool,
+}
+
+impl Missing {
+    /// Whether to look again before an epoch is ended for a file that has been missed `since` then. A disk that is only
+    /// slow soon supplies it, which costs less than computing all versions again.
+    pub fn is_worth_awaiting(&self, since: Instant) -> bool {
+        self.is_on_stalled_disk && since.elapsed() < STALLED_COPY_TIME
+    }
 }
 
 impl fmt::Display for Missing {
@@ -96,6 +107,7 @@ impl Store {
         let ask = async |member| (member, self.local_stores.ask(member, Request::Get(run.clone(), name)).await);
         let (mut untried, mut asked, mut unheard) = (order.into_iter(), FuturesUnordered::new(), BTreeSet::new());
         let (mut wave, mut next_wave_at) = (1, Instant::now() + FIRST_HEDGE_DELAY);
+        let mut is_on_stalled_disk = false;
         asked.extend(untried.next().map(ask));
         loop {
             match timeout_at(next_wave_at, asked.next()).await {
@@ -104,12 +116,13 @@ impl Store {
                     return Ok(contents);
                 }
                 Ok(Some((member, reply))) => {
+                    is_on_stalled_disk |= matches!(reply, Reply::Stalled);
                     if !matches!(reply, Reply::Lacking) {
                         unheard.insert(member.name.clone());
                     }
                     asked.extend(untried.next().map(ask));
                 }
-                Ok(None) => return Err(Missing { file: name, unheard }),
+                Ok(None) => return Err(Missing { file: name, unheard, is_on_stalled_disk }),
                 Err(_) => {
                     (wave, next_wave_at) = (members.len().min(wave * WAVE_GROWTH), Instant::now() + WAVE_GAP);
                     asked.extend(untried.by_ref().take(wave).map(ask));
@@ -122,6 +135,6 @@ impl Store {
     pub async fn load<T: DeserializeOwned>(&self, run: &RunKey, files: &[FileName]) -> Result<T, Missing> {
         let parts: Vec<Bytes> = try_join_all(files.iter().map(|&file| self.get(run, file))).await?;
         let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
-        decoded.map_err(|_| Missing { file: files[0], unheard: BTreeSet::new() })
+        decoded.map_err(|_| Missing { file: files[0], unheard: BTreeSet::new(), is_on_stalled_disk: false })
     }
 }

@@ -11,7 +11,8 @@ pub(super) const TICK: Duration = Duration::from_millis(500);
 const BYTES_PER_TICK: usize = 8 << 20;
 /// A disk that answers after all may only be slow. Its deadline then doubles, so many times at most.
 const MOST_DOUBLINGS: u32 = 6;
-/// An answer within so many ticks halves the deadline again.
+/// That is undone by so many answers in a row, each within so many ticks. A slow disk gives a quick one now and then.
+const QUICK_ANSWERS: u32 = 5;
 const QUICK_TICKS: u32 = 1;
 /// Each call holds a thread, so further ones of its kind wait.
 const MOST_UNDER_WAY: usize = 64;
@@ -69,6 +70,7 @@ struct Health {
     /// Since a call was last answered.
     silent_ticks: u32,
     doublings: u32,
+    quick_answers: u32,
     /// All calls under way have been given up. No other begins until they have returned.
     is_stalled: bool,
 }
@@ -120,11 +122,13 @@ impl Calls {
         let is_last = self.of(kind).next().is_none();
         let health = &mut self.health[kind as usize];
         health.silent_ticks = 0;
+        let is_quick = !health.is_stalled && ticks <= QUICK_TICKS;
+        health.quick_answers = if is_quick { health.quick_answers.saturating_add(1) } else { 0 };
         if health.is_stalled && is_last {
             tracing::info!(?kind, "the disk answers again");
             (health.is_stalled, health.doublings) = (false, MOST_DOUBLINGS.min(health.doublings + 1));
-        } else if !health.is_stalled && ticks <= QUICK_TICKS {
-            health.doublings = health.doublings.saturating_sub(1);
+        } else if health.quick_answers >= QUICK_ANSWERS {
+            health.doublings = 0;
         }
     }
 
@@ -229,7 +233,9 @@ mod tests {
             ticks
         };
         assert_eq!([stall_once(&mut calls), stall_once(&mut calls), stall_once(&mut calls)], [11, 21, 41]);
-        (0..3).for_each(|_| answer_one(Kind::Sync)(&mut calls));
+        answer_one(Kind::Sync)(&mut calls);
+        assert_eq!(stall_once(&mut calls), 81);
+        (0..QUICK_ANSWERS).for_each(|_| answer_one(Kind::Sync)(&mut calls));
         assert_eq!(stall_once(&mut calls), 11);
     }
 }
