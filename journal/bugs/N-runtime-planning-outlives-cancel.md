@@ -14,7 +14,8 @@ has been planning for a second asks the coordinator whether the epoch goes on, a
 run that has not begun is given up after 2 s. In a trial by hand, the workers were idle 3 s after a `cancel` in the
 middle of planning.
 
-**Test.** `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` shows the time. No test cancels a run
-while it is being planned.
+**Test.** `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` takes 12 s with the fix and 57 s without.
+That is just within its limit of a minute, so it does not fail without the fix. No test cancels a run while it is being
+planned.
 
 **Cost.** A workflow that takes over 2 s to compile or to plan may have 2 s of that done twice.
