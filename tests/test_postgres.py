@@ -18,6 +18,7 @@ import yaml
 import oracle
 from harness import Cluster, Processes, baton, load_case, wait_for
 from harness.feed import FedRun
+from harness.narrow import narrow_path
 from harness.postgres import PASSWORD, Postgres, make_certificate
 
 SINKS = ("queue", "totals")
@@ -229,6 +230,41 @@ def test_a_sink_writer_that_cannot_reach_the_database_makes_way_for_one_that_can
         cluster.processes.env["BATON_POSTGRES_CLAIMS"] = database.url
         cluster.up()
         wait_for_tables(database, cluster, run, run.last)
+
+
+MANY_ROWS = """
+loop: {iterations: 3}
+steps: {rows: SELECT value AS id FROM range(5000)}
+sinks: {many: {from: rows, postgres: {connection: claims}}}
+"""
+
+
+def test_a_sink_writer_whose_large_packets_vanish_makes_way(database, tmp_path):
+    (workflow := tmp_path / "many.yaml").write_text(MANY_ROWS)
+    with narrow_path(database.port) as port:
+        url = database.url.replace(f"localhost:{database.port}", f"127.0.0.1:{port}")
+        with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS=url) as cluster:
+            run = cluster.submit(workflow, tmp_path)
+            wait_for_reason(cluster, run, "the database does not answer")
+            other = next(node for node in cluster.nodes("worker") if node != sink_writer(cluster))
+            os.kill(other["pid"], signal.SIGKILL)
+            cluster.processes.env["BATON_POSTGRES_CLAIMS"] = database.url
+            cluster.up()
+            wait_for("the delivery", lambda: delivery(cluster, run)["version"] == 3)
+    assert database.query("SELECT count(*) FROM many") == [(15000,)]
+
+
+def test_a_slow_copy_is_watched_and_told_of_and_keeps_its_writer(database, cluster, tmp_path):
+    database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
+    run = fed_run(cluster, tmp_path)
+    run.advance(1)
+    at_gate = "SELECT pid, xact_start FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    copying = wait_for("the copy", lambda: database.query(at_gate))
+    wait_for_reason(cluster, run.id, "the database is slow to take version 1")
+    time.sleep(10)
+    assert wait_for("the copy", lambda: database.query(at_gate)) == copying
+    database.query("DELETE FROM gate")
+    wait_for_tables(database, cluster, run, 1)
 
 
 LOAD = """

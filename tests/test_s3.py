@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import shutil
+import threading
 
 import pyarrow as pa
 import pyarrow.csv
@@ -173,6 +174,30 @@ def test_a_run_goes_on_without_a_worker_that_the_store_refuses(who, s3, tmp_path
         s3.upload(data / "days", bucket, "data/days")
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
         assert refused not in fleet.status(run)["workers"]
+    oracle.compare(case.answer(case.write(tmp_path / "whole")[1], tmp_path / "want"), tmp_path / "got")
+
+
+def test_a_worker_that_the_store_does_not_answer_is_named_and_left_out(s3, tmp_path):
+    bucket, case = s3.new_bucket(), load_case("loop/carry_in_flight")
+    workflow, data = case.write(tmp_path)
+    for path in ("sales", "days/1"):
+        s3.upload(data / path, bucket, f"data/{path}")
+    fleet, healed = Fleet(tmp_path, 3, members=1), threading.Event()
+    with contextlib.ExitStack() as stack:
+        proxies = {worker.name: stack.enter_context(Proxy(s3)) for worker in fleet.workers}
+        for worker in fleet.workers:
+            worker.variables = proxies[worker.name].environment
+        stack.callback(healed.set)
+        stack.enter_context(fleet)
+        run = fleet.submit(workflow, f"s3://{bucket}/data")
+        cut_off = fleet.wait_for_version(run, 1)["coordinator"]
+        proxies[cut_off].fault = lambda *_: healed.wait() and None
+        reason = f"{cut_off} gets no answer from the object store"
+        fleet.wait_for_status(run, "the reason", lambda status: status["reason"] == reason)
+        shutil.rmtree(data / "days/1")
+        s3.upload(data / "days", bucket, "data/days")
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+        assert cut_off not in fleet.status(run)["workers"]
     oracle.compare(case.answer(case.write(tmp_path / "whole")[1], tmp_path / "want"), tmp_path / "got")
 
 

@@ -1,21 +1,29 @@
-# H5: A sink writer that cannot work keeps its lease
+# H5: A sink writer that could not work kept its lease
 
-**State:** open. **Against:** P65, P66.
+**State:** fixed. **Against:** P65, P66.
 
-**How it showed.** A sink writer that restarts with one unreadable record keeps its lease and delivers nothing, so the
-review queue stops. Three workers have the connection. The sink writer restarts, and one file in its `records-4` cannot
-be read, as with a bad sector (here it is a link to itself). It takes its lease up again at once, and renews it for
-ever. No run of any analyst is delivered from then on, although two healthy workers stand by. `baton status` says "any
-worker with the connection takes over", and none does. Delivery also stops, with no reason, if the writer's disk stalls,
-or if its large packets do not reach the database. The test does not cover those two.
+**How it showed.** Delivery stopped for as long as the fault lasted, with no reason or a false one, although healthy workers stood
+by. It did so if the sink writer could not read one of its records, if its disk stalled, or if its large packets did not reach
+the database. Besides, the `COPY` of one piece of rows was given up after 60 s even if it was moving, and so in every attempt.
 
-**Cause.** `serve` (crates/delivery/src/lease.rs) waits only for `Worker::ready`, which does not need the records, and
-`renew` goes on whether or not `SinkWriter::work` (sink_writer.rs) gets anywhere. That waits in `worker.runs()` for the
-disk. Others take a living writer's lease only if its report has a `retry_status`, which only a failed call to the
-database sets. So a sink writer also keeps its lease when `worker.runs()` fails every time, and then the status gives no
-reason at all. The cause comes from reading the code, and may be incomplete.
+**Cause.** The lease was renewed whatever became of the work. Others took it from a living writer only if its small query of
+the progress table had failed.
 
-**Fix.** None yet.
+**Fix.** The writer's report now says what it cannot do, and a worker that can takes the lease (`delivery/src/hindrances.rs`).
 
-**Test.** `tests/known_bugs/catalog/a-sink-writer-that-cannot-work-keeps-its-lease.py`, which is expected to fail:
-`scripts/known-bugs H5`. Default settings. The control is the same fault on a worker that is not the sink writer.
+- Listing the runs, or reading a page or a batch of rows, is reported once it has taken 5 s or has failed for 2 s. The report
+  names that very page or batch. A worker that stands by tries it, and takes over only if it gets it within 3 s. So rows that
+  no one can read do not send the lease round, which would end the transactions of other runs.
+- Every 2 s the writer has 9,000 bytes go to the database and back, and so does a worker before it takes over.
+- A `COPY` or a `COMMIT` is given up only when the database has shown no work on it for 60 s. It is asked every 5 s, through
+  another session, whether the transaction is at work or has taken in more bytes (`postgres/patience.rs`). After 5 s the status
+  says that the database is slow.
+
+**Test.** `tests/test_postgres.py::test_a_sink_writer_whose_large_packets_vanish_makes_way` and
+`test_a_slow_copy_is_watched_and_told_of_and_keeps_its_writer`; `tests/faults/test_half_dead.py::test_a_sink_writer_that_reaches_no_saved_rows_is_replaced`;
+the unit test in `patience.rs`. With large packets dropped, delivery went on after 10 s.
+
+**Cost.** The report in the catalog has a new field. The echo is 4.5 kB a second each way, for as long as there is a run with a
+sink in that database. Each slow statement takes one more session for a moment, every 5 s. PostgreSQL before 14 does not show a
+`COPY`'s bytes, so there one piece must still cross the network within 60 s; so must the values that are sent to check a column
+of a foreign type.

@@ -1,21 +1,16 @@
-# H7: A worker that cannot reach a file is given it in every epoch
+# H7: A worker that could not reach a file was given it in every epoch
 
-**State:** open. **Against:** P24, P59.
+**State:** fixed. **Against:** P24, P59.
 
-**How it showed.** A worker cannot reach the copies of a checkpoint file, and its coordinator can. One epoch after
-another ends, for ever. A run with a large carried table has two workers of a fleet of twelve. One dies, and another
-takes its place. Then a partial partition lets that newcomer reach only the run's other worker, and the run is paused
-and resumed. The newcomer is to read some of the dead worker's files, and reaches none of their holders, so it ends the
-epoch. The coordinator finds the file, and begins the next epoch with the same worker. That goes on for as long as the
-partition lasts, while ten healthy machines are idle. The run saves nothing, and says `running`, with only the old news
-of the death as its reason. The control: it finishes when the partition heals. All settings are the default ones. It
-needs the network namespaces of tests/faults.
+**How it showed.** In a partial partition, a worker reached none of the copies of a checkpoint's file, and its coordinator did.
+The worker ended the epoch, the coordinator found the file, and began the next with the same worker, for ever.
 
-**Cause.** `RetryableFailure::Missing` blames no one (`Blocklist::note`, coordinator/src/worker_group.rs) and leaves no
-reason in the record, and `checkpoint_of` (replay.rs) judges by what the coordinator alone can reach. Partial partitions
-are looked for only within the worker group. The cause comes from reading the code, and may be incomplete.
+**Cause.** Whether a file is lost was judged by what the coordinator reaches, and it was read by what the worker reaches.
 
-**Fix.** None yet.
+**Fix.** A worker that finds no copy asks the coordinator to relay the file, and checks its digest (`Executor::load`, in
+`runtime/src/executor/files.rs`). For the rest of the epoch it asks the coordinator first. So the epoch ends only if the
+coordinator finds none either. Leaving the worker out would not do: every other worker may be in the same position.
 
-**Test.** `tests/known_bugs/recovery/a-worker-that-cannot-reach-a-file-is-given-it-for-ever.py`, which is expected to
-fail: `scripts/known-bugs H7`.
+**Test.** The simulator's story `unreached_copies`.
+
+**Cost.** A new call between workers. Relayed files cross the network twice. A file that is really lost is searched for twice.

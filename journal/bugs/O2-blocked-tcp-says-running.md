@@ -1,16 +1,18 @@
-# O2: With only TCP blocked, a run says `running` for 40 s
+# O2: With only TCP blocked, a run said `running` for 40 s
 
-**State:** open. **Against:** P41.
+**State:** fixed. **Against:** P41.
 
-**How it showed.** If a firewall blocks TCP between all machines but lets UDP through, a run says `running`, with no
-reason, for 40 s. No machine can send another a byte over TCP, so nothing can be saved. The status stays `running`, with
-a null reason, for about 40 s. The control: with UDP blocked too, the run is paused with its reason within 10 s.
+**How it showed.** A firewall blocked TCP between all machines, and let UDP through. Nothing could be saved, and the status said
+`running`, with no reason, for 40 s.
 
-**Cause.** The datagrams say that the peers are alive, so each stuck connection gets its full 20 s
-(crates/net/src/failure_detector/): first those of the epoch, and then the health checks of `gather`
-(crates/coordinator/src/worker_group.rs). Nothing reports in the meantime that the run is waiting for a peer. (This is
-in part a guess.) The cause comes from reading the code, and may be incomplete.
+**Cause.** A connection whose peer answers probes gets 20 s, so that congestion ends no epoch. The health checks for the next
+epoch got as long again. Nothing was said meanwhile.
 
-**Fix.** None yet.
+**Fix.** The 20 s stay, but after 4.5 s each worker tells Loop End which of its connections are stuck
+(`runtime/src/executor/hindrance.rs`). If nothing has been saved for 3 s either, the run is shown as paused, with both ends of
+the connection in its reason. A health check gets 5 s at most.
 
-**Test.** `tests/known_bugs/promises/blocked-tcp-says-running.py`, which is expected to fail: `scripts/known-bugs O2`.
+**Test.** `tests/faults/test_half_dead.py::test_a_run_says_so_while_its_connections_are_still_waited_for`, where the reason came
+after 5 s; and the simulator's story `wrong_mtu`, which demands a pause from 10 s on.
+
+**Cost.** A new message between workers. In heavy congestion a run may show this pause for a moment, without losing its epoch.

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from .fleet import full, kill, start
+from .network import LARGE
 
 SHARDS_MOVE = "shards move"
 PLANNED_AGAIN = "the run is planned again"
@@ -73,13 +74,13 @@ def catalog_spoilt(disk):
     return blow
 
 
-def cut(sides, one_way=False, outage=False):
+def cut(sides, one_way=False, outage=False, only=""):
     """`sides(fleet, workers)` gets the workers in a random order, a run's coordinator first."""
 
     def blow(trial):
         first, *rest = sides(trial.fleet, _coordinator_and(trial, len(trial.fleet.workers) - 1))
         for side in rest:
-            trial.fleet.cut(first, side, one_way)
+            trial.fleet.cut(first, side, one_way, only)
             first = first + side
         yield outage
         trial.fleet.network.heal()
@@ -183,7 +184,7 @@ def storm(trial):
     fleet = trial.fleet
     for _ in range(40):
         node, other = trial.random.sample(fleet.nodes, 2)
-        kind = trial.random.choice(["kill", "restart", "freeze", "cut", "cut", "isolate", "mend", "mend"])
+        kind = trial.random.choice(["kill", "restart", "freeze", "cut", "cut", "isolate", "wrong MTU", "mend", "mend"])
         if kind in ("kill", "restart"):
             node.kill()
         if kind == "restart":
@@ -192,6 +193,8 @@ def storm(trial):
             node.pause()
         elif kind in ("cut", "isolate"):
             fleet.cut([node], [other] if kind == "cut" else fleet.others([node]), trial.random.random() < 0.5)
+        elif kind == "wrong MTU":
+            fleet.cut([node], fleet.others([node]), trial.random.random() < 0.5, LARGE)
         elif kind == "mend":
             fleet.mend()
         time.sleep(trial.random.uniform(0, 1.5))

@@ -232,11 +232,11 @@ class Fleet(Client):
     def machine(self, name):
         return [worker for worker in self.workers if worker.machine == name]
 
-    def cut(self, senders, receivers, one_way=False):
+    def cut(self, senders, receivers, one_way=False, only=""):
         senders, receivers = ([node.host for node in side] for side in (senders, receivers))
-        self.network.drop(senders, receivers)
+        self.network.drop(senders, receivers, only)
         if not one_way:
-            self.network.drop(receivers, senders)
+            self.network.drop(receivers, senders, only)
 
     def mend(self):
         self.network.heal()

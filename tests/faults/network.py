@@ -7,6 +7,10 @@ from pathlib import Path
 
 from harness import wait_for
 
+# The packets that a wrong MTU drops, and those that a firewall may.
+LARGE = "meta length gt 1300"
+TCP = "meta l4proto tcp"
+
 
 class Loopback:
     """Needs no privileges. Each fleet has a block of addresses to itself, so ports never clash."""
@@ -66,10 +70,10 @@ class Namespaces:
     def shell(self, script, host=None):
         subprocess.run([*self.enter(host), "sh", "-ec", f"PATH=$PATH:/usr/sbin; {script}"], check=True)
 
-    def drop(self, senders, receivers):
-        """From now on, packets from `senders` to `receivers` vanish."""
+    def drop(self, senders, receivers, only=""):
+        """From now on, packets from `senders` to `receivers` vanish: all, or `only` those such as `LARGE`."""
         for receiver in receivers:
-            self.shell(f"nft add rule ip cuts incoming ip saddr '{{ {', '.join(senders)} }}' drop", receiver)
+            self.shell(f"nft add rule ip cuts incoming ip saddr '{{ {', '.join(senders)} }}' {only} drop", receiver)
 
     def lose(self, hosts, percent):
         """From now on, so many in a hundred of the packets between these hosts vanish."""

@@ -6,6 +6,7 @@ from harness import ROOT
 
 from . import blows
 from .blows import catalog_spoilt, cut, frozen, killed, slow_worker
+from .network import LARGE
 from .trial import HERE
 
 WITNESS, OVERFLOWING, ARRIVING = (HERE / f"{name}.yaml" for name in ("witness", "overflowing", "arriving"))
@@ -67,6 +68,11 @@ SCENES = {
             ("empty disk: 3 catalog members", catalog_spoilt("empty"), SHORT_S),
             ("long partition: every worker from the others", cut(blows.every_worker, outage=True), LONG_S),
             ALL_FROM_ONE,
+            (
+                "long partition, for large packets: a coordinator from all",
+                cut(blows.coordinator_from_all, only=LARGE),
+                2 * LONG_S,
+            ),
         ],
         shows=["spilled bytes"],
         secured=True,

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from .network import LARGE
 from .test_processes import OUTAGE_S
 
 
@@ -92,4 +93,22 @@ def test_faults_of_all_kinds_overlap(seed, load, cuttable_fleet):
             elif kind == "mend":
                 fleet.mend()
             time.sleep(trial.random.uniform(0, 1.5))
+        fleet.mend()
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_large_packets_vanish_at_random(seed, load, cuttable_fleet):
+    fleet = cuttable_fleet
+    with load(fleet, seed=seed) as trial, trial.fault("a storm of wrong MTUs", outage=False):
+        for _ in range(12):
+            node = trial.random.choice(fleet.nodes)
+            sides = [[node], trial.random.choice([fleet.others([node]), trial.random.sample(fleet.others([node]), 2)])]
+            kind = trial.random.choice(["wrong MTU", "wrong MTU", "kill", "mend"])
+            if kind == "wrong MTU":
+                fleet.cut(*trial.random.sample(sides, 2), trial.random.random() < 0.5, LARGE)
+            elif kind == "kill":
+                node.kill()
+            else:
+                fleet.mend()
+            time.sleep(trial.random.uniform(0, 3))
         fleet.mend()

@@ -243,7 +243,9 @@ async fn page(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {
     let page = query?.0.read(&worker, &id).await?;
-    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], codec::encode(&page)).into_response())
+    let state_bytes = page.versions.iter().flat_map(|saved| &saved.state).map(|table| table.arrow.len()).sum();
+    let encoded = baton_host::in_place(state_bytes, || codec::encode(&page));
+    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], encoded).into_response())
 }
 
 /// A batch that a page has listed, with the run and the sink that it is of.

@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_host::{Host, Shared};
-use baton_net::{Link, NetError, Peers, peer_id};
+use baton_net::{Cause, Link, NetError, Peers, peer_id};
 use baton_protocol::{
     backoff::{BackedOff, Backoff, Failures},
     copies::Member,
@@ -295,12 +295,24 @@ impl Fleet {
 
     /// The same, for a worker that may not be a known member.
     pub async fn call_at<R: Rpc>(&self, name: &str, address: &str, request: &R) -> Result<R::Reply, NetError> {
-        let answer = self.peers.call(&peer_id(name, address), request.traffic(), rpc::encode(request)).await;
+        let peer = peer_id(name, address);
+        let answer = self.peers.call(&peer, request.traffic(), rpc::encode(request));
+        let answer = match request.time_limit() {
+            Some(limit) => timeout(limit, answer)
+                .await
+                .unwrap_or_else(|_| Err(NetError { address: address.into(), cause: Cause::Stuck })),
+            None => answer.await,
+        };
         match answer {
             Ok(_) => drop(self.suspects.lock().remove(name)),
             Err(_) => self.suspect(name),
         }
         Ok(rpc::decode_reply::<R>(&answer?))
+    }
+
+    /// See [`Peers::is_stuck`].
+    pub fn is_stuck(&self, member: &Member) -> bool {
+        self.peers.is_stuck(&peer_id(&member.name, &member.address))
     }
 
     /// The link to `member`.

@@ -17,6 +17,8 @@ use crate::{Cluster, partial_partitions, revocations, rpc::Rpc, standings};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
+/// A worker that takes longer over a health check is given no work, though its connection has not been given up yet.
+const PING_TIME: Duration = Duration::from_secs(5);
 /// The names of so many files make a small message.
 const FEW_NAMES: usize = 256;
 
@@ -27,6 +29,10 @@ pub enum Request {
     Ping,
     /// Find out which of these workers are out of reach. Gets [`Reply::Alive`].
     ProbePeers(Vec<Member>),
+    /// Gets [`Reply::Yes`] if one of these workers reaches a member that the one who is asked does not.
+    IsOutreached(Vec<Member>),
+    /// Gets [`Reply::Yes`] if one of these members answers.
+    ReachesAny(Vec<Member>),
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
@@ -132,6 +138,10 @@ impl Rpc for Request {
             _ => Traffic::Control,
         }
     }
+
+    fn time_limit(&self) -> Option<Duration> {
+        matches!(self, Self::Ping).then_some(PING_TIME)
+    }
 }
 
 /// What the rest of the worker adds to the answer to a health check.
@@ -155,6 +165,8 @@ impl Cluster {
                 partial_partitions::probe_peers(fleet, members).await;
                 self.alive(health())
             }
+            Request::IsOutreached(others) => yes_or_no(partial_partitions::is_outreached(fleet, &others).await),
+            Request::ReachesAny(members) => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Witness(record) => witness.acknowledge(*record).await,
             Request::Note(members, list) => standings::acknowledge(registry, &members, &list).await,

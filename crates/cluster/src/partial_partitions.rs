@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_protocol::copies::Member;
+use baton_store::LocalStores;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -55,6 +56,24 @@ pub(crate) async fn probe_peers(fleet: &Arc<Fleet>, worker_group: Vec<Member>) {
         }
     };
     join_all(worker_group.into_iter().map(probe).collect::<Vec<_>>()).await;
+}
+
+/// Whether one of the `others` reaches a member whose last call from this worker has failed. A sample of those stands
+/// for all.
+pub(crate) async fn is_outreached(fleet: &Fleet, others: &[Member]) -> bool {
+    let mut unreached = Vec::from_iter(fleet.known().iter().filter(|it| !it.draining && fleet.is_suspect(it)).cloned());
+    if unreached.is_empty() {
+        return false;
+    }
+    unreached.sort_by_cached_key(|_| fleet.host.runtime.random());
+    unreached.truncate(MOST_PROBERS);
+    let request = Request::ReachesAny(unreached);
+    let answers = join_all(Vec::from_iter(others.iter().map(|other| fleet.call(other, &request)))).await;
+    answers.iter().any(|answer| matches!(answer, Ok(Reply::Yes)))
+}
+
+pub(crate) async fn reaches_any(fleet: &Fleet, members: &[Member]) -> bool {
+    join_all(Vec::from_iter(members.iter().map(|member| fleet.is_available(member)))).await.contains(&true)
 }
 
 async fn await_healing(fleet: Arc<Fleet>, mut member: Member) {

@@ -1,6 +1,8 @@
 //! Typed calls between workers. Each crate that answers calls defines its own request and reply, so no crate has to
 //! know the messages of those above it.
 
+use std::time::Duration;
+
 use baton_net::Traffic;
 use baton_protocol::codec::{self, Malformed};
 use bytes::Bytes;
@@ -19,6 +21,11 @@ pub trait Rpc: Serialize + DeserializeOwned {
     /// Which connection it takes.
     fn traffic(&self) -> Traffic {
         Traffic::Control
+    }
+
+    /// How long the reply is waited for, at most. Any call ends once its connection makes no progress.
+    fn time_limit(&self) -> Option<Duration> {
+        None
     }
 }
 

@@ -49,7 +49,7 @@ pub use snapshot::{
 pub use split::{Split, split};
 pub use store::{
     folder::{block_bytes, watch_mounts},
-    s3::{S3Traffic, s3_traffic},
+    s3::{S3Traffic, bucket_silence, s3_traffic},
 };
 
 /// The most rows in a batch. Prepared tables have batches of this size, so they can keep those that are read as they are.

@@ -46,6 +46,7 @@ pub(crate) async fn coordinate(
 ) -> Result<(), Unavailable> {
     let mut blocklist = Blocklist::default();
     let mut retryable_failure = None;
+    let mut accuser = None::<String>;
     let mut steps = 0;
     let mut awaited_epoch = None;
     let (mut reservation, mut placement) = (None, None);
@@ -114,7 +115,12 @@ pub(crate) async fn coordinate(
         let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
         let mut gathered = match worker_group::gather(service, names, wanted, &submission, &blocklist).await {
             Ok(gathered) => gathered,
-            Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
+            Err(reason) => {
+                if accuser.is_some() {
+                    record.retry_status.note_cut_off(&service.fleet.me.name);
+                }
+                return step_down(service, &entry, record, Some(reason)).await;
+            }
         };
         if let Some(crashed_machine) = &record.suspicion.probation {
             probation::narrow(&service.fleet, &mut gathered, crashed_machine);
@@ -126,6 +132,10 @@ pub(crate) async fn coordinate(
             step_down(service, &entry, record.clone(), None).await?;
             failures::hand_over(&service.fleet, &record, placement.clone(), successor).await;
             continue;
+        }
+        // A worker whose own links fail takes a healthy one for lost.
+        if let Some(accuser) = accuser.as_ref().filter(|&name| gathered.absent.iter().any(|it| it.name == *name)) {
+            record.retry_status.note_lost(accuser);
         }
         // No one has reported the loss of the last coordinator, or of any who failed with it.
         let is_takeover = retryable_failure.is_none() && record.coordinator.is_some();
@@ -229,6 +239,8 @@ pub(crate) async fn coordinate(
         blocklist.note(&service.fleet, worker_group, reporter, &cause);
         failures::diagnose(&service.fleet, worker_group, &cause).await;
         worker_group::look_for_partial_partitions(&service.fleet, worker_group, reporter, &cause).await;
+        accuser =
+            matches!(cause, RetryableFailure::Lost { is_dead: false, .. }).then(|| worker_group[reporter].name.clone());
         retryable_failure = Some(cause);
         let has_saved = lease.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };

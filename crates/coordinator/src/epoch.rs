@@ -18,7 +18,7 @@ use crate::{
     consider,
     lease::{Deposed, Lease},
     loop_end::LoopEnd,
-    preparation, probation, replan,
+    obstacles, preparation, probation, replan,
     replay::{Replay, checkpoint_of},
     saver::Saver,
     scale_out::{self, PreparationTime},
@@ -83,6 +83,7 @@ pub(crate) async fn run(
         (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
         Err(retryable_failure) = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
         never = stalled_disks::watch(lease, &coordinating.loop_end, worker_group) => match never {},
+        (writer, cause) = obstacles::find_outreached(&lease.service.fleet, worker_group, rank, &coordinating.loop_end) => Outcome::RetryableFailure(writer, cause),
         Err(outcome) = coordinating.renew() => outcome,
         outcome = coordinating.yield_reservation() => outcome,
     };

@@ -13,6 +13,7 @@
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable`, `full_disks` | machines that keep failing, cannot read, or cannot spill |
 //! | `quarantine`, `probation` | runs that crash workers |
+//! | `hindrances`, `obstacles` | why an epoch that has not failed yet stands still, and whether other workers could save it |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
 mod batch_log;
@@ -23,8 +24,10 @@ mod failures;
 mod fallback;
 mod forecast;
 mod full_disks;
+mod hindrances;
 mod lease;
 mod loop_end;
+mod obstacles;
 mod offer;
 mod preparation;
 mod probation;

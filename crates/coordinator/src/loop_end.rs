@@ -13,7 +13,9 @@ use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version, checkpoint::Head, failure::Failure, ledger::Ledger, record::RunRecord,
     view::Phase,
 };
-use baton_runtime::{Executor, Fault, Feedback, LoopLedger, Open, Piece, RetryableFailure, Work, evaluate_until};
+use baton_runtime::{
+    Executor, Fault, Feedback, Hindrance, LoopLedger, Open, Piece, RetryableFailure, Work, evaluate_until,
+};
 use baton_submission::Submission;
 use bytes::Bytes;
 use futures::future::join3;
@@ -21,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
+    hindrances::Hindrances,
     lease::Lease,
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
     unreadable,
@@ -48,6 +51,7 @@ pub(crate) struct LoopEnd {
     doubts: Shared<BTreeMap<Version, (Rank, Doubt)>>,
     /// Why nothing can be saved, if that is so: for each worker that cannot store its files, and for the saver.
     obstacles: Mutex<BTreeMap<Option<Rank>, String>>,
+    hindrances: Mutex<Hindrances>,
     pub(crate) shortage: Mutex<Option<Shortage>>,
     /// Why nothing could be saved, if too many disks have stalled.
     pub(crate) stalled_disks: Mutex<Option<String>>,
@@ -70,6 +74,7 @@ impl LoopEnd {
             is_replaying,
             retryable_failure,
             obstacles,
+            hindrances: Mutex::default(),
             shortage: Mutex::default(),
             stalled_disks: Mutex::default(),
             awaited,
@@ -188,6 +193,11 @@ impl LoopEnd {
         };
     }
 
+    /// Those who have an obstacle.
+    pub(crate) fn obstructed(&self) -> Vec<Option<Rank>> {
+        self.obstacles.lock().keys().copied().filter(|writer| writer.is_none_or(|rank| rank < self.workers)).collect()
+    }
+
     /// Tells the user what the run is waiting for.
     pub(crate) fn report(&self, record: &mut RunRecord) {
         let (left_out, one_machine) = match self.shortage.lock().clone() {
@@ -196,12 +206,14 @@ impl LoopEnd {
             None => (None, None),
         };
         let one_machine = one_machine.or(self.stalled_disks.lock().clone());
-        match self.obstacles.lock().values().next().cloned().or(one_machine) {
+        let mut hindrance = self.hindrances.lock().worst(record.saved_version());
+        let pause = hindrance.take_if(|it| it.is_pause).map(|it| it.reason);
+        match self.obstacles.lock().values().next().cloned().or(one_machine).or(pause) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
                 let awaited = self.awaited.lock().clone();
                 let phase = if awaited.is_some() { Phase::Running } else { record.retry_status.phase() };
-                let mut reason = awaited.or(record.retry_status.reason());
+                let mut reason = hindrance.map(|it| it.reason).or(awaited).or(record.retry_status.reason());
                 if *self.is_replaying.lock() {
                     let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
                     reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
@@ -235,7 +247,7 @@ impl LoopEnd {
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
         });
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
-        executor.open_everywhere(&open, share_out_batches(executor, version, &batches));
+        executor.open_version(open, share_out_batches(executor, version, &batches)).await?;
         if !last {
             pin_ahead(executor, submission, &self.batches, version);
         }
@@ -258,6 +270,10 @@ impl Feedback for LoopEnd {
 
     fn obstacle(&self, reporter: Rank, obstacle: Option<String>) {
         self.note_obstacle(Some(reporter), obstacle);
+    }
+
+    fn hindrance(&self, reporter: Rank, hindrance: Option<Hindrance>) {
+        self.hindrances.lock().note(reporter, hindrance);
     }
 
     fn fault(&self, reporter: Rank, version: Version, fault: Fault) {

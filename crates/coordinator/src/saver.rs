@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use baton_cluster::run_errors;
+use baton_host::{MANY_BYTES, Turn};
 use baton_protocol::{
     Digest, Version,
     checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, pack},
@@ -16,6 +17,7 @@ use baton_protocol::{
 use baton_store::NotDurable;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -170,11 +172,12 @@ impl<'a> Saver<'a> {
             self.head.carried.push(file);
         }
         self.head.pending_files.clear();
-        if self.head.pending.iter().flatten().map(Bytes::len).sum::<usize>() > self.file_bytes {
-            let contents = codec::encode(&std::mem::take(&mut self.head.pending));
-            self.head.pending_files = self.add_files(&contents);
+        let pending_bytes = self.head.pending.iter().flatten().map(Bytes::len).sum();
+        if pending_bytes > self.file_bytes {
+            let pending = std::mem::take(&mut self.head.pending);
+            (self.head.pending_files, _) = self.add_files(pending, pending_bytes).await;
         }
-        self.add_segments(outputs);
+        self.add_segments(outputs).await;
         let head = self.add_file(codec::encode(&self.head));
 
         self.trace("writing", first);
@@ -183,31 +186,44 @@ impl<'a> Saver<'a> {
         Saved { head, history: self.history }
     }
 
-    fn add_segments(&mut self, outputs: Vec<VersionOutput>) {
+    async fn add_segments(&mut self, outputs: Vec<VersionOutput>) {
         if !self.tail.is_empty() {
             self.head.segments.pop();
         }
         let mut versions = std::mem::take(&mut self.tail);
         versions.extend(outputs);
         for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
-            let contents = codec::encode(&versions);
             let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
-            let files = self.add_files(&contents);
+            let (files, bytes) =
+                self.add_files(versions.clone(), versions.iter().map(VersionOutput::bytes).sum()).await;
             let last = first + versions.len() as Version - 1;
             let has_sink_files = versions.iter().flat_map(VersionOutput::files).next().is_some();
             self.head.segments.push(Segment { first, last, fence: self.lease.fence, files, has_sink_files });
-            self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
+            self.tail = if bytes < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
         }
         assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");
     }
 
-    fn add_files(&mut self, contents: &Bytes) -> Vec<FileName> {
-        contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect()
+    /// Gives the files of a value of about so many `bytes`, and their size in all. A large one is encoded and digested on a
+    /// compute thread, as this task also sends the heartbeats and renews the lease.
+    async fn add_files(&mut self, value: impl Serialize + Send + 'static, bytes: usize) -> (Vec<FileName>, usize) {
+        let most_bytes = 2 * self.file_bytes;
+        let cut = move || {
+            let contents = codec::encode(&value);
+            Vec::from_iter(contents.chunks(most_bytes).map(|chunk| (Digest::of(chunk), contents.slice_ref(chunk))))
+        };
+        let turn = || Turn::brief(&self.lease.record().facts.owner, &self.lease.run.id);
+        let files = if bytes < MANY_BYTES { cut() } else { self.lease.service.fleet.host.compute(turn(), cut).await };
+        let size = files.iter().map(|(_, contents)| contents.len()).sum();
+        (files.into_iter().map(|(digest, contents)| self.add_digested(digest, contents)).collect(), size)
     }
 
     fn add_file(&mut self, contents: Bytes) -> FileName {
-        let name =
-            FileName { group: 0, epoch: self.lease.epoch, version: self.head.version, digest: Digest::of(&contents) };
+        self.add_digested(Digest::of(&contents), contents)
+    }
+
+    fn add_digested(&mut self, digest: Digest, contents: Bytes) -> FileName {
+        let name = FileName { group: 0, epoch: self.lease.epoch, version: self.head.version, digest };
         self.unwritten.push((name, contents));
         name
     }

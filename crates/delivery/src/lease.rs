@@ -1,5 +1,5 @@
 //! Chooses a connection's sink writer. Whoever wrote its report last holds the lease, and renews it by writing
-//! again.
+//! again. Being alive does not keep it: the report says what its writer cannot do, and a worker that can takes over.
 
 use std::{sync::Arc, time::Duration};
 
@@ -59,11 +59,9 @@ impl Lease {
             is_taken = entry.as_ref().is_some_and(|entry| entry.revision != first);
         }
         let found = entry.as_ref().map(report).unwrap_or_default();
-        let is_retrying = found.retry_status.is_some();
-        let mine = Report { sink_writer: self.name.clone(), ..found };
+        let mine = Report { sink_writer: self.name.clone(), unread: Default::default(), ..found.clone() };
         let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
-        // A sink writer that is cut off from the database makes way for one that is not.
-        if is_taken && !(is_retrying && sink_writer.reaches_database().await) {
+        if is_taken && !sink_writer.does_better_than(&found).await {
             return Ok(());
         }
         let expected = entry.map(|entry| entry.revision);

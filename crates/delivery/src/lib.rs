@@ -8,7 +8,8 @@
 //!
 //! An operator gives the workers named connections (`connection`). For each, one worker holds a `lease` and is the
 //! `sink_writer`. It keeps comparing what is saved with what the database says it has, and sends the difference
-//! (`transaction`), for as long as a run exists.
+//! (`transaction`), for as long as a run exists. What holds it up goes into its report (`hindrances`), and a worker that
+//! is not held up by the same takes the lease.
 //!
 //! The lease only keeps the number of sessions small. That nothing arrives twice rests on the run's progress alone,
 //! which the database keeps, and which moves from the version that was read to the next in the rows' own transaction.
@@ -28,6 +29,7 @@
 //! (`baton_protocol::delivery::variable`), so give a new kind its own spelling of those two as well.
 
 mod connection;
+mod hindrances;
 mod lease;
 mod pool;
 mod postgres;

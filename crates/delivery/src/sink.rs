@@ -8,7 +8,11 @@ use arrow::{
     error::ArrowError,
 };
 use async_trait::async_trait;
-use baton_protocol::{Version, delivery::Delivery, view::Refusal};
+use baton_protocol::{
+    Version,
+    delivery::{Delivery, Wanted},
+    view::Refusal,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{postgres, sandboxed::Encoded};
@@ -36,11 +40,14 @@ pub trait Sink: Send + Sync {
     async fn connect(&self) -> Result<Box<dyn Session>>;
 }
 
-/// A session with a database. Every call must have a timeout. After an error the session is dropped, and dropping it
+/// A session with a database. Every call must end once nothing moves any more. After an error the session is dropped, and dropping it
 /// must roll back what was not committed.
 #[async_trait]
 pub trait Session: Send + Sync {
     fn is_closed(&self) -> bool;
+
+    /// Has packets of the largest size go to the database and back. With a wrong MTU, only small statements work.
+    async fn echo(&self) -> Result<()>;
 
     /// The newest committed version of each of these runs, by its uid. One that was never prepared is left out.
     async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>>;
@@ -91,6 +98,8 @@ pub enum RetryableFailure {
     #[error("another worker is delivering the same versions")]
     Fenced,
     #[error("{0}")]
+    Unread(String, Wanted),
+    #[error("{0}")]
     Other(String),
 }
 
@@ -101,12 +110,12 @@ impl From<ArrowError> for RetryableFailure {
     }
 }
 
-impl From<Refusal> for RetryableFailure {
-    fn from(refusal: Refusal) -> Self {
+impl RetryableFailure {
+    pub fn unread(refusal: Refusal, wanted: Wanted) -> Self {
         match refusal {
             // Its words are meant for a reader of the rows, and may quote them.
             Refusal::Invalid(_) => Self::Other("the saved rows cannot be read".into()),
-            refusal => Self::Other(refusal.to_string()),
+            refusal => Self::Unread(refusal.to_string(), wanted),
         }
     }
 }

@@ -4,19 +4,20 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_frontend::Worker;
 use baton_protocol::{
-    bounds::{MAX_REPORTED_RETRYABLE_FAILURES, MAX_REPORTED_RUNS},
-    delivery::Report,
-    text::Text,
-    view::{Read, Refusal, RunStatus},
+    bounds::MAX_REPORTED_RUNS,
+    delivery::{Report, Wanted},
+    view::{Refusal, RunStatus},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     task::{AbortHandle, JoinSet},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{
     Connection,
+    hindrances::page_from,
     pool::Pool,
     sink::{Result, RetryableFailure, Run, Session},
     transaction,
@@ -29,6 +30,9 @@ const BUSY_PAUSE: Duration = Duration::from_millis(200);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(5);
+/// A failure that is repeated after this long is no passing one.
+const LASTING: Duration = Duration::from_secs(2);
+const ECHO_GAP: Duration = Duration::from_secs(2);
 
 pub struct SinkWriter {
     pub worker: Worker,
@@ -37,12 +41,21 @@ pub struct SinkWriter {
     /// Asks for the progress. It has a session of its own, so that the report stays fresh while every writer is busy.
     monitor: Pool,
     writers: Pool,
+    /// When an echo last came back from the database.
+    echoed_at: Mutex<Option<Instant>>,
 }
 
 impl SinkWriter {
     pub fn new(worker: Worker, connection: Arc<Connection>, report: Report) -> Arc<Self> {
         let (monitor, writers) = (Pool::new(1), Pool::new(WRITERS));
-        Arc::new(Self { worker, connection, report: watch::Sender::new(report), monitor, writers })
+        Arc::new(Self {
+            worker,
+            connection,
+            report: watch::Sender::new(report),
+            monitor,
+            writers,
+            echoed_at: Mutex::default(),
+        })
     }
 
     /// Goes on for ever. A run that is complete is still asked about, as the database may go back to a backup.
@@ -50,7 +63,7 @@ impl SinkWriter {
         let mut tasks = JoinSet::new();
         let mut under_way = BTreeMap::<String, AbortHandle>::new();
         loop {
-            let Ok(mut runs) = self.worker.runs_to_deliver().await else {
+            let Some(mut runs) = self.list_runs().await else {
                 sleep(IDLE_PAUSE).await;
                 continue;
             };
@@ -73,14 +86,14 @@ impl SinkWriter {
         }
     }
 
-    /// Whether this worker could do the job.
-    pub async fn reaches_database(&self) -> bool {
-        self.progress(&[]).await.is_ok()
-    }
-
-    async fn progress(&self, uids: &[&str]) -> Result<BTreeMap<String, u64>> {
+    /// It also fails if rows would not get to the database.
+    pub async fn progress(&self, uids: &[&str]) -> Result<BTreeMap<String, u64>> {
         let ask = |session: Box<dyn Session>| async move {
             let progress = session.progress(&self.connection.name, uids).await?;
+            if self.echoed_at.lock().is_none_or(|at| at.elapsed() >= ECHO_GAP) {
+                session.echo().await?;
+                *self.echoed_at.lock() = Some(Instant::now());
+            }
             Ok((session, progress))
         };
         self.monitor.lend(&*self.connection.sink, ask).await
@@ -90,7 +103,7 @@ impl SinkWriter {
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
         let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids).await };
-        let Ok(mut delivered) = found.map_err(|failure| self.note_unreachable(&failure)) else {
+        let Ok(mut delivered) = found.map_err(|failure| self.note_retry_status(failure.to_string())) else {
             return Vec::new();
         };
         let is_behind = |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version;
@@ -102,22 +115,19 @@ impl SinkWriter {
             by_age[..runs.len() - MAX_REPORTED_RUNS].iter().for_each(|run| _ = delivered.remove(&run.uid));
         }
         self.report.send_if_modified(|report| {
-            let mut retryable_failures = report.retryable_failures.clone();
+            let (mut retryable_failures, mut unread) = (report.retryable_failures.clone(), report.unread.clone());
             retryable_failures.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
-            let now =
-                Report { sink_writer: report.sink_writer.clone(), retry_status: None, delivered, retryable_failures };
+            unread.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
+            let now = Report {
+                sink_writer: report.sink_writer.clone(),
+                retry_status: None,
+                delivered,
+                retryable_failures,
+                unread,
+            };
             std::mem::replace(report, now) != *report
         });
         behind
-    }
-
-    fn note_unreachable(&self, failure: &RetryableFailure) {
-        let retry_status = Text::from(failure.to_string());
-        if self.report.send_if_modified(|report| {
-            report.retry_status.replace(retry_status.clone()).as_ref() != Some(&retry_status)
-        }) {
-            tracing::warn!(connection = self.connection.name, retry_status = &*retry_status, "delivery waits");
-        }
     }
 
     fn run_of(&self, run: &RunStatus) -> Run {
@@ -127,7 +137,7 @@ impl SinkWriter {
 
     /// Returns when the database has all that is saved.
     async fn catch_up(self: Arc<Self>, run: Run) {
-        let (mut retry, mut was_locked) = (FIRST_RETRY, false);
+        let (mut retry, mut was_locked, mut first_failure) = (FIRST_RETRY, false, None::<Instant>);
         loop {
             let send = |session| async {
                 let sent = self.worker.on_behalf_of(&run.id, &run.uid, self.send_page(session, &run, was_locked)).await;
@@ -135,11 +145,12 @@ impl SinkWriter {
             };
             let outcome = self.writers.lend(&*self.connection.sink, send).await;
             was_locked = matches!(outcome, Err(RetryableFailure::Locked));
-            self.note_failure(&run, outcome.as_ref().err());
+            self.note_failure(&run, outcome.as_ref().err(), first_failure.is_some_and(|at| at.elapsed() >= LASTING));
             match outcome {
                 Ok(false) => return,
-                Ok(true) => retry = FIRST_RETRY,
+                Ok(true) => (retry, first_failure) = (FIRST_RETRY, None),
                 Err(_) => {
+                    first_failure.get_or_insert_with(Instant::now);
                     sleep(retry).await;
                     retry = LAST_RETRY.min(retry * 2);
                 }
@@ -159,29 +170,14 @@ impl SinkWriter {
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
         let delivered = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or(0);
-        let page = match self.worker.read(&run.id, Read { from: Some(delivered + 1), sinks: true, wait_ms: 0 }).await {
+        let wanted = Wanted::Page(delivered + 1);
+        let page = match self.read(run, &wanted, self.worker.read(&run.id, page_from(delivered + 1))).await {
             Ok(page) if page.status.uid == run.uid => page,
             // The run is deleted, and its id may be another's by now.
             Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, false)),
-            Err(refusal) => return Err(refusal.into()),
+            Err(refusal) => return Err(RetryableFailure::unread(refusal, wanted)),
         };
-        transaction::write(&self.worker, self.connection.kind, &*session, run, delivered, &page).await?;
+        transaction::write(self, &*session, run, delivered, &page).await?;
         Ok((session, page.versions.last().is_some_and(|last| last.version < page.status.saved_version)))
-    }
-
-    fn note_failure(&self, run: &Run, failure: Option<&RetryableFailure>) {
-        let reason = failure.map(|failure| Text::from(failure.to_string()));
-        let is_news = self.report.send_if_modified(|report| {
-            let before = report.retryable_failures.remove(&run.uid);
-            if let Some(reason) =
-                reason.clone().filter(|_| report.retryable_failures.len() < MAX_REPORTED_RETRYABLE_FAILURES)
-            {
-                report.retryable_failures.insert(run.uid.clone(), reason);
-            }
-            before != reason
-        });
-        if is_news && let Some(reason) = reason {
-            tracing::warn!(run = run.id, connection = run.connection, reason = &*reason, "delivery waits");
-        }
     }
 }

@@ -2,19 +2,23 @@
 //!
 //! A version's rows are fetched and appended one batch at a time, so a sink writer never holds all of a large one.
 
-use baton_frontend::{Worker, schema_of};
-use baton_protocol::{Version, delivery::Delivery, view::Page};
+use baton_frontend::schema_of;
+use baton_protocol::{
+    Version,
+    delivery::{Delivery, Wanted},
+    view::Page,
+};
 
 use crate::{
     sandboxed::Encoded,
     sink::{Origin, Result, RetryableFailure, Run, Session},
+    sink_writer::SinkWriter,
 };
 
-/// Writes a page that begins right after the version `delivered`, to a sink of the given `kind`. Versions without rows
-/// share the transaction of the next that has some.
+/// Writes a page that begins right after the version `delivered`. Versions without rows share the transaction of the
+/// next that has some.
 pub async fn write(
-    worker: &Worker,
-    kind: usize,
+    writer: &SinkWriter,
     session: &dyn Session,
     run: &Run,
     mut delivered: Version,
@@ -37,13 +41,19 @@ pub async fn write(
         }
         for ((sink, schema), &position) in tables.iter().zip(&positions) {
             for batch in &saved.sinks[position] {
-                let rows = worker.sink_rows(&run.id, &run.uid, position, batch).await?;
+                let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);
+                // Rows that are in the page must stay out of the report.
+                let wanted =
+                    batch.file().map_or(Wanted::Page(saved.version), |_| Wanted::Rows(position, batch.clone()));
+                let rows =
+                    writer.read(run, &wanted, reading).await.map_err(|it| RetryableFailure::unread(it, wanted))?;
                 let (id, uid, columns) = (run.id.clone(), run.uid.clone(), page.columns.sinks[position].arrow.clone());
                 let origin = Origin { id, uid, version: saved.version, offset: batch.offset };
-                session.append(sink, schema, Encoded::start(kind, columns, rows, origin).await?).await?;
+                let rows = Encoded::start(writer.connection.kind, columns, rows, origin).await?;
+                writer.write(run, saved.version, session.append(sink, schema, rows)).await?;
             }
         }
-        session.commit().await?;
+        writer.write(run, saved.version, session.commit()).await?;
         delivered = saved.version;
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! the simulator can run the real worker, on one thread with a paused clock, and replay it from a seed. That also
 //! needs `biased` in every `select!`, and no iteration over a randomly seeded hash map.
 
+mod blocking;
 mod build_id;
 pub mod crash;
 mod disk;
@@ -34,6 +35,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use crate::{
+    blocking::{MANY_BYTES, in_place},
     disk::claim_folder,
     port::{PortLimits, Slot, accept_all},
     resident::resident_bytes,

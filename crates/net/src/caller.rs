@@ -49,6 +49,9 @@ impl Caller {
                 match header.kind {
                     Kind::Message => service.message(body),
                     Kind::Request => self.answer(node, service.clone(), header.number, body)?,
+                    Kind::Echo => {
+                        self.outbox.push(Frame { kind: Kind::Reply, number: header.number, parts: vec![body] })?
+                    }
                     Kind::Ack => _ = self.outbox.take_ack(header.number)?,
                     Kind::AckRequest => is_ack_wanted = true,
                     _ => return Err(Cause::Garbled("a frame in the wrong direction")),

@@ -5,11 +5,15 @@ use std::{
     mem,
     pin::pin,
     sync::{Arc, OnceLock, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
 
 use crate::{
     Cause, NetError,
@@ -24,6 +28,13 @@ use crate::{
 const REDIAL_TICKS: u32 = 12;
 /// After so many, the connection is given up although its peer answers probes: a firewall may let only those through.
 const STUCK_TICKS: u32 = 160;
+/// Takes the place of that once a connection to the peer has been given up, until an echo has come back from it.
+const STUCK_AGAIN_TICKS: u32 = 16;
+/// After so many, users may be told. A peer that does not even answer probes has been given up by then.
+const NOTABLE_TICKS: u32 = 36;
+/// An echo fills a packet on any network, even one with jumbo frames.
+static ECHO: [u8; 9000] = [0; 9000];
+const ECHO_GAP: Duration = Duration::from_secs(2);
 /// What has been read is acknowledged in the packet of the next frame once it is this much.
 const ACK_IN_PASSING_BYTES: u64 = 256;
 /// From this much on, it gets a packet of its own. So a small reply costs none.
@@ -45,8 +56,10 @@ pub(crate) struct Connection {
 /// What the peer owes this end, besides acknowledgements.
 #[derive(Default)]
 struct Owed {
-    replies: BTreeMap<u64, oneshot::Sender<Bytes>>,
+    replies: BTreeMap<u64, Awaited>,
     calls_made: u64,
+    /// The number of the newest echo, and when it was sent.
+    echo: Option<(u64, Instant)>,
     /// Whether a socket is being dialled.
     welcome: bool,
     read_bytes: u64,
@@ -56,6 +69,14 @@ struct Owed {
     stuck_ticks: u32,
     /// At how many of those the socket was last replaced.
     redialled_at: u32,
+}
+
+/// A call that has no reply yet.
+struct Awaited {
+    /// None for an echo.
+    caller: Option<oneshot::Sender<Bytes>>,
+    /// The offset by which its request has ended.
+    request_end: u64,
 }
 
 impl Connection {
@@ -79,19 +100,34 @@ impl Connection {
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, NetError> {
         let (sender, reply) = oneshot::channel();
-        let call = {
-            let mut owed = self.owed.lock();
-            owed.calls_made += 1;
-            let number = owed.calls_made;
-            owed.replies.insert(number, sender);
-            Call { connection: self, number }
-        };
-        self.push(|outbox| outbox.push(Frame { kind: Kind::Request, number: call.number, parts: vec![request] }));
+        let call = Call { connection: self, number: self.owed.lock().expect_reply(Some(sender)) };
+        self.request(Frame { kind: Kind::Request, number: call.number, parts: vec![request] });
         tokio::select! {
             biased;
             Ok(reply) = reply => Ok(reply),
             error = self.broken() => Err(error),
         }
+    }
+
+    /// Has a full packet go to the peer and back, ahead of whatever is sent next, unless one has done so just now. With
+    /// a wrong MTU only small packets get through, and a peer that can do nothing useful would pass every health check.
+    pub fn send_echo(&self) {
+        let mut owed = self.owed.lock();
+        let is_recent = |(number, at): (u64, Instant)| at.elapsed() < ECHO_GAP || owed.replies.contains_key(&number);
+        if self.detector.is_none() || owed.echo.is_some_and(is_recent) {
+            return;
+        }
+        let number = owed.expect_reply(None);
+        owed.echo = Some((number, Instant::now()));
+        drop(owed);
+        self.request(Frame { kind: Kind::Echo, number, parts: vec![Bytes::from_static(&ECHO)] });
+    }
+
+    fn request(&self, frame: Frame) {
+        let number = frame.number;
+        self.push(|outbox| outbox.push(frame));
+        let request_end = self.outbox.unacknowledged().end;
+        self.owed.lock().replies.entry(number).and_modify(|awaited| awaited.request_end = request_end);
     }
 
     fn push(&self, push: impl FnOnce(&Outbox) -> Result<(), Cause>) {
@@ -126,9 +162,14 @@ impl Connection {
         self.begin_waiting();
     }
 
+    /// It is no progress if the peer has long had the oldest request. Its reply may be what has stuck on every socket.
     pub fn take_welcome(&self, offset: u64) -> Result<(), Cause> {
-        self.owed.lock().welcome = false;
-        self.take_ack(offset)
+        let arrived = self.outbox.unacknowledged().start;
+        let has_progress = self.outbox.take_ack(offset)?;
+        let mut owed = self.owed.lock();
+        owed.welcome = false;
+        owed.has_progress |= has_progress && owed.replies.values().next().is_none_or(|it| it.request_end > arrived);
+        Ok(())
     }
 
     /// A peer that talks but no longer gets what it is sent makes no progress.
@@ -141,8 +182,11 @@ impl Connection {
     pub fn take_reply(&self, number: u64, reply: Bytes) {
         let mut owed = self.owed.lock();
         owed.has_progress = true;
-        if let Some(caller) = owed.replies.remove(&number) {
-            let _ = caller.send(reply);
+        let Some(Awaited { caller, .. }) = owed.replies.remove(&number) else { return };
+        drop(owed);
+        match caller {
+            Some(caller) => drop(caller.send(reply)),
+            None => self.detector.iter().for_each(|detector| detector.note_stuck(&self.peer, false)),
         }
     }
 
@@ -171,7 +215,10 @@ impl Connection {
         owed.is_watched = false;
         let stuck_ticks = owed.stuck_ticks;
         drop(owed);
-        if stuck_ticks >= STUCK_TICKS {
+        if let Some(detector) = self.detector.as_ref().filter(|_| stuck_ticks >= STUCK_AGAIN_TICKS)
+            && (stuck_ticks >= STUCK_TICKS || detector.was_stuck(&self.peer))
+        {
+            detector.note_stuck(&self.peer, true);
             self.fail(Cause::Stuck);
         }
         if self.error().is_some() {
@@ -180,6 +227,11 @@ impl Connection {
             self.begin_waiting();
         }
         (is_waiting || has_progress).then_some(stuck_ticks)
+    }
+
+    /// See [`NOTABLE_TICKS`].
+    pub fn is_stuck(&self) -> bool {
+        self.owed.lock().stuck_ticks >= NOTABLE_TICKS
     }
 
     /// See [`REDIAL_TICKS`].
@@ -221,6 +273,15 @@ impl Connection {
                 None => broke.await,
             }
         }
+    }
+}
+
+impl Owed {
+    /// Gives the number of a new call.
+    fn expect_reply(&mut self, caller: Option<oneshot::Sender<Bytes>>) -> u64 {
+        self.calls_made += 1;
+        self.replies.insert(self.calls_made, Awaited { caller, request_end: u64::MAX });
+        self.calls_made
     }
 }
 

@@ -7,6 +7,7 @@
 //! The header has a checksum of its own, so that nobody waits for the body of a damaged length. Its layout and
 //! [`Kind::GoAway`] must stay as they are, because that is how another version of the protocol is told so.
 
+use baton_host::in_place;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -15,6 +16,8 @@ use crate::Cause;
 /// The largest message, request or reply. It has room for the largest state that a workflow may have, which is 1 GiB.
 pub const MAX_MESSAGE_BYTES: usize = (1024 + 64) << 20;
 pub(crate) const HEADER_BYTES: usize = 25;
+/// After one read or write of so much, the thread's other tasks get a turn. Tokio would allow a hundred in a row.
+pub(crate) const TURN_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -35,6 +38,8 @@ pub(crate) enum Kind {
     /// The answer to a hello that would resume a connection which this process does not have. With a body, it
     /// says that this process is not the one that was meant.
     Unknown,
+    /// A request that gets its own body for a reply.
+    Echo,
 }
 
 /// A frame on its way out.
@@ -59,7 +64,7 @@ impl Frame {
 
     pub fn header(&self) -> [u8; HEADER_BYTES] {
         let mut body = Xxh3Default::new();
-        self.parts.iter().for_each(|part| body.update(part));
+        in_place(self.body_bytes(), || self.parts.iter().for_each(|part| body.update(part)));
         let mut header = [0; HEADER_BYTES];
         let (fields, checksum) = header.split_at_mut(HEADER_BYTES - 4);
         let mut rest = &mut *fields;
@@ -92,7 +97,7 @@ impl Header {
             return Err(Cause::Garbled("a damaged frame header"));
         }
         use Kind::*;
-        let kinds = [GoAway, Message, Request, Reply, Ack, AckRequest, Welcome, Unknown];
+        let kinds = [GoAway, Message, Request, Reply, Ack, AckRequest, Welcome, Unknown, Echo];
         let kind = *kinds.get(fields.get_u8() as usize).ok_or(Cause::Garbled("an unknown kind of frame"))?;
         let (number, body_bytes, checksum) = (fields.get_u64_le(), fields.get_u32_le() as usize, fields.get_u64_le());
         if body_bytes > MAX_MESSAGE_BYTES {

@@ -8,6 +8,9 @@
 //! socket that breaks or sticks is replaced, and the bytes go on from where the other end has read to. A connection ends
 //! only if the peer's process is gone, or if the `failure_detector` finds that the peer has failed or is cut off.
 //!
+//! A path that carries only small packets counts as cut. Calls take a large echo with them now and then, so they stick
+//! as rows would; and once a connection has stuck for good, nothing more reaches that peer until an echo has come back.
+//!
 //! | files | what they hold |
 //! | --- | --- |
 //! | `identity` | who a node is, and the refusal of strangers |
@@ -105,7 +108,16 @@ impl Peers {
     /// Sends a request, and waits for the reply for as long as the peer shows signs of life. After an error, or if
     /// the future is dropped, the peer may or may not act on the request, and never twice.
     pub async fn call(&self, peer: &str, traffic: Traffic, request: Bytes) -> Result<Bytes, NetError> {
-        self.connection(traffic as usize, peer).call(request).await
+        let connection = self.connection(traffic as usize, peer);
+        if traffic == Traffic::Control || self.0.detector.was_stuck(peer) {
+            connection.send_echo();
+        }
+        connection.call(request).await
+    }
+
+    /// Whether something has waited for seconds to get to `peer` or back, although that answers probes.
+    pub fn is_stuck(&self, peer: &str) -> bool {
+        self.0.connections.iter().any(|table| table.lock().get(peer).is_some_and(|connection| connection.is_stuck()))
     }
 
     /// The link to `peer`. It is dialled now, unless there is one that has not broken.

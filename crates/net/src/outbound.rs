@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, io::ErrorKind, sync::Arc, time::Duration};
 
-use baton_host::{Host, Socket};
+use baton_host::{Host, Socket, in_place};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     time::{Instant, sleep},
@@ -155,7 +155,7 @@ pub(crate) async fn loop_back(host: &Host, service: Arc<dyn Service>, connection
     while let Some(frames) = connection.outbox.take().await {
         for frame in frames {
             if frame.kind == Kind::Message {
-                service.message(frame.into_body());
+                in_place(frame.body_bytes(), || service.message(frame.into_body()));
             } else {
                 let (service, connection, number) = (service.clone(), connection.clone(), frame.number);
                 host.spawn(async move { connection.take_reply(number, service.request(frame.into_body()).await) });

@@ -8,6 +8,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    ops::Range,
     sync::Arc,
 };
 
@@ -144,10 +145,15 @@ impl Outbox {
         Ok(offset > before || offset == backlog.ready_end)
     }
 
+    /// The offset up to which the other end has read, and that at which the last ready frame ends.
+    pub fn unacknowledged(&self) -> Range<u64> {
+        let backlog = self.backlog.lock();
+        backlog.sent.start()..backlog.ready_end
+    }
+
     /// Whether all has arrived, except what waits for the pacer.
     pub fn is_acknowledged(&self) -> bool {
-        let backlog = self.backlog.lock();
-        backlog.sent.start() == backlog.ready_end
+        self.unacknowledged().is_empty()
     }
 
     pub fn has_bulk(&self) -> bool {

@@ -8,12 +8,13 @@ use std::{
     task::{Poll, ready},
 };
 
+use baton_host::in_place;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
 use crate::{
     Cause,
-    frame::{HEADER_BYTES, Header},
+    frame::{HEADER_BYTES, Header, TURN_BYTES},
 };
 
 /// Small frames are read many at a time, through a buffer of this size on the stack: a waiting reader owns none.
@@ -28,6 +29,8 @@ pub(crate) struct Reader {
     header: Option<Header>,
     body: Vec<u8>,
     offset: u64,
+    /// How many bytes the last read gave.
+    last_count: usize,
 }
 
 impl Reader {
@@ -39,6 +42,9 @@ impl Reader {
         mut take: impl FnMut(Header, Bytes) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
         let count = if self.missing_bytes() >= CHUNK_BYTES {
+            if self.last_count >= TURN_BYTES {
+                tokio::task::yield_now().await;
+            }
             self.make_room(CHUNK_BYTES);
             let count = socket.take(self.missing_bytes() as u64).read_buf(&mut self.body).await?;
             self.deliver(&mut take)?;
@@ -52,7 +58,7 @@ impl Reader {
             })
             .await?
         };
-        self.offset += count as u64;
+        (self.offset, self.last_count) = (self.offset + count as u64, count);
         if count == 0 { Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()) } else { Ok(()) }
     }
 
@@ -92,13 +98,16 @@ impl Reader {
 
     fn make_room(&mut self, bytes: usize) {
         if self.body.capacity() - self.body.len() < bytes {
-            self.body.reserve_exact(self.missing_bytes().min(FIRST_ROOM_BYTES.max(3 * self.body.len())));
+            let room = self.missing_bytes().min(FIRST_ROOM_BYTES.max(3 * self.body.len()));
+            in_place(self.body.len(), || self.body.reserve_exact(room));
         }
     }
 
     fn deliver(&mut self, take: &mut impl FnMut(Header, Bytes) -> Result<(), Cause>) -> Result<(), Cause> {
         let Some(header) = self.header.take_if(|header| header.body_bytes == self.body.len()) else { return Ok(()) };
-        header.check(&self.body)?;
-        take(header, mem::take(&mut self.body).into())
+        in_place(header.body_bytes, || {
+            header.check(&self.body)?;
+            take(header, mem::take(&mut self.body).into())
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::frame::{Frame, HEADER_BYTES};
+use crate::frame::{Frame, HEADER_BYTES, TURN_BYTES};
 
 /// A smaller part is copied next to its neighbours, and a larger one written from where it is.
 const COPY_BELOW_BYTES: usize = 4 << 10;
@@ -14,9 +14,13 @@ pub(crate) async fn write(socket: &mut (impl AsyncWrite + Unpin), pieces: &[Byte
     let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
-        match socket.write_vectored(rest).await? {
-            0 => return Err(io::ErrorKind::BrokenPipe.into()),
-            count => IoSlice::advance_slices(&mut rest, count),
+        let count = socket.write_vectored(rest).await?;
+        if count == 0 {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        IoSlice::advance_slices(&mut rest, count);
+        if count >= TURN_BYTES && !rest.is_empty() {
+            tokio::task::yield_now().await;
         }
     }
     socket.flush().await

@@ -18,6 +18,8 @@ pub const MAX_REVISION_BYTES: usize = 64 << 10;
 pub const MAX_REPORTED_RUNS: usize = 16_000;
 /// The most runs for which that report says why delivery waits.
 pub const MAX_REPORTED_RETRYABLE_FAILURES: usize = 500;
+/// The most runs for which it says what cannot be read.
+pub const MAX_REPORTED_UNREAD: usize = 16;
 /// The longest name or machine label of a worker. The default name is a host's name, of up to 64 bytes, and a port.
 pub const MAX_LABEL_BYTES: usize = 80;
 /// The longest `host:port`.
@@ -51,6 +53,10 @@ mod tests {
         retry_status::RetryStatus,
         text::Text,
         view::Phase,
+    };
+    use crate::{
+        checkpoint::{Place, SinkBatch},
+        delivery::Wanted,
     };
 
     const MOST: u64 = u64::MAX;
@@ -150,11 +156,14 @@ mod tests {
     #[test]
     fn the_largest_report_of_deliveries_fits_in_the_catalog() {
         let uid = |number: usize| Digest(u128::MAX - number as u128).to_string();
+        let file = FileName { group: usize::MAX, epoch: MOST, version: MOST, digest: Digest(u128::MAX) };
+        let batch = SinkBatch { offset: MOST, rows: MOST, place: Place::Stored(file, MOST) };
         let report = Report {
             sink_writer: long(MAX_LABEL_BYTES),
             retry_status: Some(full()),
             delivered: (0..MAX_REPORTED_RUNS).map(|run| (uid(run), MOST)).collect(),
             retryable_failures: (0..MAX_REPORTED_RETRYABLE_FAILURES).map(|run| (uid(run), full())).collect(),
+            unread: (0..MAX_REPORTED_UNREAD).map(|run| (uid(run), Wanted::Rows(usize::MAX, batch.clone()))).collect(),
         };
         assert!(codec::encode(&report).len() <= MAX_ENTRY_BYTES);
     }

@@ -1,13 +1,13 @@
 //! Sinks whose rows also go to a table in a database, and what the catalog says of how far they have come.
 //!
 //! For each connection one worker is the **sink writer**. Only the database says what has been delivered: a [`Report`]
-//! is for people to read, and for other workers to see that the sink writer is alive.
+//! is for people to read, and for other workers to see that the sink writer is alive, and what it fails to do.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Version, text::Text, view::RunStatus};
+use crate::{Version, checkpoint::SinkBatch, text::Text, view::RunStatus};
 
 /// The catalog has a [`Report`] under this and the connection's name.
 pub const REPORTS: &str = "sink_writers/";
@@ -59,12 +59,23 @@ pub struct Delivery {
 pub struct Report {
     /// The sink writer's name.
     pub sink_writer: String,
-    /// What keeps it from the database.
+    /// What keeps it from the database, or from the list of runs.
     pub retry_status: Option<Text<400>>,
     /// The newest version in the database, by the run's uid.
     pub delivered: BTreeMap<String, Version>,
     /// Why the next version was not taken, by the run's uid.
     pub retryable_failures: BTreeMap<String, Text<400>>,
+    /// What it has long failed to read, by the run's uid. A worker that can read any of that takes over.
+    pub unread: BTreeMap<String, Wanted>,
+}
+
+/// What a sink writer reads of a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// The page that begins with this version.
+    Page(Version),
+    /// A batch that is in a file, of the sink at this position.
+    Rows(usize, SinkBatch),
 }
 
 impl Destination {

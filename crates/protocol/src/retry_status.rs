@@ -45,6 +45,14 @@ impl RetryStatus {
         }
     }
 
+    /// The last epoch's coordinator reaches no other machine, so the worker that it has taken for lost may well be sound.
+    pub fn note_cut_off(&mut self, coordinator: &str) {
+        if self.unable.is_empty() {
+            self.cause =
+                Some(format!("{coordinator} reached no other machine, so the run goes on from what is saved").into());
+        }
+    }
+
     /// The phase of a run that is being tried again. One that can only wait for its input is not running.
     pub fn phase(&self) -> Phase {
         if self.lacks_input && self.cause.is_some() { Phase::Paused } else { Phase::Running }

@@ -182,6 +182,7 @@ impl Executors {
             Request::Rows { fence, table, part, from_batch } => {
                 Reply::Rows(self.get(fence)?.rows_of(table, part, from_batch).await?)
             }
+            Request::File(fence, file) => Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok()),
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
             Request::CanSpill => {
                 let disk = self.host.disk.clone();

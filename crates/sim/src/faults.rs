@@ -19,6 +19,9 @@ pub const SLOWEST_START: Duration = Duration::from_secs(3);
 /// The next fault comes after this long, even if the moment that it was aimed at does not.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
+/// No larger packet outlives a [`Fault::WrongMtu`].
+const SMALL_PACKET_BYTES: usize = 1300;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Crash,
@@ -37,6 +40,8 @@ pub enum Fault {
     OneWayPartition,
     /// Two machines cannot reach each other, though a third reaches both.
     BrokenPath,
+    /// A machine's large packets vanish, one way or both, and its small ones get through.
+    WrongMtu,
     SlowNetwork,
     ConnectionsReset,
     SlowProcessor,
@@ -63,16 +68,16 @@ use Fault::*;
 impl Fault {
     /// Those that destroy nothing that was fsynced.
     #[rustfmt::skip]
-    pub const HARMLESS: [Fault; 21] = [
+    pub const HARMLESS: [Fault; 22] = [
         Crash, Pause, PowerCut, Blackout, Join, Drain, Isolation, Partition, OneWayPartition, BrokenPath, SlowNetwork,
         ConnectionsReset, SlowProcessor, CatalogOutOfReach, CatalogDown, CatalogFlaky, CatalogSlow, FullDisk, SlowDisk,
-        FlakyDisk, StalledDisk,
+        FlakyDisk, StalledDisk, WrongMtu,
     ];
     /// Those that destroy what workers fsynced. The catalog must then keep what it has: with both gone, nothing is
     /// left.
     pub const LOSING_FILES: [Fault; 5] = [Loss, EmptyDisk, OldDisk, DamagedDisk, RottingDisk];
     /// Those of one machine, which a cluster must work around for as long as they last.
-    pub const LASTING: [Fault; 10] = [
+    pub const LASTING: [Fault; 11] = [
         Crash,
         Pause,
         PowerCut,
@@ -83,6 +88,7 @@ impl Fault {
         FullDisk,
         SlowDisk,
         StalledDisk,
+        WrongMtu,
     ];
 }
 
@@ -152,6 +158,7 @@ impl Saboteur {
         let remedy = match fault {
             Crash | Pause | PowerCut | Blackout | Loss | Join | Drain => strike_nodes(cluster, fault, node),
             Isolation | Partition | OneWayPartition | BrokenPath | CatalogOutOfReach => cut(cluster, fault, machine),
+            WrongMtu => drop_large_packets(cluster, machine),
             SlowNetwork | ConnectionsReset | SlowProcessor => hinder(cluster, fault, machine),
             CatalogDown | CatalogFlaky | CatalogSlow | CatalogGoesBack => self.strike_catalog(fault, node),
             EmptyDisk | OldDisk | DamagedDisk | RottingDisk | FullDisk | SlowDisk | FlakyDisk | StalledDisk => {
@@ -284,6 +291,16 @@ fn cut(cluster: &Cluster, fault: Fault, machine: MachineId) -> Remedy {
         pairs.flat_map(|(a, b)| [outward.then_some((a, b)), inward.then_some((b, a))]).flatten().collect();
     cluster.world.wires.lock().cuts.extend(&cuts);
     Box::new(move |cluster| cluster.world.wires.lock().cuts.retain(|cut| !cuts.contains(cut)))
+}
+
+fn drop_large_packets(cluster: &Cluster, machine: MachineId) -> Remedy {
+    let (outward, inward) = cluster.world.chance.pick(&[(true, true), (true, false), (false, true)]);
+    tracing::info!(outward, inward, "large packets vanish");
+    let others = cluster.machines().into_iter().filter(|&other| other != machine);
+    let paths = others.flat_map(|other| [outward.then_some((machine, other)), inward.then_some((other, machine))]);
+    let paths = Vec::from_iter(paths.flatten());
+    cluster.world.wires.lock().largest_packets.extend(paths.iter().map(|&path| (path, SMALL_PACKET_BYTES)));
+    Box::new(move |cluster| cluster.world.wires.lock().largest_packets.retain(|path, _| !paths.contains(path)))
 }
 
 fn hinder(cluster: &Cluster, fault: Fault, machine: MachineId) -> Remedy {

@@ -20,6 +20,21 @@ fn the_workers_of_a_run_serve_it_while_half_the_fleet_is_cut_off() {
 }
 
 #[test]
+fn a_machine_that_passes_only_small_packets_is_left_out() {
+    check("wrong_mtu", 18, ("runs that went on without a machine whose large packets vanish", 12));
+}
+
+#[test]
+fn the_coordinator_relays_the_files_that_a_worker_cannot_reach() {
+    check("unreached_copies", 12, ("runs that went on with a worker that reaches only its coordinator", 12));
+}
+
+#[test]
+fn a_coordinator_that_cannot_save_makes_way_for_one_that_can() {
+    check("unreached_disks", 10, ("runs that left a coordinator which could not save", 10));
+}
+
+#[test]
 fn one_machines_bad_mount_costs_only_time() {
     check("bad_mounts", 60, ("bad mounts", 60));
 }

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use baton_host::in_place;
 use baton_protocol::{
     Digest,
     checkpoint::{FileName, RunKey},
@@ -134,7 +135,11 @@ impl Store {
     /// Reads something that was saved in these files, or names one that no member in reach can supply.
     pub async fn load<T: DeserializeOwned>(&self, run: &RunKey, files: &[FileName]) -> Result<T, Missing> {
         let parts: Vec<Bytes> = try_join_all(files.iter().map(|&file| self.get(run, file))).await?;
-        let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
-        decoded.map_err(|_| Missing { file: files[0], unheard: BTreeSet::new(), is_on_stalled_disk: false })
+        let decode = || if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
+        in_place(parts.iter().map(Bytes::len).sum(), decode).map_err(|_| Missing {
+            file: files[0],
+            unheard: BTreeSet::new(),
+            is_on_stalled_disk: false,
+        })
     }
 }

@@ -9,8 +9,6 @@ use crate::sink::{Result, RetryableFailure};
 
 /// For a statement that moves no rows.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
-/// For a statement over one piece of rows, and for a `COMMIT`.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The SQLSTATE with which Baton itself refuses to make a table.
 pub const WOULD_HIDE: &str = "BA001";

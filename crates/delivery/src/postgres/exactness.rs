@@ -7,11 +7,7 @@
 use arrow::datatypes::{DataType, Field, Schema};
 use tokio_postgres::{Client, Row};
 
-use super::{
-    errors::{WRITE_TIMEOUT, promptly, within},
-    rows::values_of,
-    types::column_type,
-};
+use super::{errors::promptly, rows::values_of, session::PostgresSession, types::column_type};
 use crate::sink::{Result, RetryableFailure};
 
 /// For each column: its name, its type, the type of its items or else its own, and that type's category. A domain counts
@@ -82,10 +78,10 @@ impl DoubtfulColumn {
     }
 
     /// Fails if the column has changed a value in these lines of a `COPY`.
-    pub async fn check(&self, client: &Client, lines: &[u8]) -> Result<()> {
+    pub async fn check(&self, session: &PostgresSession, lines: &[u8]) -> Result<()> {
         let values = values_of(lines, self.position);
-        let is_changed = within(WRITE_TIMEOUT, async {
-            match client.query_one(&self.query, &[&values]).await {
+        let is_changed = session.patiently(async {
+            match session.client.query_one(&self.query, &[&values]).await {
                 // Class 22 is that of values that cannot be cast: what the table has is not even of the sink's type.
                 Err(error) if error.code().is_some_and(|code| code.code().starts_with("22")) => Ok(true),
                 answer => answer?.try_get(0),

@@ -4,6 +4,7 @@
 
 mod errors;
 mod exactness;
+mod patience;
 mod rows;
 mod session;
 mod types;
@@ -30,6 +31,7 @@ pub const KIND: Kind = Kind {
 };
 
 /// It has no `Debug`, as it holds a password.
+#[derive(Clone)]
 struct Postgres {
     config: Config,
     tls: MakeRustlsConnect,
@@ -38,6 +40,12 @@ struct Postgres {
 #[async_trait]
 impl Sink for Postgres {
     async fn connect(&self) -> Result<Box<dyn Session>> {
+        Ok(Box::new(self.open().await?))
+    }
+}
+
+impl Postgres {
+    async fn open(&self) -> Result<PostgresSession> {
         let hosts = self.config.get_hosts().len().max(1) as u32;
         let mut config = self.config.clone();
         // So that a silent host leaves time for the next on the list.
@@ -45,6 +53,6 @@ impl Sink for Postgres {
         let (client, socket) = within(TIMEOUT * hosts, config.connect(self.tls.clone())).await?;
         let mut task = JoinSet::new();
         task.spawn(async move { drop(socket.await) });
-        Ok(Box::new(PostgresSession { client, _socket: task }))
+        Ok(PostgresSession { client, database: self.clone(), name: Default::default(), _socket: task })
     }
 }

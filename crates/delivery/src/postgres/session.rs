@@ -10,12 +10,15 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 use futures::SinkExt;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
 
 use super::{
-    errors::{WOULD_HIDE, WRITE_TIMEOUT, promptly, within},
+    Postgres,
+    errors::{WOULD_HIDE, promptly},
     exactness::doubtful_columns,
+    patience::{Activity, while_moving},
     types::column_type,
 };
 use crate::{
@@ -32,17 +35,36 @@ const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO"
 /// An index can hide a table, or take its name, so it gets a name that no sink's table can have. The number is new each
 /// time, as a table that has been renamed keeps its index.
 const INDEX_NAME_IF_MISSING: &str = "SELECT 'baton key ' || txid_current() WHERE to_regclass($1) IS NULL";
+/// It fills a packet on any network, even one with jumbo frames.
+const ECHO_BYTES: usize = 9000;
+/// The database takes in a message of a `COPY` only when that is whole, so only small ones show that a slow link moves.
+const MESSAGE_BYTES: usize = 64 << 10;
 
 /// Dropping it closes the socket, which rolls back what was not committed.
 pub struct PostgresSession {
     pub client: Client,
+    pub(super) database: Postgres,
+    /// What it is called in its newest transaction.
+    pub name: Mutex<String>,
     pub _socket: JoinSet<()>,
+}
+
+impl PostgresSession {
+    /// Waits for a statement of the transaction that may rightly take long.
+    pub async fn patiently<T>(&self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+        let name = self.name.lock().clone();
+        while_moving(answer, || async { Activity::of(&name, &self.database.open().await?.client).await }).await
+    }
 }
 
 #[async_trait]
 impl Session for PostgresSession {
     fn is_closed(&self) -> bool {
         self.client.is_closed()
+    }
+
+    async fn echo(&self) -> Result<()> {
+        promptly(self.client.simple_query(&format!("SELECT '{}'", ".".repeat(ECHO_BYTES)))).await.map(drop)
     }
 
     async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>> {
@@ -94,6 +116,7 @@ impl Session for PostgresSession {
     async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool> {
         let name = session_name(run);
         let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; SET LOCAL application_name = '{name}'");
+        *self.name.lock() = name;
         promptly(self.client.batch_execute(&begin)).await?;
         let update =
             format!("UPDATE {PROGRESS_TABLE} SET version = $4 WHERE uid = $1 AND connection = $2 AND version = $3");
@@ -107,20 +130,25 @@ impl Session for PostgresSession {
             let piece = Bytes::from(piece);
             rows = rest;
             let mut copy = pin!(promptly(self.client.copy_in::<_, Bytes>(&statement)).await?);
-            within(WRITE_TIMEOUT, copy.send(piece.clone())).await?;
-            within(WRITE_TIMEOUT, copy.finish()).await?;
+            let send = async {
+                for message in piece.chunks(MESSAGE_BYTES) {
+                    copy.send(piece.slice_ref(message)).await?;
+                }
+                copy.finish().await
+            };
+            self.patiently(send).await?;
             if doubtful.is_none() {
                 doubtful = Some(doubtful_columns(&self.client, &table_name(table), schema).await?);
             }
             for column in doubtful.iter().flatten() {
-                column.check(&self.client, &piece).await?;
+                column.check(self, &piece).await?;
             }
         }
         Ok(())
     }
 
     async fn commit(&self) -> Result<()> {
-        within(WRITE_TIMEOUT, self.client.batch_execute("COMMIT")).await
+        self.patiently(self.client.batch_execute("COMMIT")).await
     }
 
     /// No timeout of the server's would end them: none is acted on while a `COPY` waits for its client.

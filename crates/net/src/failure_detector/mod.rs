@@ -9,7 +9,7 @@ mod datagram;
 mod suspicion;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     sync::{Arc, Weak},
     time::Duration,
@@ -49,6 +49,8 @@ struct State {
     /// In the order of their ids.
     members: Vec<Member>,
     suspicions: Suspicions,
+    /// The peers to which a connection has stuck for good, and from which no echo has come back since.
+    stuck: BTreeSet<PeerId>,
 }
 
 struct Member {
@@ -95,6 +97,19 @@ impl FailureDetector {
         if let Some(position) = state.position(id) {
             state.members[position].heard_at = Some(Instant::now());
         }
+    }
+
+    pub fn note_stuck(&self, id: &PeerId, is_stuck: bool) {
+        let stuck = &mut self.state.lock().stuck;
+        if !is_stuck {
+            stuck.remove(id);
+        } else if stuck.insert(id.clone()) {
+            tracing::warn!(peer = %id, "a peer answers probes, but its connection is stuck: check the firewall and the MTU");
+        }
+    }
+
+    pub fn was_stuck(&self, id: &str) -> bool {
+        self.state.lock().stuck.contains(id)
     }
 
     async fn keep_watch(self: Arc<Self>) {

@@ -4,12 +4,15 @@ mod resuming;
 mod wires;
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use baton_host::{Host, Network};
-use baton_net::{Cause, MAX_MESSAGE_BYTES, Peers, Traffic};
+use baton_net::{Cause, MAX_MESSAGE_BYTES, Peers, Service, Traffic};
 use bytes::Bytes;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -232,6 +235,64 @@ async fn real_sockets_carry_a_large_call_and_shrug_off_random_bytes() {
     }
     let request = pattern(200 << 20);
     assert!(peers.call(address, Traffic::Bulk, request.clone()).await.unwrap() == request);
+}
+
+/// It takes a message only once it has answered a call, as if that were very long work.
+#[derive(Default)]
+struct Slow {
+    has_begun: AtomicBool,
+    was_called: AtomicBool,
+    has_waited_in_vain: AtomicBool,
+}
+
+#[async_trait::async_trait]
+impl Service for Slow {
+    fn cluster(&self) -> Vec<u64> {
+        vec![1]
+    }
+
+    fn message(&self, _: Bytes) {
+        self.has_begun.store(true, Ordering::SeqCst);
+        let began = std::time::Instant::now();
+        while !self.was_called.load(Ordering::SeqCst) && began.elapsed() < MINUTE / 2 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.has_waited_in_vain.store(!self.was_called.load(Ordering::SeqCst), Ordering::SeqCst);
+    }
+
+    async fn request(&self, request: Bytes) -> Bytes {
+        self.was_called.store(true, Ordering::SeqCst);
+        request
+    }
+}
+
+#[test]
+fn calls_are_answered_while_a_large_message_is_taken_in() {
+    // As in a worker, it is never shut down: a task that has given its thread away would outlive the timers.
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    Box::leak(Box::new(runtime)).block_on(call_during_large_messages());
+}
+
+async fn call_during_large_messages() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = Vec::new();
+    for name in ["a", "b"] {
+        let listener = baton_host::listen("127.0.0.1:0").await.unwrap();
+        let (address, service) = (listener.local_addr().unwrap().to_string(), Arc::new(Slow::default()));
+        let (host, _) = Host::real(&dir.path().join(name), listener, 1, None).unwrap();
+        nodes.push((Peers::start(host, address.clone(), service.clone()), address, service));
+    }
+    let peers = &nodes[0].0;
+    peers.set_members(nodes.iter().map(|(_, address, _)| (address.clone(), "")));
+    nodes[1].0.set_members(nodes.iter().map(|(_, address, _)| (address.clone(), "")));
+    for (_, address, service) in &nodes {
+        peers.link(address).send(0, &[pattern(baton_host::MANY_BYTES)]);
+        while !service.has_begun.load(Ordering::SeqCst) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(peers.call(address, Traffic::Control, pattern(1)).await.is_ok());
+        assert!(!service.has_waited_in_vain.load(Ordering::SeqCst));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,6 +50,27 @@ async fn a_peer_that_answers_only_probes_is_given_up_at_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_peer_whose_large_replies_vanish_is_given_up_until_they_get_through_again() {
+    let (wires, a, _b) = pair();
+    let call = async |traffic, bytes| {
+        let started = Instant::now();
+        let answer = timeout(MINUTE, a.peers.call("b", traffic, pattern(bytes))).await.unwrap();
+        (answer.err().map(|error| error.cause), started.elapsed().as_secs())
+    };
+    {
+        let mut conditions = wires.conditions.lock();
+        (conditions.drops_large_replies, conditions.packet_time) = (true, Duration::from_millis(1));
+    }
+    assert_eq!(call(Traffic::Bulk, 1).await, (None, 0));
+    assert!(matches!(call(Traffic::Bulk, 100_000).await, (Some(Cause::Stuck), 20..=22)));
+    for traffic in [Traffic::Control, Traffic::Bulk] {
+        assert!(matches!(call(traffic, 1).await, (Some(Cause::Stuck), 1..=4)));
+    }
+    wires.conditions.lock().drops_large_replies = false;
+    assert_eq!(call(Traffic::Bulk, 100_000).await, (None, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_freezes_as_its_socket_breaks_is_not_called_dead() {
     let (wires, a, _b) = pair();
     let link = a.peers.link("b");

@@ -32,6 +32,8 @@ pub struct Conditions {
     /// The same for the first so many sockets that were dialled, while datagrams pass.
     pub stuck_sockets: usize,
     pub sockets: usize,
+    /// Only small packets get back to the end that has dialled.
+    pub drops_large_replies: bool,
     /// A socket is closed in the middle of each packet with a number that this divides.
     pub close_every: Option<usize>,
     /// The dialling end then reads an error of this kind, and not the end of the stream.
@@ -131,6 +133,9 @@ impl Wires {
         let mut packet = vec![0; 64 << 10];
         while let Ok(count @ 1..) = from.read(&mut packet).await {
             while forward.is_some_and(|socket| self.conditions.lock().holds(socket)) {
+                sleep(Duration::from_millis(10)).await;
+            }
+            while forward.is_none() && count > 1300 && self.conditions.lock().drops_large_replies {
                 sleep(Duration::from_millis(10)).await;
             }
             let packet_time = self.conditions.lock().packet_time;

@@ -17,7 +17,7 @@ use futures::future::{join_all, try_join_all};
 use super::{Executor, lane::Feed, topology::slices, version::Opened};
 use crate::{
     memory::{Parts, Stored},
-    message::{Fault, RetryableFailure},
+    message::Fault,
 };
 
 /// A worker saves this part of its budget at a time. On their way to three machines, the bytes are there six times.
@@ -191,8 +191,7 @@ async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> 
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.
 pub(super) async fn read_saved(executor: &Executor, table: usize, file: FileName) -> Result<Feed, Fault> {
-    let loaded = executor.executors.store.load::<Vec<CarriedBatch>>(&executor.start.run, &[file]).await;
-    let batches = loaded.map_err(|missing| Fault::RetryableFailure(RetryableFailure::Missing(missing.file)))?;
+    let batches: Vec<CarriedBatch> = codec::decode(&executor.load(file).await?).map_err(Fault::garbled)?;
     let with_version = |saved: CarriedBatch| {
         let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;
         let version = Column::constant(ScalarValue::Int64(Some(saved.version as i64)), batch.rows());

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     memory::Parts,
-    message::{Fault, Piece},
+    message::{Fault, Hindrance, Piece},
 };
 
 /// A state is there about so many more times while it is sent, digested and saved.
@@ -41,6 +41,8 @@ pub trait Feedback: Send + Sync {
     fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece>;
     /// A worker cannot make its files durable, for this reason; or it can again.
     fn obstacle(&self, reporter: Rank, obstacle: Option<String>);
+    /// A worker has long been waiting for this; or it no longer is.
+    fn hindrance(&self, reporter: Rank, hindrance: Option<Hindrance>);
     /// A worker cannot finish a version.
     fn fault(&self, reporter: Rank, version: Version, fault: Fault);
 }

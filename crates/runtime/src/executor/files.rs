@@ -1,6 +1,9 @@
-//! The files that a worker writes for a checkpoint: large sinks and large carried tables do not pass through Loop End.
+//! The files of a checkpoint that a worker writes and reads: large sinks and large carried tables do not pass through Loop End.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use baton_protocol::{
     Digest, Version,
@@ -12,7 +15,7 @@ use bytes::Bytes;
 use tokio::time::sleep;
 
 use super::Executor;
-use crate::message::Body;
+use crate::message::{Body, Fault, Reply, Request, RetryableFailure};
 
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -36,5 +39,28 @@ impl Executor {
             self.send(self.start.coordinator, Body::Obstacle(None));
         }
         name
+    }
+
+    /// A file of the checkpoint. The coordinator decides whether one is lost, by the copies that it reaches. So if this
+    /// worker reaches none, the coordinator relays it, or else each epoch would end in the same way.
+    pub(super) async fn load(&self, file: FileName) -> Result<Bytes, Fault> {
+        let missing = || Fault::RetryableFailure(RetryableFailure::Missing(file));
+        let search = async || self.executors.store.get(&self.start.run, file).await.map_err(|_| missing());
+        // A search that fails takes seconds, and the next file is most likely in the same place.
+        let needs_relay = self.needs_relay.load(Relaxed);
+        if !needs_relay {
+            let found = search().await;
+            if found.is_ok() || self.loop_end.is_some() {
+                return found;
+            }
+            self.needs_relay.store(true, Relaxed);
+        }
+        let coordinator = self.start.coordinator;
+        match self.fleet.call(&self.start.worker_group[coordinator], &Request::File(self.start.fence, file)).await {
+            Ok(Reply::File(Some(contents))) if Digest::of(&contents) == file.digest => Ok(contents),
+            Ok(_) if needs_relay => search().await,
+            Ok(_) => Err(missing()),
+            Err(error) => Err(Fault::RetryableFailure(RetryableFailure::lost(coordinator, &error))),
+        }
     }
 }

@@ -4,9 +4,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_host::Shared;
+use baton_host::{MANY_BYTES, Shared};
 use baton_plan::Count;
 use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::Checkpoints};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -122,6 +123,17 @@ impl Executor {
             }
         };
         direct.map(take).for_each(|(rank, work)| self.send(rank, Body::Open(open.with(work))));
+    }
+
+    /// The same, for a state of any size. Each message is a copy of it, and the caller's task also renews the lease.
+    pub async fn open_version(self: &Arc<Self>, open: Open, work: Vec<Work>) -> Result<(), Fault> {
+        let (this, bytes) = (self.clone(), open.state.iter().map(Bytes::len).sum::<usize>());
+        let send = move || {
+            this.open_everywhere(&open, work);
+            Ok(())
+        };
+        // All workers wait for it, so it goes ahead of every version's work.
+        if bytes < MANY_BYTES { send() } else { self.compute(BEFORE_LOOP, None, send).await }
     }
 
     pub(super) fn open_row(self: &Arc<Self>, open: &Open, row: Vec<(Rank, Work)>) -> Result<(), Fault> {

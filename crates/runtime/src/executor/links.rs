@@ -12,8 +12,12 @@ impl Executor {
     /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
     pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
         let from = self.topology.rank;
-        // These two must get through when a gateway has failed, or has left the epoch.
-        let gateways = self.topology.gateways.as_ref().filter(|_| !matches!(body, Body::Stop | Body::Fault(..)));
+        // These must get through when a gateway has failed, or has left the epoch.
+        let gateways = self
+            .topology
+            .gateways
+            .as_ref()
+            .filter(|_| !matches!(body, Body::Stop | Body::Fault(..) | Body::Hindrance(_)));
         let hop = gateways.and_then(|gateways| gateways.next_hop(from, from, to)).unwrap_or(to);
         let message = Message { fence: self.start.fence, from, body };
         self.hand_on(hop, from, Forward { to, stream: message.stream(to), message: codec::encode(&message) });

@@ -16,6 +16,7 @@
 //! - To other workers: `links`; and in a grid, `relay`, `bundles` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
+//!   `hindrance` says what the worker has long been waiting for.
 
 mod ahead;
 mod allowance;
@@ -29,6 +30,7 @@ mod files;
 mod fill;
 mod fixed_columns;
 mod handover;
+mod hindrance;
 mod hub;
 mod inlet;
 mod lane;
@@ -51,7 +53,7 @@ mod waves;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -142,6 +144,8 @@ pub struct Executor {
     /// By rank. A link is dialled when it is first used. It outlives its sockets, and is never replaced once it has
     /// broken: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
+    /// Whether it has reached no copy of some file of the checkpoint.
+    needs_relay: AtomicBool,
     busy_time: BusyTime,
     joined_at: Instant,
     statistics: Statistics,
@@ -197,6 +201,7 @@ impl Executor {
             movable: Mutex::default(),
             may_use_cache,
             links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
+            needs_relay: AtomicBool::new(false),
             rules: memory.rules_for(&start, &plan.graph),
             busy_time: BusyTime::new(host.runtime.threads()),
             statistics: Statistics::default(),
@@ -224,6 +229,7 @@ impl Executor {
         if executor.loop_end.is_none() {
             executor.spawn(executor.clone().watch_coordinator());
         }
+        executor.spawn(executor.clone().report_hindrances());
         Ok(executor)
     }
 
@@ -283,13 +289,17 @@ impl Executor {
                 loop_end.obstacle(from, obstacle);
                 Ok(())
             }
+            (Body::Hindrance(hindrance), Some(loop_end)) => {
+                loop_end.hindrance(from, hindrance);
+                Ok(())
+            }
             (Body::Fault(version, fault), Some(loop_end)) => {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
             (Body::Forward(forward), _) => self.forward(from, forward),
             (Body::Stop, _) => return self.stop_row(),
-            (Body::Fault(..) | Body::Obstacle(_), None) => {
+            (Body::Fault(..) | Body::Obstacle(_) | Body::Hindrance(_), None) => {
                 Err(Fault::garbled("a message for the coordinator went astray"))
             }
         };

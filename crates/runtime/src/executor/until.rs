@@ -18,9 +18,9 @@ use crate::message::Fault;
 
 /// Whether `until` is true of this version of the state. Its stages run one after the other, as the state is small.
 pub async fn evaluate_until(executor: &Arc<Executor>, version: Version, state: &[Bytes]) -> Result<bool, Fault> {
-    let (state, this) = (decode_state(state)?, executor.clone());
+    let (state, this) = (state.to_vec(), executor.clone());
     // Nothing opens until this is known, so it goes ahead of every version.
-    Ok(executor.compute(BEFORE_LOOP, None, move || run_until(&this, version, state)).await?)
+    executor.compute(BEFORE_LOOP, None, move || Ok(run_until(&this, version, decode_state(&state)?)?)).await
 }
 
 fn run_until(executor: &Arc<Executor>, version: Version, state: Vec<RecordBatch>) -> Result<bool, EvalError> {

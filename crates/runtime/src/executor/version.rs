@@ -7,6 +7,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 
 use arrow::array::RecordBatch;
 use baton_columns::{Batch, Iteration, ipc};
+use baton_host::in_place;
 use baton_operators::Part;
 use baton_plan::{EdgeId, Role, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, Digest, Version};
@@ -70,12 +71,12 @@ pub(super) fn open(
 }
 
 pub(super) fn decode_state(state: &[Bytes]) -> Result<Vec<RecordBatch>, Fault> {
-    state.iter().map(|table| ipc::decode(table).map_err(Fault::garbled)).collect()
+    state.iter().map(|table| in_place(table.len(), || ipc::decode(table)).map_err(Fault::garbled)).collect()
 }
 
 /// A state table, as operators read it.
 pub(super) fn part_of(rows: &RecordBatch) -> Part {
-    Part::new(rows.schema(), vec![Batch::from_arrow(rows)])
+    Part::new(rows.schema(), vec![in_place(rows.get_array_memory_size(), || Batch::from_arrow(rows))])
 }
 
 impl Opened {

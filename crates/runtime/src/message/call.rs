@@ -6,7 +6,12 @@ use baton_cluster::rpc::Rpc;
 use baton_host::Turn;
 use baton_net::Traffic;
 use baton_plan::{Count, Replan, Sizing, StageId, TableId, Target};
-use baton_protocol::{Digest, Epoch, Fence, Rank, Version, admission::Demand, checkpoint::RunKey, copies::Member};
+use baton_protocol::{
+    Digest, Epoch, Fence, Rank, Version,
+    admission::Demand,
+    checkpoint::{FileName, RunKey},
+    copies::Member,
+};
 use baton_submission::{Definition, Tuning};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -65,6 +70,8 @@ pub enum Request {
     Statistics(Fence, u32),
     /// Whether the worker's disk has room for spilled rows.
     CanSpill,
+    /// To the coordinator: find this file of the checkpoint for a worker that reaches no copy. Gets [`Reply::File`].
+    File(Fence, FileName),
 }
 
 /// Prepared rows that can change hands while the loop goes on.
@@ -100,6 +107,8 @@ pub enum Reply {
     Reading(Option<Box<Reading>>),
     /// By row counter of the plan: its own, and if it is a hub, added to those of its row.
     Counts(Vec<Count>),
+    /// Its contents, unless no copy is in reach.
+    File(Option<Bytes>),
     /// Why there is no other answer.
     Failed(String),
 }
@@ -113,7 +122,7 @@ impl Rpc for Request {
     }
 
     fn traffic(&self) -> Traffic {
-        if matches!(self, Self::Rows { .. }) { Traffic::Bulk } else { Traffic::Control }
+        if matches!(self, Self::Rows { .. } | Self::File(..)) { Traffic::Bulk } else { Traffic::Control }
     }
 }
 

@@ -82,10 +82,21 @@ pub enum Body {
     Sink(Version, usize, SinkStep),
     /// To Loop End: why the sender cannot make its files durable, or that it can again.
     Obstacle(Option<String>),
+    /// To Loop End: what the sender has long been waiting for, or that it no longer is.
+    Hindrance(Option<Hindrance>),
     /// To a gateway. The envelope names the first sender.
     Forward(Forward),
     /// From the coordinator: the epoch is over.
     Stop,
+}
+
+/// What a worker has long been waiting for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hindrance {
+    /// In words for the run's status.
+    pub reason: String,
+    /// Whether the run counts as paused by it. One that waits for an input does not.
+    pub is_pause: bool,
 }
 
 /// The marker that begins a version on one worker.

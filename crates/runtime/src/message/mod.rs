@@ -8,7 +8,7 @@ mod sink;
 
 pub use self::{
     call::{Effort, Forecast, Holding, Holdings, Joined, Movable, Reply, Request, Start},
-    epoch::{Body, Forward, Message, Open, Piece, Supply, Waves, Work},
+    epoch::{Body, Forward, Hindrance, Message, Open, Piece, Supply, Waves, Work},
     fault::{Fault, RetryableFailure},
     fetch::{FetchId, Fetching},
     sink::{Offer, Offers, Shipment, SinkStep, Sorted, Splitters},

@@ -40,6 +40,8 @@ mod stalled_disks;
 mod twin_drains;
 mod twin_submissions;
 mod unknown_witness;
+mod unreached_copies;
+mod wrong_mtu;
 
 use std::{sync::Arc, time::Duration};
 
@@ -105,6 +107,9 @@ const STORIES: &[(&str, Story)] = &[
     ("stalled_disks", |cluster, seed| stalled_disks::all_but_one(cluster, seed).boxed()),
     ("stalled_bystander", |cluster, seed| stalled_disks::bystander(cluster, seed).boxed()),
     ("slow_disks", |cluster, seed| stalled_disks::only_slow(cluster, seed).boxed()),
+    ("wrong_mtu", |cluster, seed| wrong_mtu::story(cluster, seed).boxed()),
+    ("unreached_copies", |cluster, seed| unreached_copies::reading(cluster, seed).boxed()),
+    ("unreached_disks", |cluster, seed| unreached_copies::writing(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

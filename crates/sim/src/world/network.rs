@@ -34,6 +34,9 @@ const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 pub struct Wires {
     /// Nothing gets from the first machine to the second.
     pub cuts: BTreeSet<(MachineId, MachineId)>,
+    /// Only packets of up to so many bytes get from the first machine to the second, as with a wrong MTU. Datagrams
+    /// are small, so 0 stands for a firewall that blocks only TCP.
+    pub largest_packets: BTreeMap<(MachineId, MachineId), usize>,
     /// The most milliseconds that are added to whatever a machine sends.
     pub delays: BTreeMap<MachineId, u64>,
     /// The most milliseconds that are added to each of a machine's compute jobs.
@@ -121,6 +124,16 @@ impl World {
         }
     }
 
+    /// The same for so many bytes of a connection, which TCP would send in packets that are as large as they can be.
+    async fn deliver_bytes(&self, from: MachineId, to: MachineId, bytes: usize) {
+        let fits =
+            move |world: &World| world.wires.lock().largest_packets.get(&(from, to)).is_none_or(|&most| bytes <= most);
+        if !fits(self) {
+            self.until(fits).await;
+        }
+        self.deliver(from, to).await;
+    }
+
     fn has_lost_power(&self, end: End) -> bool {
         self.wires.lock().end(end.machine).power_cuts != end.power_cuts
     }
@@ -198,7 +211,7 @@ async fn carry(
         let most = if world.chance.one_in(16) { 1 + world.chance.any_scale(2000) } else { u64::MAX };
         bytes.clear();
         let _ = (&mut source).take(most).read_buf(&mut bytes).await;
-        world.deliver(from.machine, to.machine).await;
+        world.deliver_bytes(from.machine, to.machine, bytes.len()).await;
         if world.has_lost_power(from) {
             return pending().await;
         }

@@ -1,7 +1,10 @@
 //! The HTTP client under `object_store`. Its own would bring a second `reqwest`, and a second library for TLS.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -12,6 +15,8 @@ use object_store::{
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{Certificate, Client, redirect::Policy};
+
+use super::silence::Silence;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
@@ -35,7 +40,7 @@ pub fn s3_traffic() -> S3Traffic {
 }
 
 #[derive(Debug)]
-pub(super) struct Connector;
+pub(super) struct Connector(pub Arc<Silence>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -52,12 +57,12 @@ impl HttpConnector for Connector {
         }
         let client =
             builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
-        Ok(HttpClient::new(Service(client?)))
+        Ok(HttpClient::new(Service(client?, self.0.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Service(Client);
+struct Service(Client, Arc<Silence>);
 
 #[async_trait]
 impl HttpService for Service {
@@ -67,10 +72,18 @@ impl HttpService for Service {
         let (parts, body) = request.into_parts();
         let request = self.0.request(parts.method, parts.uri.to_string()).headers(parts.headers);
         let request = request.body(body.as_bytes().cloned().unwrap_or_default());
+        let silent = || HttpError::new_boxed(HttpErrorKind::Unknown, "it has long answered no request".into());
+        let attempt = self.1.attempt().ok_or_else(silent)?;
         REQUESTS.fetch_add(1, Relaxed);
-        let answer = request.send().await.map_err(failure)?;
+        let mut answer = request.send().await.inspect_err(|_| attempt.fail()).map_err(failure)?;
+        attempt.hear();
         let (status, headers) = (answer.status(), answer.headers().clone());
-        let body = answer.bytes().await.map_err(failure)?;
+        let mut chunks = Vec::new();
+        while let Some(chunk) = answer.chunk().await.map_err(failure)? {
+            attempt.hear();
+            chunks.push(chunk);
+        }
+        let body = Bytes::from(chunks.concat());
         FETCHED_BYTES.fetch_add(body.len() as u64, Relaxed);
         let mut response = HttpResponse::new(if status.is_success() { body } else { code_of(&body) }.into());
         (*response.status_mut(), *response.headers_mut()) = (status, headers);

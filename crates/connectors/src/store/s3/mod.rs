@@ -5,6 +5,7 @@
 mod http;
 mod object;
 mod pending;
+mod silence;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 
 pub use self::http::{S3Traffic, s3_traffic};
 pub(crate) use self::pending::Pending;
-use self::{object::Object, pending::wait};
+use self::{object::Object, pending::wait, silence::Silence};
 use super::{Coverage, Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
@@ -32,6 +33,17 @@ const RETRY: RetryConfig = RetryConfig {
 
 /// A workflow chooses the bucket, so the clients that are kept have a bound.
 const MAX_BUCKETS: usize = 64;
+
+type Bucket = (Arc<AmazonS3>, Arc<Silence>);
+
+/// By name.
+static STORES: Mutex<BTreeMap<String, Bucket>> = Mutex::new(BTreeMap::new());
+
+/// For how long this process has been waiting for the data root's bucket, without an answer to any request.
+pub fn bucket_silence(root: &str) -> Duration {
+    let silence = Prefix::parse(root).and_then(|root| Some(STORES.try_lock()?.get(&root.bucket)?.1.length()));
+    silence.unwrap_or_default()
+}
 
 /// A data root in a bucket.
 pub(crate) struct Prefix {
@@ -151,19 +163,19 @@ impl Prefix {
 
     /// The bucket's client, which keeps its connections and its credentials from one run to the next.
     fn store(&self) -> Result<Arc<AmazonS3>> {
-        static STORES: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
         let mut stores = STORES.lock();
-        if let Some(store) = stores.get(&self.bucket) {
+        if let Some((store, _)) = stores.get(&self.bucket) {
             return Ok(store.clone());
         }
         let builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
-        let store = builder.with_retry(RETRY).with_http_connector(http::Connector).build();
+        let silence = Arc::new(Silence::default());
+        let store = builder.with_retry(RETRY).with_http_connector(http::Connector(silence.clone())).build();
         let denied = |error| InputError::denied(&self.bucket, format!("the AWS_* variables are wrong: {error}"));
         let store = Arc::new(store.map_err(denied)?);
         if stores.len() == MAX_BUCKETS {
             stores.clear();
         }
-        stores.insert(self.bucket.clone(), store.clone());
+        stores.insert(self.bucket.clone(), (store.clone(), silence));
         Ok(store)
     }
 }
