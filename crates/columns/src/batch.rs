@@ -77,10 +77,11 @@ impl Batch {
         self.columns.iter().map(|column| column.bytes().max(column.written_bytes())).sum()
     }
 
-    /// Whether its rows repeat values that are too large to write out, or to read, for all of them at once.
+    /// Whether its rows repeat values that are too large, or too many, to write out or to read for all of them at once.
     pub fn is_too_wide(&self) -> bool {
         self.rows > 1
             && (self.columns.iter().map(Column::pending_bytes).sum::<usize>() > most_bytes(self.rows)
+                || self.columns.iter().map(Column::pending_slot_bytes).sum::<usize>() > 2 * most_bytes(self.rows)
                 || self.excessive_text_bytes().is_some())
     }
 

@@ -4,10 +4,13 @@ use baton_expr::{EvalError, Expr};
 use baton_sandbox::Supervisor;
 
 use crate::{
-    Batch, Column, Iteration, Kernels,
+    BATCH_ROWS, Batch, Column, Iteration, Kernels,
     column::width::most_bytes,
-    eval::{Dag, DagBuilder, Frame, NodeId},
+    eval::{Dag, DagBuilder, Frame, NodeId, Step},
 };
+
+/// An expression may hold a column for each of its terms.
+const MOST_ROWS_AT_ONCE: usize = 4 * BATCH_ROWS;
 
 /// A list of expressions, compiled. What they have in common is computed once for each batch.
 #[derive(Debug)]
@@ -42,6 +45,9 @@ impl Evaluator {
     /// One column for each expression. One that only names a column gives that column, unread. All results must fit in
     /// memory at once, so a caller that can take them a few at a time uses [`Self::each_piece`].
     pub fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+        if batch.rows() > MOST_ROWS_AT_ONCE {
+            return self.evaluate_by_batches(batch, iteration);
+        }
         match self.at_once(batch, iteration) {
             Err(EvalError::NoRoom(_)) if batch.rows() > 1 => self.evaluate_in_pieces(batch, iteration),
             outcome => outcome,
@@ -51,6 +57,20 @@ impl Evaluator {
     /// The same, for a caller that holds a lock. It keeps its thread until it is done.
     pub fn evaluate_under_lock(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
         Supervisor::without_yielding(|| self.evaluate(batch, iteration))
+    }
+
+    /// For a window's partition or a join's table. Only the results are there for all rows at once.
+    fn evaluate_by_batches(&self, all: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+        let mut pieces = vec![Vec::new(); self.roots.len()];
+        for first in (0..all.rows()).step_by(BATCH_ROWS) {
+            let results = self.evaluate(&all.slice(first, BATCH_ROWS.min(all.rows() - first)), iteration)?;
+            pieces.iter_mut().zip(results).for_each(|(pieces, result)| pieces.push(result));
+        }
+        let whole = |(&root, pieces): (&NodeId, Vec<Column>)| match self.dag.nodes[root].form.step {
+            Step::Column(position) => all.column(position).clone(),
+            _ => Column::concat(&pieces),
+        };
+        Ok(self.roots.iter().zip(pieces).map(whole).collect())
     }
 
     /// For rows whose values on the way are too large to have all at once. The results are there twice while they are

@@ -15,10 +15,14 @@ use crate::{
     join::{Index, PackedRows},
 };
 
+/// How many indexes of a part outlast the runs that have built them.
+const LASTING_INDEXES: usize = 2;
+
 /// The rows of one table on one worker, or of one shard of it. They never change.
 pub struct Part {
     schema: SchemaRef,
     batches: Vec<Batch>,
+    /// The one that was asked for last comes last.
     indexes: Mutex<Vec<(IndexName, SharedIndex)>>,
     /// By the column that is their key.
     packed: Mutex<BTreeMap<usize, SharedPackedRows>>,
@@ -85,11 +89,9 @@ impl Part {
     ) -> Result<Arc<Index>> {
         let key = if let [Expr { kind: ExprKind::Column(at), .. }] = name.key[..] { Some(at) } else { None };
         let mut indexes = self.indexes.lock();
-        let position = indexes.iter().position(|(known, _)| *known == name).unwrap_or_else(|| {
-            indexes.push((name, Arc::default()));
-            indexes.len() - 1
-        });
-        let index = indexes[position].1.clone();
+        let known = indexes.iter().position(|(known, _)| *known == name);
+        let index = known.map(|position| indexes.remove(position).1).unwrap_or_default();
+        indexes.push((name, index.clone()));
         drop(indexes);
         let build = || reuse().map_or_else(|| build(&self.whole_by(key)), Ok).map(Arc::new);
         let mut index = index.lock();
@@ -101,6 +103,13 @@ impl Part {
     pub(crate) fn packed(&self, key: usize) -> Option<Arc<PackedRows>> {
         let packed = self.packed.lock().entry(key).or_default().clone();
         packed.get_or_init(|| PackedRows::of(&self.batches, key).map(Arc::new)).clone()
+    }
+
+    /// Forgets all indexes but the latest. Each has a copy of the rows, and every run may bring a key of its own.
+    pub fn drop_older_indexes(&self) {
+        let mut indexes = self.indexes.lock();
+        let older = indexes.len().saturating_sub(LASTING_INDEXES);
+        indexes.drain(..older);
     }
 
     /// Frees what only joins before the loop use, so that the loop can have the memory.
@@ -129,6 +138,19 @@ mod tests {
     use baton_plan::EvalError;
 
     use super::*;
+
+    #[test]
+    fn only_the_latest_indexes_outlast_their_runs() {
+        let part = Part::new(arrow::datatypes::Schema::empty().into(), Vec::new());
+        let index = |at| {
+            let key = Expr { kind: ExprKind::Column(at), data_type: arrow::datatypes::DataType::Int64 };
+            let name = IndexName { key: Arc::new([key]), kernels: Kernels::Fast };
+            Arc::downgrade(&part.index(name, |rows| Index::build(rows, &[], Kernels::Fast)).unwrap())
+        };
+        let indexes = [0, 1, 2, 3, 0].map(index);
+        part.drop_older_indexes();
+        assert_eq!(indexes.map(|index| index.strong_count()), [1, 0, 0, 1, 1]);
+    }
 
     #[test]
     fn an_index_that_one_epoch_was_stopped_from_building_is_built_by_the_next() {

@@ -8,6 +8,7 @@ use arrow::{
 };
 use baton_columns::{Batch, Column, Selection};
 use baton_plan::EvalError;
+use baton_sandbox::check_memory;
 
 use crate::{
     Result,
@@ -31,11 +32,13 @@ impl Operation for Unnest {
         for lists in &lists {
             longest.iter_mut().enumerate().for_each(|(row, longest)| *longest = length(lists, row).max(*longest));
         }
-        let mut parents = Vec::with_capacity(longest.iter().sum());
+        let rows: usize = longest.iter().sum();
+        // These stay until every later operator is done with them.
+        check_memory(rows * size_of::<u32>())?;
+        let mut parents = Vec::with_capacity(rows);
         for (row, &count) in longest.iter().enumerate() {
             parents.extend(std::iter::repeat_n(row as u32, count));
         }
-        let rows = parents.len();
         let mut columns = batch.take(&Selection::new(parents)).columns().to_vec();
         for (&position, lists) in self.0.iter().zip(&lists) {
             columns[position] = items(lists, &longest, rows);

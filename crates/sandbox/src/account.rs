@@ -122,6 +122,10 @@ impl Account {
         }
     }
 
+    pub(crate) fn any() -> bool {
+        !OPEN.lock().1.is_empty()
+    }
+
     pub(crate) fn all() -> Vec<Arc<Self>> {
         OPEN.lock().1.values().filter_map(Weak::upgrade).collect()
     }
@@ -184,7 +188,7 @@ impl Drop for Scope {
 #[inline]
 pub fn check_memory(more_bytes: usize) -> Result<(), Shortage> {
     let id = pages::payer();
-    let is_due = || pages::growth_bytes().saturating_add(more_bytes) >= LOOK_BYTES;
+    let is_due = || pages::growth_bytes().saturating_add(more_bytes) >= LOOK_BYTES || guard::is_urgent();
     if id != NOBODY && (is_due() || counter(id).is_stopped.load(Relaxed)) { look(id, more_bytes) } else { Ok(()) }
 }
 

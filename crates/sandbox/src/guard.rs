@@ -6,7 +6,10 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -17,12 +20,16 @@ use crate::{Account, Shortage};
 
 /// How often the thread looks by itself, for memory that grows where there is no check.
 const LOOK_GAP: Duration = Duration::from_millis(100);
+/// From half the limit on. A block takes memory only as it is filled, which no check notices.
+const CLOSE_LOOK_GAP: Duration = Duration::from_millis(10);
 /// Work waits no longer for room. The disk may have stalled, or the work may hold a lock that shedding needs.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// If all accounts together hold less than this part of the limit, then they are not why the process is over it.
 const LEAST_SHARE_DIVISOR: usize = 4;
 
 static GUARD: OnceLock<Guard> = OnceLock::new();
+/// Set while the thread sheds to save an account from being stopped.
+static IS_URGENT: AtomicBool = AtomicBool::new(false);
 
 /// What the guard needs to know of its process.
 pub trait Guarded: Send + Sync {
@@ -65,6 +72,12 @@ pub(crate) fn is_started() -> bool {
     GUARD.get().is_some()
 }
 
+/// Whether all work should come to [`review`] now, however little it has allocated.
+#[inline]
+pub(crate) fn is_urgent() -> bool {
+    IS_URGENT.load(Relaxed)
+}
+
 /// Sees to it that there is room for `more_bytes`, which may mean that `asker` is stopped.
 pub(crate) fn review(asker: &Account, more_bytes: usize) {
     let Some(guard) = GUARD.get().filter(|guard| guard.is_over(more_bytes, 0)) else { return };
@@ -80,18 +93,21 @@ pub(crate) fn review(asker: &Account, more_bytes: usize) {
 impl Guard {
     fn watch(&self) {
         loop {
+            let gap = if self.is_over(self.limit_bytes / 2, 0) && Account::any() { CLOSE_LOOK_GAP } else { LOOK_GAP };
             let mut rounds = self.rounds.lock();
-            self.changed.wait_while_for(&mut rounds, |rounds| rounds.wanted_bytes.is_none(), LOOK_GAP);
+            self.changed.wait_while_for(&mut rounds, |rounds| rounds.wanted_bytes.is_none(), gap);
             let wanted_bytes = rounds.wanted_bytes.take();
             rounds.begun += 1;
             drop(rounds);
             if wanted_bytes.is_some() || self.is_over(0, 0) {
                 let before = Census::take(None, 0);
+                IS_URGENT.store(self.must_stop_one(&before, before.leaving_bytes), Relaxed);
                 self.process.shed(wanted_bytes.unwrap_or(0));
                 // Those who wait know what they are about to allocate, so they pick better.
                 if wanted_bytes.is_none() {
                     self.stop_largest(None, &before);
                 }
+                IS_URGENT.store(false, Relaxed);
             }
             self.rounds.lock().ended += 1;
             self.changed.notify_all();

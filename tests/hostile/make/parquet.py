@@ -124,3 +124,15 @@ def claims_in_small_files(root):
         ids = range(2000 * number, 2000 * (number + 1))
         columns = {"claim_id": ids, "policy_id": [n * 7 % 9973 for n in ids], "amount_cents": [n * n for n in ids]}
         pq.write_table(pa.table(columns), claims / f"{number}.parquet")
+
+
+def thousands_of_features(root):
+    """Not `t.parquet`, but 200,000 claims, and 5,000 decimals for each of their 64 regions."""
+    features = pa.array(range(1000, 1064)).cast(pa.decimal128(38, 18))
+    tables = {
+        "claims": {"claim_id": range(200_000), "region": [claim % 64 for claim in range(200_000)]},
+        "features": {"region": range(64)} | {f"f{n}": features for n in range(5000)},
+    }
+    for name, columns in tables.items():
+        (root / name).mkdir()
+        pq.write_table(pa.table(columns), root / name / "all.parquet")

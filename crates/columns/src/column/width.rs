@@ -58,6 +58,12 @@ impl Column {
         if is_pending { self.written_bytes() } else { 0 }
     }
 
+    /// The most that it will take to write out a constant, or what has been taken, apart from texts and items.
+    pub(crate) fn pending_slot_bytes(&self) -> usize {
+        let is_pending = self.as_constant().is_some() || self.as_unread_take().is_some();
+        if is_pending { self.rows() * self.data_type().primitive_width().unwrap_or(size_of::<u32>()) } else { 0 }
+    }
+
     /// Whether its texts take more than `most_bytes` when written out.
     pub(crate) fn has_more_text_than(&self, most_bytes: usize) -> bool {
         text_bytes_over(std::slice::from_ref(self), most_bytes).is_some()

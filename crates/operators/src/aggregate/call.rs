@@ -11,6 +11,7 @@ use baton_columns::{
 };
 use baton_functions::{Accumulator, Grouping, Signature};
 use baton_plan::AggregateCall;
+use baton_sandbox::check_memory;
 
 use crate::{
     Result,
@@ -19,6 +20,9 @@ use crate::{
 
 /// Its state is that of its accumulator, and then its count. The first column is NULL for a group that has seen
 /// nothing.
+///
+/// An accumulator may hold far more than [`Self::held_bytes`] guesses, and an aggregate may have hundreds of calls. So
+/// each step of a call begins with a check of the memory that the run really has.
 pub(super) struct Call {
     groups: usize,
     signature: Signature,
@@ -77,6 +81,7 @@ impl Call {
 
     /// Takes rows, after which there are `groups` groups.
     pub fn update(&mut self, grouping: &Grouping, groups: usize, arguments: &[Column]) -> Result<()> {
+        check_memory(0)?;
         let nulls = any_nulls(arguments);
         self.resize(groups, nulls.is_some());
         match nulls {
@@ -117,6 +122,7 @@ impl Call {
 
     /// Takes states of partial groups, after which there are `groups` groups.
     pub fn merge(&mut self, grouping: &Grouping, groups: usize, state: &[Column]) -> Result<()> {
+        check_memory(0)?;
         self.resize(groups, state[0].nulls().is_some());
         match state[0].nulls() {
             None => self.merge_valid(grouping, state),
@@ -159,6 +165,7 @@ impl Call {
 
     /// The state of each group.
     pub fn into_state(self) -> Result<Vec<Column>> {
+        check_memory(0)?;
         let nulls = self.nulls();
         let mut state = self.accumulator.into_state(nulls)?;
         state.extend(self.counts.map(|counts| Column::from_ints(DataType::Int64, Ints::new(counts), None)));
@@ -167,6 +174,7 @@ impl Call {
 
     /// The state that each row would have as a group of its own.
     pub fn state_of_rows(&self, arguments: &[Column], rows: usize) -> Result<Vec<Column>> {
+        check_memory(0)?;
         let (nulls, mut arguments) = (any_nulls(arguments), arguments.to_vec());
         if let [first, _, ..] = &mut arguments[..] {
             *first = first.take(&Selection::with_nulls((0..rows as u32).collect(), nulls.clone()));
@@ -181,6 +189,7 @@ impl Call {
 
     /// The result for each group.
     pub fn into_results(self) -> Result<Column> {
+        check_memory(0)?;
         let nulls = self.nulls();
         self.accumulator.into_results(&self.signature, self.counts, nulls)
     }

@@ -25,6 +25,11 @@ const LOADING_FACTOR: usize = 12;
 /// have to stop for credit at once.
 const LOOP_FACTOR: usize = 4;
 
+/// However many edges and senders there are, the smallest windows into one worker add up to no more than this part of its
+/// memory for tables, or to [`LEAST_ROOM_BYTES`].
+const ROOM_DIVISOR: usize = 4;
+const LEAST_ROOM_BYTES: usize = 64 << 20;
+
 /// A batch with fixed columns is known by their digest, so it is not sliced unless its other columns take so many windows.
 const FIXED_WINDOWS: usize = 8;
 
@@ -277,10 +282,17 @@ impl Topology {
             let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && has_part(other));
             let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator));
             let least = tuning.min_window_bytes * self.widening(edge);
-            (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(least)
+            let room = (self.plan.sizing.table_bytes as usize / ROOM_DIVISOR).max(LEAST_ROOM_BYTES);
+            window_bytes(tuning.credit_bytes, least, room, rivals.count() * channels.count())
         };
         edges.clone().map(window).collect()
     }
+}
+
+/// The window of one of so many channels: its part of the credit, but `least_bytes` if there is room for that.
+fn window_bytes(credit_bytes: usize, least_bytes: usize, room_bytes: usize, channels: usize) -> usize {
+    let share = |bytes: usize| bytes / channels.max(1);
+    share(credit_bytes).max(least_bytes.min(share(room_bytes))).max(1)
 }
 
 /// The rows, each followed by the rank of the worker that wants an answer to it.
@@ -305,4 +317,14 @@ pub(super) fn check_sendable(what: &str, bytes: usize) -> Result<(), EvalError> 
     Err(EvalError::NoRoom(format!(
         "{what} takes {bytes} MiB, and no more than {most} MiB can be sent or saved at once"
     )))
+}
+
+#[test]
+fn the_windows_into_a_worker_have_a_bound_however_many_send() {
+    let Tuning { credit_bytes, min_window_bytes, .. } = Tuning::default();
+    let window = |channels| window_bytes(credit_bytes, min_window_bytes * LOADING_FACTOR, LEAST_ROOM_BYTES, channels);
+    assert_eq!(window(320), min_window_bytes * LOADING_FACTOR);
+    for channels in [3 * 320, 40 * 320, 1000 * 1000] {
+        assert!(channels * window(channels) <= LEAST_ROOM_BYTES);
+    }
 }

@@ -8,6 +8,7 @@ use arrow::{
 };
 use baton_columns::Column;
 use baton_expr::has_floats;
+use baton_sandbox::check_memory;
 
 use super::Extremes;
 use crate::{Grouping, Result, ordering::canonical};
@@ -26,9 +27,13 @@ impl EncodedExtremes {
     }
 
     /// Values that hold floats are compared as SQL does, and then by their bits. So they are encoded twice.
+    fn encodings(&self) -> usize {
+        1 + usize::from(has_floats(&self.data_type))
+    }
+
     fn converter(&self) -> Result<RowConverter> {
         let field = SortField::new_with_options(self.data_type.clone(), SortOptions::default().nulls_last());
-        Ok(RowConverter::new(vec![field; 1 + usize::from(has_floats(&self.data_type))])?)
+        Ok(RowConverter::new(vec![field; self.encodings()])?)
     }
 
     fn encode(&self, converter: &RowConverter, values: &Column) -> Result<Rows> {
@@ -58,6 +63,7 @@ impl Extremes for EncodedExtremes {
     }
 
     fn into_column(self, _: Option<NullBuffer>) -> Result<Column> {
+        check_memory(self.best.iter().map(Vec::len).sum::<usize>() / self.encodings())?;
         let converter = self.converter()?;
         let (null, parser) = (self.encode(&converter, &Column::null(&self.data_type, 1))?, converter.parser());
         let rows = self.best.iter().map(|best| if best.is_empty() { null.row(0) } else { parser.parse(best) });

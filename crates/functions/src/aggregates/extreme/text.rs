@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use arrow::{array::StringViewArray, buffer::NullBuffer, datatypes::DataType};
 use baton_columns::{Column, Values};
+use baton_sandbox::ensure_memory;
 
 use super::Extremes;
 use crate::{Grouping, Result};
@@ -41,7 +42,10 @@ impl TextExtremes {
     }
 }
 
+/// One text that the rows share may be copied for every group.
 fn append(texts: &mut String, text: &str) -> Range<usize> {
+    let moved_bytes = if texts.len() + text.len() > texts.capacity() { texts.len() } else { 0 };
+    ensure_memory(moved_bytes + text.len());
     texts.push_str(text);
     texts.len() - text.len()..texts.len()
 }
@@ -73,6 +77,7 @@ impl Extremes for TextExtremes {
     }
 
     fn into_column(self, nulls: Option<NullBuffer>) -> Result<Column> {
+        ensure_memory(self.best.iter().flatten().map(|best| best.bytes.len()).sum());
         let texts = self.best.iter().map(|best| best.as_ref().map_or("", |best| &self.texts[best.bytes.clone()]));
         Ok(Column::new(DataType::Utf8, Values::Text(StringViewArray::from_iter_values(texts)), nulls))
     }

@@ -200,6 +200,16 @@ impl Cache {
         entries.evict(|key, entry| entry.last_use < clock && may_go(key)).is_some()
     }
 
+    /// An epoch has ended. An entry is counted as its rows and about one index, however many keys its runs had.
+    pub fn drop_older_indexes(&self) {
+        let entries = self.entries.lock();
+        let tables = entries.by_key.iter().filter(|(key, _)| !matches!(key.extent, Extent::Column(..)));
+        tables
+            .flat_map(|(_, entry)| &entry.parts)
+            .filter_map(|part| part.resident())
+            .for_each(|part| part.drop_older_indexes());
+    }
+
     /// No column is awaited any longer.
     pub fn end_preparation(&self) {
         self.entries.lock().clock += 2;
