@@ -18,6 +18,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [large-sinks](large-sinks.md): A sample sort in which a small sink is its own sample; workers save their ranges, and clients fetch from all of them.
 - [who-coordinates-a-run](who-coordinates-a-run.md): The cluster has no leader: any worker may claim a run, and its fence decides.
 - [lost-shards](lost-shards.md): A lost shard is built again from its input. A spare copy was quicker, and not worth its memory.
+- [counting-memory](counting-memory.md): Every allocation is charged to a run or a request, and a worker that passes its budget stops the largest.
 - [keeping-work](keeping-work.md): Columns and prepared tables are cached in memory and on disk, so a death costs only the dead machine's share.
 - [resuming-a-shuffle](resuming-a-shuffle.md): A shuffle before the loop is cut into waves, and a new epoch sends only what has not arrived.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: one is owed only while something is outstanding.

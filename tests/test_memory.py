@@ -9,6 +9,7 @@ import yaml
 
 import oracle
 from harness import ROOT, Cluster, wait_for
+from hostile.watch import Watch
 
 BUDGET_MIB = 128
 
@@ -125,3 +126,46 @@ def test_a_join_holds_the_side_of_which_a_range_keeps_three_rows(tmp_path, few):
         run = cluster.submit(tmp_path / "workflow.yaml", tmp_path)
         status = cluster.wait_for_status(run, "an end", lambda status: status["phase"] in ("finished", "paused"))
     assert status["phase"] == "finished"
+
+
+def test_the_indexes_of_many_runs_do_not_pile_up_on_a_cached_table(tmp_path):
+    """Each join has a key of its own, and so an index of about 15 MB on each worker."""
+    step = 1_000_003
+    policies = (
+        f"SELECT i * 7919 % 200000 * {step} AS policy_id, random() a, random() b, random() c FROM range(200000) t(i)"
+    )
+    claims = f"SELECT i % 200000 * {step} AS next_policy FROM range(3000000) t(i)"
+    for name, rows in {"policies": policies, "claims": claims}.items():
+        duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/{name}.parquet'")
+    join = (
+        f"SELECT sum(a + b + c) AS total FROM claims JOIN policies ON next_policy + $iteration * {step} = policy_id + "
+    )
+    workflow = {
+        "inputs": {"claims": "claims.parquet", "policies": "policies.parquet"},
+        "loop": {"iterations": 2},
+        "sinks": {"out": {"from": "totals"}},
+    }
+    with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB") as cluster:
+        for run in range(12):
+            totals = " UNION ALL ".join(f"{join}{(4 * run + n + 1) * step}" for n in range(4))
+            (tmp_path / "workflow.yaml").write_text(yaml.safe_dump(workflow | {"steps": {"totals": totals}}))
+            cluster.wait_for_phase(cluster.submit(tmp_path / "workflow.yaml", tmp_path), "finished")
+        assert max(sizes_mib(cluster, "VmHWM")) < 512
+
+
+def test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it(claims, tmp_path):
+    """No claim covers the lists that nested `unnest` steps hold. The innocent run is at work all the while."""
+    endless = tmp_path / "endless.yaml"
+    endless.write_text(re.sub(r"iterations: \d+", "iterations: 100000", (ROOT / "examples/calibrate.yaml").read_text()))
+    query = "SELECT claim_id * 2 AS k FROM claims WHERE claim_id < 2"
+    for _ in range(20):
+        query = f"SELECT unnest(range(k % 2 + 10000000)) AS k FROM ({query})"
+    with Cluster(tmp_path / "cluster", 1, "--memory", "512MiB", threads=4) as cluster, Watch(cluster, 1536 << 20):
+        innocent = cluster.submit(endless, claims)
+        before = cluster.wait_for_version(innocent, 1)
+        runs = [cluster.submit(one_step(tmp_path, f"SELECT count(*) + {n} FROM ({query})"), claims) for n in range(2)]
+        for run in runs:
+            assert "too little room" in cluster.wait_for_phase(run, "paused")["reason"]
+        after = cluster.wait_for_version(innocent, cluster.status(innocent)["saved_version"] + 1)
+        assert (after["phase"], after["epoch"]) == ("running", before["epoch"])
+        assert max(sizes_mib(cluster, "VmHWM")) < 800

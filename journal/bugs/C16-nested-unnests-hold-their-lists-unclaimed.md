@@ -1,6 +1,6 @@
 # C16: Memory is not counted for nested `unnest` steps
 
-**State:** open. **Against:** P75, P77.
+**State:** fixed. **Against:** P75, P77.
 
 **How it showed.** A chain of `unnest(range(...))` steps kills a worker. Each of 40 steps unnests a series of ten
 million numbers, which is within the limit for one value. A lane runs its operators depth first, so every step's list is
@@ -8,10 +8,12 @@ alive while the steps after it run. None of that is claimed, the run is not paus
 
 **Cause.** crates/operators/src/unnest.rs, `Unnest::push`, and `Project::push` in rowwise.rs hold a whole result while
 they call `Downstream::emit`, and report nothing in `held_bytes`. The budget in crates/columns/src/eval/budget.rs is for
-one evaluation, and ends before the next operator begins. The cause comes from reading the code, and may be incomplete.
+one evaluation, and ends before the next operator begins.
 
-**Fix.** None yet.
+**Fix.** The lists are charged to their run, by [the general count of memory](../counting-memory.md), and `unnest`
+checks for room before it makes its positions. The run is paused.
 
-**Test.** `tests/known_bugs/hostile/nested-unnests-hold-their-lists-unclaimed.py`, which is expected to fail:
-`scripts/known-bugs C16`. Default settings hit it alike with a longer chain, as each step adds about 100 MB for each
-lane.
+**Test.** `tests/hostile/cases/memory/nested_unnests.yaml`, and
+`tests/test_memory.py::test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it`.
+
+**Cost.** None but that of the count.

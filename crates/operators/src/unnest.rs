@@ -33,14 +33,16 @@ impl Operation for Unnest {
             longest.iter_mut().enumerate().for_each(|(row, longest)| *longest = length(lists, row).max(*longest));
         }
         let rows: usize = longest.iter().sum();
-        // These stay until every later operator is done with them.
-        check_memory(rows * size_of::<u32>())?;
+        // Each list may need positions of its own, and all stay until every later operator is done.
+        let check_positions = || check_memory(rows * size_of::<u32>());
+        check_positions()?;
         let mut parents = Vec::with_capacity(rows);
         for (row, &count) in longest.iter().enumerate() {
             parents.extend(std::iter::repeat_n(row as u32, count));
         }
         let mut columns = batch.take(&Selection::new(parents)).columns().to_vec();
         for (&position, lists) in self.0.iter().zip(&lists) {
+            check_positions()?;
             columns[position] = items(lists, &longest, rows);
         }
         next.emit(Batch::new(columns, rows))

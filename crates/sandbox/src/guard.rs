@@ -10,8 +10,8 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    thread,
-    time::Duration,
+    thread::{self, ThreadId},
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -24,6 +24,10 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 const CLOSE_LOOK_GAP: Duration = Duration::from_millis(10);
 /// Work waits no longer for room. The disk may have stalled, or the work may hold a lock that shedding needs.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// A step that allocates this much waits for other such steps, if there may be no room for all of them.
+const LARGE_STEP_BYTES: usize = 8 << 20;
+/// It is taken to be over when its thread next asks, or after so long.
+const STEP_TIME: Duration = Duration::from_secs(1);
 /// If all accounts together hold less than this part of the limit, then they are not why the process is over it.
 const LEAST_SHARE_DIVISOR: usize = 4;
 
@@ -48,6 +52,8 @@ struct Guard {
     changed: Condvar,
     /// Only one thread at a time picks an account, or two would be stopped where one is enough.
     picking: Mutex<()>,
+    /// The large steps that are under way, with their bytes and when they began.
+    steps: Mutex<Vec<(ThreadId, usize, Instant)>>,
 }
 
 /// Of shedding.
@@ -61,8 +67,8 @@ struct Rounds {
 
 /// From now on accounts count, and the process is kept to `limit_bytes`. A process has one guard: the first.
 pub fn start_guard(process: impl Guarded + 'static, limit_bytes: usize) -> io::Result<()> {
-    let (process, (rounds, changed, picking)) = (Box::new(process), Default::default());
-    if GUARD.set(Guard { process, limit_bytes, rounds, changed, picking }).is_err() {
+    let (process, (rounds, changed, picking, steps)) = (Box::new(process), Default::default());
+    if GUARD.set(Guard { process, limit_bytes, rounds, changed, picking, steps }).is_err() {
         return Ok(());
     }
     thread::Builder::new().name("baton-guard".into()).spawn(|| GUARD.wait().watch()).map(drop)
@@ -80,7 +86,11 @@ pub(crate) fn is_urgent() -> bool {
 
 /// Sees to it that there is room for `more_bytes`, which may mean that `asker` is stopped.
 pub(crate) fn review(asker: &Account, more_bytes: usize) {
-    let Some(guard) = GUARD.get().filter(|guard| guard.is_over(more_bytes, 0)) else { return };
+    let Some(guard) = GUARD.get() else { return };
+    guard.begin_step(asker, more_bytes);
+    if !guard.is_over(more_bytes, 0) {
+        return;
+    }
     let before = Census::take(Some(asker), more_bytes);
     if asker.is_optional {
         asker.stop(Shortage(guard.process.reason(asker.bytes().saturating_add(more_bytes))));
@@ -111,6 +121,24 @@ impl Guard {
             }
             self.rounds.lock().ended += 1;
             self.changed.notify_all();
+        }
+    }
+
+    /// The process's size does not show what other threads are about to allocate, so they could all be given the same room.
+    fn begin_step(&self, asker: &Account, bytes: usize) {
+        let (this_thread, deadline) = (thread::current().id(), Instant::now() + LONGEST_WAIT);
+        loop {
+            let mut steps = self.steps.lock();
+            steps.retain(|(thread, _, began)| *thread != this_thread && began.elapsed() < STEP_TIME);
+            if bytes < LARGE_STEP_BYTES || asker.shortage().is_some() {
+                return;
+            }
+            let all_bytes = steps.iter().fold(bytes, |sum, (_, bytes, _)| sum.saturating_add(*bytes));
+            if steps.is_empty() || !self.is_over(all_bytes, 0) || Instant::now() > deadline {
+                return steps.push((this_thread, bytes, Instant::now()));
+            }
+            drop(steps);
+            thread::sleep(CLOSE_LOOK_GAP);
         }
     }
 

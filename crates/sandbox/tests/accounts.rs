@@ -9,6 +9,7 @@ use std::{
         mpsc,
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use baton_sandbox::{Account, Charging, Guarded, catch_panic, check_memory, ensure_memory, start_guard};
@@ -95,6 +96,16 @@ fn the_cache_goes_first_then_what_is_optional_and_then_the_largest() {
     assert_eq!((ask(50), stopped()), (Ok(()), [false, true, true]));
     assert_eq!(large.run(|| ()).unwrap_err().to_string(), "about 60 MiB");
     assert_eq!(ask(200).unwrap_err().to_string(), "about 200 MiB");
+}
+
+#[test]
+fn two_threads_are_not_given_the_same_room_at_once() {
+    let _alone = alone();
+    let (account, began) = (counted(Account::open()), Instant::now());
+    let ask = || account.run(|| ensure_memory(60 * MIB)).unwrap();
+    ask();
+    thread::scope(|scope| scope.spawn(ask).join().unwrap());
+    assert!(began.elapsed() >= Duration::from_secs(1));
 }
 
 #[test]
