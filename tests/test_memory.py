@@ -160,7 +160,7 @@ def test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it(claims
     query = "SELECT claim_id * 2 AS k FROM claims WHERE claim_id < 2"
     for _ in range(20):
         query = f"SELECT unnest(range(k % 2 + 10000000)) AS k FROM ({query})"
-    with Cluster(tmp_path / "cluster", 1, "--memory", "512MiB", threads=4) as cluster, Watch(cluster, 1536 << 20):
+    with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB", threads=4) as cluster, Watch(cluster, 1536 << 20):
         innocent = cluster.submit(endless, claims)
         before = cluster.wait_for_version(innocent, 1)
         runs = [cluster.submit(one_step(tmp_path, f"SELECT count(*) + {n} FROM ({query})"), claims) for n in range(2)]
