@@ -50,7 +50,8 @@ steps of windows, joins, aggregates and sorts, and the highest peak among them w
 
 ## What it costs
 
-Not measured yet.
+Not measured. Each block that holds the start of a page costs an entry of the table when it is allocated and when it is freed, and
+a thread that has grown by 2 MiB makes one system call.
 
 ## What is left
 
