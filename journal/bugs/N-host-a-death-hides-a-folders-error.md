@@ -17,7 +17,7 @@ failed write cannot be removed, no other write counts.
 **Test.** `tests/faults/test_evidence.py::test_nor_can_it_if_the_worker_dies_of_the_failure`;
 `names_that_were_pending_at_a_death_are_taken_back_unless_the_machine_has_restarted` in `host/src/disk.rs`.
 
-**Cost.** Four more system calls for each durable write, and no more fsyncs. The time has not been measured.
+**Cost.** Four more system calls for each durable write, and [one more fsync](N-host-a-note-comes-back-after-a-disk-crash.md). The time has not been measured.
 
 **Attempts that failed.** Two were weighed and not built. A note without the boot id can come back after a power cut, and would remove
 a copy that counts. To write again every file that is found would rewrite the whole store at each restart.

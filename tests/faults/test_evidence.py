@@ -75,6 +75,24 @@ def test_nor_can_it_if_the_worker_dies_of_the_failure(cache, tmp_path):
         assert in_doubt and not in_doubt & inodes()
 
 
+def test_a_disk_that_crashes_under_a_running_kernel_keeps_what_was_acknowledged(cache, tmp_path):
+    fleet = Fleet(tmp_path, 2, members=1)
+    for worker in fleet.workers:
+        worker.variables = preloaded(cache, "lose_removals")
+    with fleet:
+        FedRun(fleet, tmp_path / "run").advance(4)
+        kill(fleet.nodes)
+        for worker in fleet.workers:
+            incoming = worker.dir / ".incoming"
+            for file in list(incoming.glob("*.removed")):
+                file.rename(file.with_suffix(""))
+            (mark := incoming / "mark").touch()
+            worker.variables = {}
+            worker.start()
+            wait_for("the worker to tidy its folder", lambda mark=mark: not mark.exists())
+            assert [it for it in worker.files() if "@" in it.parent.name and int(it.name.split("-")[2]) == 4]
+
+
 def test_a_worker_of_another_cluster_at_a_dead_workers_address_is_a_stranger(tmp_path):
     older, younger = Fleet(tmp_path / "older", 3, members=1), Fleet(tmp_path / "younger", 2, spares=1, members=1)
     with older, younger:

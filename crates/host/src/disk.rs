@@ -214,7 +214,7 @@ impl Files {
         self.close_notes()?;
         let name = PendingName::note(temporary, path, &self.root)?;
         let outcome = self.move_in(temporary, path).and_then(|()| naming.sync(self.folders_of(path)));
-        outcome.and_then(|()| name.close()).inspect_err(|_| {
+        outcome.and_then(|()| name.settle(&naming)).inspect_err(|_| {
             let _ = self.take_back(&name);
             self.failed_names.lock().push(name);
             let _ = self.close_notes();

@@ -1,8 +1,8 @@
 //! Notes of the names that are being made durable, so that the next process can take them back if this one dies.
 //!
-//! It may die just as a folder's fsync fails, and the kernel tells nobody else of that. A note is not fsynced, so a power
-//! cut can bring back that of a write which was acknowledged. So it holds only until the machine restarts. It is not
-//! needed for longer, as whatever is found after a restart has really been written.
+//! It may die just as a folder's fsync fails, and the kernel tells nobody else of that. A note holds only until the machine
+//! restarts, as whatever is found after that has really been written. But a disk can also crash and be mounted again under
+//! the same kernel. So a note's removal is fsynced before its write is acknowledged.
 
 use std::{
     fs,
@@ -10,6 +10,8 @@ use std::{
     path::{Path, PathBuf},
     sync::LazyLock,
 };
+
+use crate::naming::Naming;
 
 const NOTE: &str = "note";
 const FORMER: &str = "former";
@@ -38,7 +40,15 @@ impl PendingName {
         Ok(name)
     }
 
-    /// Once this has succeeded, no later process takes the name back.
+    /// Once this has succeeded, no later process takes the name back. Until then, this one still can.
+    pub fn settle(&self, naming: &Naming) -> io::Result<()> {
+        fs::remove_file(&self.note)?;
+        naming.sync(self.note.parent())?;
+        let _ = self.former.as_ref().map(fs::remove_file);
+        Ok(())
+    }
+
+    /// Removes the note of a write that has failed. The next write that succeeds makes that durable.
     pub fn close(&self) -> io::Result<()> {
         let outcome = fs::remove_file(&self.note);
         if outcome.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::NotFound) {
