@@ -197,8 +197,24 @@ def test_a_run_is_not_deleted_on_the_word_of_a_database_that_can_no_longer_be_as
     assert refused.returncode != 0 and "--force" in refused.stderr
     database.restore()
     wait_for_tables(database, cluster, run, run.last)
-    wait_for("the reason to go", lambda: not delivery(cluster, run.id)["reason"])
+    # The version from before the restore is shown until the reason goes.
+    wait_for("a new report", lambda: not (it := delivery(cluster, run.id))["reason"] and it["version"] == run.last)
     cluster.command("delete", run.id)
+
+
+def test_nor_on_the_word_of_a_sink_writer_that_has_restarted_without_its_connection(database, cluster, tmp_path):
+    database.back_up()
+    run = fed_run(cluster, tmp_path)
+    run.finish()
+    wait_for_tables(database, cluster, run, run.last)
+    baton("down", "--dir", cluster.folder)
+    database.kill()
+    database.restore()
+    del cluster.processes.env["BATON_POSTGRES_CLAIMS"]
+    cluster.up()
+    refused = cluster.command("delete", run.id, "--timeout", 3, check=False)
+    assert refused.returncode != 0
+    wait_for_reason(cluster, run.id, "has restarted")
 
 
 def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, tmp_path):

@@ -59,7 +59,12 @@ impl Lease {
             is_taken = entry.as_ref().is_some_and(|entry| entry.revision != first);
         }
         let found = entry.as_ref().map(report).unwrap_or_default();
-        let mine = Report { sink_writer: self.name.clone(), unread: Default::default(), ..found.clone() };
+        let mine = Report {
+            sink_writer: self.name.clone(),
+            life: self.worker.life(),
+            unread: Default::default(),
+            ..found.clone()
+        };
         let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
         if is_taken && !sink_writer.does_better_than(&found).await {
             return Ok(());

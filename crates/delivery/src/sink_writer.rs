@@ -120,6 +120,7 @@ impl SinkWriter {
             unread.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
             let now = Report {
                 sink_writer: report.sink_writer.clone(),
+                life: report.life,
                 retry_status: None,
                 delivered,
                 retryable_failures,

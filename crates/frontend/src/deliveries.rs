@@ -7,6 +7,7 @@ use baton_catalog::Unavailable;
 use baton_cluster::{Reply, Request};
 use baton_protocol::{
     codec,
+    copies::Member,
     delivery::{Destination, REPORTS, Report, variable},
     record::RunRecord,
     view::{Diagnostic, Refusal, RunStatus},
@@ -52,6 +53,7 @@ pub(crate) async fn reports(parts: &Parts, record: &RunRecord) -> Result<BTreeMa
     let mut reports = BTreeMap::new();
     for Destination { connection, .. } in &record.facts.destinations {
         let Some(report) = report(parts, connection).await? else { continue };
+        parts.fleet.refresh().await?;
         if report.delivered.contains_key(&record.facts.submission.to_string())
             && let Some(silence) = silence(parts, &report).await
         {
@@ -87,10 +89,16 @@ async fn current_report(parts: &Parts, connection: &str) -> Report {
     }
 }
 
-/// A dead sink writer cannot say that it is, so it is called.
+/// A dead sink writer cannot say that it is, so it is called. One that has been started again may have no connection.
 async fn silence(parts: &Parts, report: &Report) -> Option<String> {
-    let members = parts.fleet.known();
-    let sink_writer = members.iter().find(|member| member.name == report.sink_writer)?;
+    let mut members = parts.fleet.known();
+    let has_written = |member: &&Member| member.name == report.sink_writer && member.life == report.life;
+    if !members.iter().any(|member| has_written(&member)) {
+        members = parts.fleet.refresh().await.unwrap_or(members);
+    }
+    let Some(sink_writer) = members.iter().find(has_written) else {
+        return Some(format!("{} has restarted; any worker with the connection takes over", report.sink_writer));
+    };
     match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(sink_writer, &Request::Ping)).await {
         Ok(Ok(Reply::Alive { .. })) => None,
         _ => Some(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),

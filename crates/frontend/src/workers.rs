@@ -14,6 +14,11 @@ impl Worker {
         &self.parts.fleet.me.name
     }
 
+    /// Tells this process from others of that name.
+    pub fn life(&self) -> u64 {
+        self.parts.fleet.me.life
+    }
+
     /// See [`Registry::origins`](baton_cluster::Registry::origins).
     pub fn origins(&self) -> BTreeSet<u64> {
         self.parts.registry.origins()

@@ -159,6 +159,7 @@ mod tests {
         let file = FileName { group: usize::MAX, epoch: MOST, version: MOST, digest: Digest(u128::MAX) };
         let batch = SinkBatch { offset: MOST, rows: MOST, place: Place::Stored(file, MOST) };
         let report = Report {
+            life: u64::MAX,
             sink_writer: long(MAX_LABEL_BYTES),
             retry_status: Some(full()),
             delivered: (0..MAX_REPORTED_RUNS).map(|run| (uid(run), MOST)).collect(),

@@ -59,6 +59,8 @@ pub struct Delivery {
 pub struct Report {
     /// The sink writer's name.
     pub sink_writer: String,
+    /// The [life](crate::copies::Member::life) of its process. A later one may not have the connection.
+    pub life: u64,
     /// What keeps it from the database, or from the list of runs.
     pub retry_status: Option<Text<400>>,
     /// The newest version in the database, by the run's uid.
