@@ -17,6 +17,11 @@ record, revocation and member from a catalog that was believed. Whatever it witn
 whatever it has witnessed since is in its memory. So one machine may be absent if all the others have caught up. If any of them
 has only started from its disk, everyone must be heard.
 
+**In a large fleet, the last to catch up speak for the others** (`cluster/src/catch_up.rs`). It would take long if hundreds of workers
+compared every record in a recovery. So in a fleet of over 64, a worker draws a *serial* from a counter in the catalog before it catches
+up. In a recovery each gives back what it has on disk, and the latest on three machines give back every record. A machine may be absent
+only if the highest serial among the others is one of those.
+
 **A witness is struck off once its records have been copied** (`protocol/src/standing.rs`, `cluster/src/retirement.rs`). Each
 worker has a *standing*, which only ever rises: witness, leaving, retired or gone, and then witness in the next turn. The
 standings are in the catalog and on the witnesses' disks, and any two lists are merged by taking the greater. To retire a worker:
@@ -49,6 +54,11 @@ Assume that, of the two machines that have a change, at least one keeps it, and 
    acknowledgement rests on a promise on a disk, where an old disk could take it back.
 5. *A later recovery takes a greater term,* because all that were heard have fsynced the earlier one before it was used. So a record
    that an absent worker wrote in that term, and that no one acknowledged, supersedes nothing that came later.
+6. *Point 4 holds in a large fleet,* where the worker that has caught up may not give back all that it has read. If its present process
+   witnessed the change, that is among the records of its disk. If an earlier one did, the change was in the catalog before the serial was
+   drawn. Serials are ordered by term and then by the counter, which only rises within a term. So whoever has one as high has read
+   every record later than that, from a catalog that was believed, and the highest gives them all back. A worker that caught up while
+   the fleet was small has no serial, and always gives back everything.
 
 ## What cannot be had
 
@@ -82,8 +92,8 @@ either erase a live run or bring back a deleted one. The horizon did both. It is
 ## What it costs
 
 - After a power cut, a machine that was up before it and does not come back must be forgotten by an operator. So must one that
-  died in the 30 s before. In a fleet of over 64 workers none counts as caught up, as each would have to read every record in a
-  recovery, so there that holds for any restart of the catalog.
+  died in the 30 s before.
+- Every worker reads every record once when it starts. In a large fleet it [first waits for a while](bugs/N-catalog-a-large-fleet-waits-for-a-dead-machine.md).
 - A retired machine that returns to find only one of three or more witnesses up does not count until a second is back.
 - One more read of the catalog for each acknowledged change, and one a second for each worker, or 50 a second for a large fleet.
   A commit does not wait for it, but its readers do. We have not timed that.
@@ -105,7 +115,7 @@ These stories are in `crates/sim/tests/stories.rs`. We ran ten seeds of each wit
 | `leaping_clock` | months pass while a run's witnesses are away | 10 of 10 |
 | `old_records` | an old disk or an old catalog, months after a delete | 6 of 10 |
 
-The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
+The story `large_fleet` is for point 6. The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
 (`late_witnesses`, `lone_reader` and `lone_submission`), and so did `test_a_saved_version_outlives_any_one_machine` and
 `test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it`. An operator now forgets that machine in them, so their recoveries hear
 just the machines that they heard before, and all their checks are the same.

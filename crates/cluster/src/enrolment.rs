@@ -10,14 +10,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_protocol::{
     copies::Member,
-    quorum::{Sponsor, is_known_enough},
+    quorum::{Progress, Sponsor, is_known_enough},
     recovery::{Term, TermNumber, WitnessState},
     standing::{Standing, Standings},
 };
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Registry, Reply, Request, enrolled::Enrolled, recovery::name_some, registry::restarted};
+use crate::{Registry, Reply, Request, catch_up, enrolled::Enrolled, recovery::name_some, registry::restarted};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// In a large fleet the pause is this long for each member, so that the catalog's load does not grow with it.
@@ -40,7 +40,12 @@ struct Application {
 pub(crate) async fn run(registry: Arc<Registry>) {
     registry.fleet.until_listed().await;
     let (mut application, mut noted_in) = (None, None);
+    let mut is_catching_up = false;
     loop {
+        if !is_catching_up && !registry.witness.has_caught_up() && !registry.lists_all_records() {
+            is_catching_up = true;
+            registry.fleet.host.spawn(catch_up::run(registry.clone()));
+        }
         let pause = PAUSE.max(PAUSE_PER_MEMBER * registry.fleet.known().len() as u32);
         sleep(if stay_enrolled(&registry, &mut application, &mut noted_in).await.is_ok() { pause } else { RETRY })
             .await;
@@ -92,7 +97,7 @@ async fn stay_enrolled(
         state.origins.extend(&term.origins);
         state.promised = state.promised.max(term.number);
         if may_catch_up {
-            witness.note_caught_up();
+            witness.note_progress(Progress::CaughtUp);
         }
     };
     // A full disk shows elsewhere, and the next round tries again.

@@ -13,12 +13,14 @@
 //! | `witness`, `witness_state`, `kept` | the copies of those records on this worker's disk |
 //! | `attest` | when a change is on two witnesses |
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
+//! | `catch_up` | when a worker of a large fleet reads every record |
 //! | `watermarks` | how far readers may see each run |
 //! | `recovery`, `late_records` | bringing a restarted catalog up to date from the witnesses |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
 mod attest;
+mod catch_up;
 mod crash_log;
 mod drains;
 mod enrolled;

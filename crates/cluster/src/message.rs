@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_net::Traffic;
 use baton_protocol::{
     copies::Member,
+    quorum::{Progress, Serial},
     record::RunRecord,
     recovery::{Revocations, Term, TermNumber, WitnessState},
     standing::{Standing, Standings},
@@ -48,8 +49,9 @@ pub enum Request {
     Recover,
     /// The first round of a recovery. Gets [`Reply::State`].
     Inquire,
-    /// The second: refuse earlier terms, and bring the catalog up to date. Gets [`Reply::Promised`].
-    Promise(Box<Term>),
+    /// The second: refuse earlier terms, and bring the catalog up to date. Gets [`Reply::Promised`]. For the serial, see
+    /// [`Progress::gives_all`].
+    Promise(Box<Term>, Serial),
     /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
     Recall(String),
     /// The same, but gets [`Reply::Canvassed`], or [`Reply::No`] from a worker that has not read the catalog since it
@@ -107,14 +109,14 @@ pub enum Reply {
         /// See [`Cluster::new`].
         bootstrap_expect: Option<usize>,
         /// See [`baton_protocol::quorum`].
-        has_caught_up: bool,
+        progress: Progress,
     },
     /// The witness refuses earlier terms from now on.
     Promised {
         /// Its name.
         name: String,
-        /// Whether it has caught up, and has given the catalog all that it knows.
-        has_caught_up: bool,
+        /// As it was before it brought the catalog up to date.
+        progress: Progress,
     },
     /// What its local store has answered.
     LocalStore(baton_store::Reply),
@@ -175,12 +177,12 @@ impl Cluster {
             Request::Recover => registry.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
             Request::Inquire => {
                 witness.until_read().await;
-                let has_caught_up = witness.has_caught_up() && registry.lists_all_records();
+                let progress = witness.progress();
                 let state = Box::new(witness.state.get().await);
-                Reply::State { name: name(), state, bootstrap_expect: self.bootstrap_expect, has_caught_up }
+                Reply::State { name: name(), state, bootstrap_expect: self.bootstrap_expect, progress }
             }
-            Request::Promise(term) => match registry.promise(&term).await {
-                Ok(has_caught_up) => Reply::Promised { name: name(), has_caught_up },
+            Request::Promise(term, cutoff) => match registry.promise(&term, cutoff).await {
+                Ok(progress) => Reply::Promised { name: name(), progress },
                 Err(error) => Reply::Failed(error.to_string()),
             },
             Request::Canvass(_, members) if !witness.has_seen_all() || fleet.known().len() > members => Reply::No,

@@ -138,8 +138,7 @@ impl Recovery {
         if !self.round(&mut term, &mut quorum, Request::Inquire).await? {
             return Ok(());
         }
-        quorum.ask_again();
-        let promise = Request::Promise(Box::new(term.clone()));
+        let promise = Request::Promise(Box::new(term.clone()), quorum.ask_again());
         if !self.round(&mut term, &mut quorum, promise).await? {
             return Ok(());
         }
@@ -199,17 +198,17 @@ impl Recovery {
                 let Ok(Some((reply, asked))) = timeout_at(retry_at, next).await else { break };
                 match reply {
                     // Another worker may have taken over the address.
-                    Ok(Reply::State { name, state, bootstrap_expect, has_caught_up }) if name == asked => {
+                    Ok(Reply::State { name, state, bootstrap_expect, progress }) if name == asked => {
                         quorum.expect(bootstrap_expect);
                         self.witness.state.raise_promise(state.promised);
                         quorum.recall(&name, &state);
-                        quorum.hear(&name, has_caught_up);
+                        quorum.hear(&name, progress);
                         term.origins.extend(state.origins);
                         if state.promised > term.number {
                             return Ok(false);
                         }
                     }
-                    Ok(Reply::Promised { name, has_caught_up }) if name == asked => quorum.hear(&name, has_caught_up),
+                    Ok(Reply::Promised { name, progress }) if name == asked => quorum.hear(&name, progress),
                     _ => failed.push(asked),
                 }
             }

@@ -13,6 +13,7 @@ use std::{
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::Host;
 use baton_protocol::{
+    quorum::{Progress, Serial},
     record::RunRecord,
     recovery::{Term, TermNumber},
     view::Phase,
@@ -150,8 +151,8 @@ impl Registry {
     }
 
     /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
-    /// lacks. Gives whether it has caught up, and has written more than what its disk has.
-    pub(crate) async fn promise(&self, term: &Term) -> Result<bool, Unavailable> {
+    /// lacks. In a large fleet most write only what they have on disk.
+    pub(crate) async fn promise(&self, term: &Term, cutoff: Serial) -> Result<Progress, Unavailable> {
         let state = &self.witness.state;
         if state.peek(|state| state.promised).await > term.number {
             return Err(restarted());
@@ -160,14 +161,15 @@ impl Registry {
         // Or else a later recovery could take a lower number, and a stray record of this term would supersede all of its
         // work. A full disk must not stop the fleet, so the others' disks then have to do.
         let _ = state.update(|_| {}).await;
-        let (has_caught_up, lists_all) = (self.witness.has_caught_up(), self.lists_all_records());
+        let progress = self.witness.progress();
+        let lists_all = self.lists_all_records() || progress.gives_all(cutoff);
         if state.peek(|state| !state.revoked.is_empty()).await {
             crate::revocations::exchange(&*self.catalog, state).await?;
         }
         let ids = if lists_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
         let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
         stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
-        Ok(has_caught_up && lists_all)
+        Ok(progress)
     }
 
     /// Reads a record, having first put this worker's in its place if that supersedes it.

@@ -7,6 +7,7 @@ use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{
     codec::{seal, unseal},
     copies::{DURABLE_COPIES, Member},
+    quorum::Progress,
     recovery::Revocations,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -40,24 +41,30 @@ impl Registry {
     }
 
     /// The same without the catalog, if it can be done. Two machines have each revocation, so all but one must answer.
+    /// As in a [recovery](baton_protocol::quorum), one may be absent only if the others have caught up.
     pub async fn canvass_revocations(&self) -> bool {
         let members = self.fleet.known();
         if members.len() > MAX_CANVASSED {
             return false;
         }
         let mut unheard = Vec::from_iter(members.iter().filter(|member| !member.gone));
+        let (mut unsure, mut blank) = (unheard.clone(), Vec::new());
         let copies = machines(unheard.iter().copied()).min(DURABLE_COPIES);
         let is_known = |other: &Member| other.gone || members.iter().any(|member| member.name == other.name);
         let ask = async |member| (member, timeout(WITNESS_TIMEOUT, self.fleet.call(member, &Request::Inquire)).await);
         let mut replies = FuturesUnordered::from_iter(unheard.iter().copied().map(ask));
         while let Some((member, reply)) = replies.next().await {
-            let Ok(Ok(Reply::State { state, .. })) = reply else { continue };
+            let Ok(Ok(Reply::State { state, progress, .. })) = reply else { continue };
             self.witness.state.note_revocations(&state.revoked).await;
-            // A blank disk proves nothing, and members that have joined since may be the two.
-            if state.is_enrolled && state.members.iter().all(is_known) {
-                unheard.retain(|other| other.name != member.name);
+            // Members that have joined since may be the two.
+            if !state.members.iter().all(is_known) {
+                continue;
             }
-            if machines(unheard.iter().copied()) < copies {
+            unheard.retain(|other| other.name != member.name);
+            unsure.retain(|other| other.name != member.name || progress == Progress::FromDisk);
+            blank.extend((!state.is_enrolled).then_some(member));
+            let are_few = |members: &[&Member]| machines(members.iter().copied()) < copies;
+            if are_few(&unsure) || (unheard.is_empty() && are_few(&blank)) {
                 return true;
             }
         }

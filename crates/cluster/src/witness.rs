@@ -18,6 +18,7 @@ use baton_host::{Host, Shared};
 use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
+    quorum::Progress,
     record::RunRecord,
     standing::Standing,
     watermark::HighWatermark,
@@ -49,7 +50,7 @@ pub struct Witness {
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
     has_seen_all: AtomicBool,
-    has_caught_up: AtomicBool,
+    progress: Mutex<Progress>,
     /// Why this worker cannot enrol.
     obstacle: Mutex<Option<String>>,
     kept: KeptRecords,
@@ -67,7 +68,7 @@ impl Witness {
             has_read_disk,
             has_seen_all,
             late_records: LateRecords::default(),
-            has_caught_up: false.into(),
+            progress: Mutex::default(),
             obstacle: Mutex::default(),
             state: StoredState::new(host.disk.clone()),
             watermarks: Watermarks::new(catalog),
@@ -183,11 +184,15 @@ impl Witness {
 
     /// Whether this process knows all that this worker has ever witnessed, whatever has become of its disk.
     pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up.load(Relaxed)
+        self.progress() != Progress::FromDisk
     }
 
-    pub(crate) fn note_caught_up(&self) {
-        self.has_caught_up.store(true, Relaxed);
+    pub(crate) fn progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
+    pub(crate) fn note_progress(&self, progress: Progress) {
+        *self.progress.lock() = progress;
     }
 
     pub(crate) fn note_obstacle(&self, obstacle: Option<String>) {

@@ -7,11 +7,42 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
-    copies::{DURABLE_COPIES, Member},
-    recovery::{Term, WitnessState},
+    copies::{DURABLE_COPIES, Member, WANTED_COPIES},
+    recovery::{Term, TermNumber, WitnessState},
     standing::{Stage, Standings},
 };
+
+/// Orders the workers of a large fleet by when they caught up. One whose serial is at least another's has read every record
+/// after that one's process began, and so has all that the other has witnessed in its earlier lives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    /// In which term it was drawn.
+    pub term: TermNumber,
+    /// It only rises within a term.
+    pub count: u64,
+}
+
+/// What a worker's process knows beyond its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Progress {
+    /// Nothing for certain.
+    #[default]
+    FromDisk,
+    /// It has caught up while the fleet was small.
+    CaughtUp,
+    /// It has caught up in a large fleet.
+    CaughtUpAt(Serial),
+}
+
+impl Progress {
+    /// Whether it gives a recovery with this [cutoff](Quorum::ask_again) every record that it has seen.
+    pub fn gives_all(self, cutoff: Serial) -> bool {
+        self == Self::CaughtUp || self >= Self::CaughtUpAt(cutoff)
+    }
+}
 
 /// Who must be heard, and who has been.
 #[derive(Debug, Default)]
@@ -22,8 +53,10 @@ pub struct Quorum {
     standings: Standings,
     /// See [`Term::excused`].
     excused: BTreeSet<String>,
-    /// By name, whether it has caught up.
-    heard: BTreeMap<String, bool>,
+    /// By name.
+    heard: BTreeMap<String, Progress>,
+    /// See [`Quorum::ask_again`].
+    cutoff: Serial,
     /// Whether any witness has remembered who the others are.
     has_recalled: bool,
     /// The most workers that any has been told to expect.
@@ -64,13 +97,25 @@ impl Quorum {
     }
 
     /// Notes an answer.
-    pub fn hear(&mut self, name: &str, has_caught_up: bool) {
-        self.heard.insert(name.into(), has_caught_up);
+    pub fn hear(&mut self, name: &str, progress: Progress) {
+        self.heard.insert(name.into(), progress);
     }
 
-    /// Begins another round, with the same members.
-    pub fn ask_again(&mut self) {
+    /// Begins another round, with the same members. Gives the serial from which on workers are to give all their records. The
+    /// latest would do, but may fail meanwhile, so it takes in the latest of a few machines.
+    pub fn ask_again(&mut self) -> Serial {
+        let mut latest = BTreeMap::<_, Serial>::new();
+        for member in self.members.values().map(|listing| &listing.member).filter(|member| self.is_needed(member)) {
+            if let Some(&Progress::CaughtUpAt(serial)) = self.heard.get(&member.name) {
+                let known = latest.entry(&member.machine).or_default();
+                *known = serial.max(*known);
+            }
+        }
+        let mut latest = Vec::from_iter(latest.into_values());
+        latest.sort();
+        self.cutoff = latest.get(latest.len().saturating_sub(WANTED_COPIES)).copied().unwrap_or_default();
         self.heard.clear();
+        self.cutoff
     }
 
     /// Those that are to be asked in this round. A worker that has left may be back, and be the only one with a disk.
@@ -105,7 +150,9 @@ impl Quorum {
         };
         let others = self.members.values().filter(may_have_witnessed).map(|listing| &listing.member);
         let others = Vec::from_iter(others.filter(|member| !absent.contains(&member.machine)));
-        let can_spare_one = others.iter().all(|member| self.heard.get(&member.name) == Some(&true))
+        let progress = || others.iter().map(|member| self.heard.get(&member.name).copied().unwrap_or_default());
+        let can_spare_one = progress().all(|progress| progress != Progress::FromDisk)
+            && progress().max().is_some_and(|latest| latest.gives_all(self.cutoff))
             && BTreeSet::from_iter(others.iter().map(|member| &member.machine)).len() >= DURABLE_COPIES;
         self.unnamed() == Some(0) && absent.len() <= usize::from(can_spare_one)
     }
@@ -170,7 +217,7 @@ mod tests {
         for (member, answer) in members.iter().zip(answers.chars()).filter(|(_, answer)| *answer != '-') {
             let state = WitnessState { is_enrolled: true, members: members.clone(), ..WitnessState::default() };
             quorum.recall(&member.name, &if answer == 'e' { WitnessState::default() } else { state });
-            quorum.hear(&member.name, answer == 'c');
+            quorum.hear(&member.name, if answer == 'c' { Progress::CaughtUp } else { Progress::FromDisk });
         }
         quorum
     }
@@ -188,6 +235,22 @@ mod tests {
             [("abcd", "cc--"), ("abc", "ce-"), ("abcd", "ccd-"), ("ab", "c-"), ("ab", "e-"), ("aa", "c-")]
         {
             assert!(!quorum(machines, answers).is_reached(), "{machines} {answers}");
+        }
+    }
+
+    #[test]
+    fn in_a_large_fleet_the_last_to_catch_up_must_have_given_all_its_records() {
+        let at = |count| Progress::CaughtUpAt(Serial { term: 1, count });
+        for (excused, is_reached) in [(&[][..], true), (&["4"], true), (&["3", "4"], false)] {
+            let mut quorum = quorum("abcdee", "cccccc");
+            (0..6).for_each(|member| quorum.hear(&member.to_string(), at([1, 2, 5, 3, 4, 0][member])));
+            assert_eq!(Progress::CaughtUpAt(quorum.ask_again()), at(3));
+            let term = Term { excused: excused.iter().map(|&name| name.into()).collect(), ..Term::default() };
+            quorum.list(&[], &Standings::default(), &term);
+            for (name, count) in [("0", 1), ("1", 2), ("3", 3), ("4", 4), ("5", 0)] {
+                quorum.hear(name, at(count));
+            }
+            assert_eq!(quorum.is_reached(), is_reached, "{excused:?}");
         }
     }
 
@@ -225,11 +288,11 @@ mod tests {
         let (members, mut quorum) = (members("abc"), Quorum::default());
         quorum.list(&members[..1], &Standings::default(), &Term::default());
         quorum.recall("0", &WitnessState { is_enrolled: true, members: members.clone(), ..WitnessState::default() });
-        quorum.hear("0", false);
+        quorum.hear("0", Progress::FromDisk);
         assert!(!quorum.is_reached());
         excuse(&mut quorum, "1");
         assert!(!quorum.is_reached());
-        quorum.hear("2", false);
+        quorum.hear("2", Progress::FromDisk);
         assert!(quorum.is_reached());
         assert_eq!(Vec::from_iter(quorum.findings().0.iter().map(|member| member.gone)), [false, true, false]);
     }

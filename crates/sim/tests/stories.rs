@@ -70,6 +70,11 @@ fn no_recovery_waits_for_machines_that_have_left() {
 }
 
 #[test]
+fn a_large_fleet_does_without_one_machine_when_the_catalog_restarts() {
+    check("large_fleet", 4, ("large fleets that did not wait for one machine", 4));
+}
+
+#[test]
 fn one_full_disk_keeps_no_new_machines_out() {
     check("full_witness", 10, ("runs that did without a full disk", 10));
 }

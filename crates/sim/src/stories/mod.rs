@@ -19,6 +19,7 @@ mod hasty_takeover;
 mod inherited_files;
 mod kept_work;
 mod lagging_copies;
+mod large_fleet;
 mod last_witness;
 mod late_witnesses;
 mod leaping_clock;
@@ -110,6 +111,7 @@ const STORIES: &[(&str, Story)] = &[
     ("wrong_mtu", |cluster, seed| wrong_mtu::story(cluster, seed).boxed()),
     ("unreached_copies", |cluster, seed| unreached_copies::reading(cluster, seed).boxed()),
     ("unreached_disks", |cluster, seed| unreached_copies::writing(cluster, seed).boxed()),
+    ("large_fleet", |cluster, seed| large_fleet::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
