@@ -33,10 +33,10 @@ No scene's record showed lost data or a wrong answer. There are four new bugs, o
 - **Rows never reached PostgreSQL, in two ways** (P66 to P68). After a failover to a replica that lacked a run's rows, the status called them
   delivered, and `delete` succeeded. In one history [the workers could not yet reach the new primary](bugs/N-delivery-an-old-report-is-believed.md).
   In the other [the old one lived on, read-only](bugs/N-delivery-a-session-stays-with-the-old-primary.md).
-- **With more than 64 workers, one dead machine and a restart of the catalog stop every run** until `baton forget` (P24, P43), although all
+- **With more than 64 workers, one dead machine and a restart of the catalog stop every run** ([since fixed](bugs/N-catalog-a-large-fleet-waits-for-a-dead-machine.md)) until `baton forget` (P24, P43), although all
   other workers have kept running. With 64 workers the run went on after 2 s, and with 66 not in 75 s.
 - **One worker whose clock is past a token's expiry ends followers** with `the token has expired`, though the other workers accept the
-  token (P29, P33, P36).
+  token (P29, P33, P36). That [has been fixed](bugs/N-client-one-workers-clock-ends-a-command.md) too.
 
 Some complaints of the checker were the scenes' own doing. The two runs that did not end paused with `too little room`, as they do without
 any fault: `BATON_STRATEGY=3` has them send a join of 5 million rows to every worker. With a wrong clock, two workers refused to start

@@ -1,7 +1,11 @@
 //! What a client needs for a secured cluster: the authority that it trusts, and its token.
 
-use std::path::{Path, PathBuf};
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
+use baton_security::Bearer;
 use reqwest::header::HeaderValue;
 
 use crate::Error;
@@ -19,13 +23,15 @@ pub struct Identity {
 pub struct Access {
     pub(crate) tls: Option<rustls::ClientConfig>,
     pub(crate) authorization: Option<HeaderValue>,
+    /// When the token says that it works, in milliseconds since 1970.
+    pub(crate) dates: Option<Range<u64>>,
 }
 
 impl Access {
     /// Trusts the certificate at `authority`, and has no token: enough to ask a worker whether it is ready.
     pub fn trusting(authority: &Path) -> Result<Self, Error> {
         let tls = baton_security::client_config(authority).map_err(|error| Error::Access(format!("{error:#}")))?;
-        Ok(Self { tls: Some(tls), authorization: None })
+        Ok(Self { tls: Some(tls), ..Self::default() })
     }
 
     /// For workers that were listed by hand.
@@ -49,7 +55,9 @@ impl Access {
             std::fs::read_to_string(&path).map_err(unreadable)
         };
         let token = token.map(Ok).or_else(|| token_file.map(read)).transpose()?;
-        Ok(Self { authorization: token.as_deref().map(bearer).transpose()?, ..Self::trusting(&authority)? })
+        let claims = token.as_deref().and_then(|token| Bearer::unverified(token.trim()));
+        let dates = claims.map(|claims| claims.issued_at_ms..claims.expires_at_ms);
+        Ok(Self { authorization: token.as_deref().map(bearer).transpose()?, dates, ..Self::trusting(&authority)? })
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Access, Error, Identity,
+    clocks::doubt_clock,
     hedge::Hedged,
     nodes::Nodes,
     sink_rows::Holders,
@@ -174,7 +175,7 @@ impl Client {
             Hedged::new(&self.transport, &addresses, (id, &request), PAGE_HEDGE_DELAY, time_limit(failures));
         let mut outage = None;
         while let Some((address, body)) = hedged.next().await {
-            match self.settle(address, body, |body| postcard::from_bytes(body).ok()) {
+            match self.settle(address, body, |body| postcard::from_bytes(body).ok()).await {
                 Err(error) if error.is_outage() => outage = Some(most_informative(outage, error)),
                 outcome => return outcome,
             }
@@ -195,7 +196,7 @@ impl Client {
             Hedged::new(&self.transport, &addresses, (id, request), ROWS_HEDGE_DELAY, time_limit(failures));
         let mut outage = None;
         while let Some((address, body)) = hedged.next().await {
-            match body {
+            match doubt_clock(&self.transport, &self.nodes, address, body).await {
                 Err(error) if error.is_outage() => {
                     self.nodes.lock().avoid(address);
                     outage = Some(most_informative(outage, error));
@@ -212,7 +213,7 @@ impl Client {
             Hedged::new(&self.transport, &addresses, (id, &request), STATUS_HEDGE_DELAY, time_limit(failures));
         let (mut unconfirmed, mut outage) = (None::<RunStatus>, None);
         while let Some((address, body)) = hedged.next().await {
-            match self.settle(address, body, |body| serde_json::from_slice::<RunStatus>(body).ok()) {
+            match self.settle(address, body, |body| serde_json::from_slice::<RunStatus>(body).ok()).await {
                 Ok(status) if status.unconfirmed => match unconfirmed {
                     Some(first) => return Ok(std::cmp::max_by_key(status, first, |status| status.saved_version)),
                     None => unconfirmed = Some(status),
@@ -368,7 +369,7 @@ impl Client {
         failures: u32,
     ) -> Result<T, Error> {
         let body = self.transport.send(address, request, time_limit(failures), || ()).await;
-        self.settle(address, body, |body| serde_json::from_slice(body).ok())
+        self.settle(address, body, |body| serde_json::from_slice(body).ok()).await
     }
 
     /// Waits before an attempt that follows several failures. Gives the addresses, best first.
@@ -381,12 +382,13 @@ impl Client {
     }
 
     /// Decodes a node's answer, and notes whether to ask that node again.
-    fn settle<T>(
+    async fn settle<T>(
         &self,
         address: &str,
         body: Result<Vec<u8>, Error>,
         decode: fn(&[u8]) -> Option<T>,
     ) -> Result<T, Error> {
+        let body = doubt_clock(&self.transport, &self.nodes, address, body).await;
         let outcome = body.and_then(|body| decode(&body).ok_or_else(|| not_a_worker(address)));
         match &outcome {
             Err(error) if error.is_outage() => self.nodes.lock().avoid(address),

@@ -1,12 +1,14 @@
 //! A client of the HTTP API that moves to another node when one fails.
 //!
 //! From the bottom: `nodes` knows whom to ask and `origins` whom to believe, `transport` makes one attempt and notices
-//! silence, `hedge` asks further nodes while one is slow, `client` retries, `versions` reads a run's saved versions in
+//! silence, `hedge` asks further nodes while one is slow, `clocks` doubts a token's refusal,
+//! `client` retries, `versions` reads a run's saved versions in
 //! order, `sink_rows` fetches the rows of large sinks from many workers at once, and `download` writes all that to an
 //! `output` folder.
 
 mod access;
 mod client;
+mod clocks;
 mod download;
 mod error;
 mod hedge;

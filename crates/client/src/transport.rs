@@ -4,7 +4,7 @@
 //! files to look at. So while a request is open we run health checks on another connection, and give up
 //! only when those go unanswered too.
 
-use std::{error::Error as _, sync::Arc, time::Duration};
+use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 
 use baton_protocol::view::{API_HEADER, API_VERSION, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -56,6 +56,7 @@ pub struct Transport {
     http: reqwest::Client,
     scheme: &'static str,
     origins: Arc<Mutex<Origins>>,
+    token_dates: Option<Range<u64>>,
 }
 
 impl Transport {
@@ -75,7 +76,13 @@ impl Transport {
             Some(tls) => (builder.use_preconfigured_tls(tls), "https"),
             None => (builder, "http"),
         };
-        Self { http: builder.build().expect("all that TLS needs has been loaded"), scheme, origins: Arc::default() }
+        let http = builder.build().expect("all that TLS needs has been loaded");
+        Self { http, scheme, origins: Arc::default(), token_dates: access.dates }
+    }
+
+    /// By this machine's clock.
+    pub(crate) fn is_token_out_of_date(&self) -> bool {
+        self.token_dates.as_ref().is_some_and(|dates| !dates.contains(&baton_security::now_ms()))
     }
 
     /// Returns once the worker at `address` has joined its cluster, or fails within a few seconds.

@@ -42,7 +42,20 @@ pub enum BadToken {
     Early,
 }
 
+impl BadToken {
+    /// Whether this is the text of a refusal that rests on the clock of whoever made it.
+    pub fn is_about_dates(reason: &str) -> bool {
+        [Self::Expired, Self::Early].iter().any(|bad| bad.to_string() == reason)
+    }
+}
+
 impl Bearer {
+    /// What a token claims. Only its holder may go by that, as the signature is not checked.
+    pub fn unverified(token: &str) -> Option<Self> {
+        let (claims, _) = token.strip_prefix(PREFIX)?.split_once('.')?;
+        serde_json::from_slice(&BASE64.decode(claims).ok()?).ok()
+    }
+
     pub(crate) fn sign(&self, key: &Ed25519KeyPair) -> String {
         let signed = format!("{PREFIX}{}", BASE64.encode(serde_json::to_vec(self).expect("a bearer is plain data")));
         format!("{signed}.{}", BASE64.encode(key.sign(signed.as_bytes())))
@@ -53,7 +66,7 @@ impl Bearer {
             let (signed, signature) = token.split_once('.')?;
             let signature = BASE64.decode(signature).ok()?;
             UnparsedPublicKey::new(&ED25519, public_key).verify(signed.as_bytes(), &signature).ok()?;
-            serde_json::from_slice::<Self>(&BASE64.decode(signed.strip_prefix(PREFIX)?).ok()?).ok()
+            Self::unverified(token)
         };
         let bearer = read().ok_or(BadToken::Foreign)?;
         if now_ms < bearer.issued_at_ms {
