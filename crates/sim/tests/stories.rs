@@ -71,7 +71,7 @@ fn no_recovery_waits_for_machines_that_have_left() {
 
 #[test]
 fn a_large_fleet_does_without_one_machine_when_the_catalog_restarts() {
-    check("large_fleet", 4, ("large fleets that did not wait for one machine", 4));
+    check("large_fleet", 12, ("large fleets that did not wait for one machine", 12));
 }
 
 #[test]

@@ -7,7 +7,10 @@ use baton_protocol::view::Control;
 use futures::{FutureExt, future::join_all};
 use tokio::time::sleep;
 
-use crate::{backup::Backup, cluster::Cluster, data::Arriving, run::Run, scenario::in_time, workflows};
+use crate::{
+    backup::Backup, checks::orders, clients::insist, cluster::Cluster, data::Arriving, run::Run, scenario::in_time,
+    workflows,
+};
 
 const WORKERS: usize = 66;
 
@@ -24,9 +27,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     };
     let stream = Arriving::new(seed).expect("/tmp can be written");
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), Some(2));
-    in_time(&cluster, "the submission", run.submit()).await;
     in_time(&cluster, "catching up", until_caught_up()).await;
     let backup = Backup::take(world);
+    in_time(&cluster, "the submission", run.submit()).await;
     let order = chance.pick(&[Some(Control::Pause), Some(Control::Cancel), None]);
     match order {
         Some(control) => in_time(&cluster, "the order", run.control(control)).await,
@@ -47,6 +50,12 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 
     cluster.cut_power(dead);
     backup.restore_catalog(world);
+    // This asks for no record, as any worker that has seen one would then put it back.
+    let recovery = insist(&cluster, async |worker| worker.refresh_revocations().await);
+    in_time(&cluster, "a recovery without one machine", recovery).await.expect("it is only refused for a while");
+    if !world.catalog.lock().entries.contains_key("runs/run") {
+        world.violate(orders::RULE, "the catalog is believed, and lacks a run");
+    }
     match order {
         Some(_) => drop(in_time(&cluster, "a status without one machine", run.status()).await),
         None => in_time(&cluster, "a status without one machine", run.check_is_gone()).await,
