@@ -1,16 +1,21 @@
 # H11: Runs that each fit alone stay paused on an idle cluster
 
-**State:** open. **Against:** P46.
+**State:** fixed. **Against:** P46.
 
 **How it showed.** A run that fits its workers is paused for good because other runs were there at the same time. A
 workflow finishes on two workers of 512 MiB, as the control shows. Four analysts then submit it at once. Some of the
 runs are paused with `too little room`. The others finish, the cluster is idle, and the paused ones stay paused.
 
-**Cause.** `Claim::resize` in crates/runtime/src/executor/allowance.rs gives `NoRoom` to the largest of all runs on a
-full worker, whether or not it would fit alone. `RunRecord::outgrow` in crates/protocol/src/record.rs then pauses it
-until the cluster's total memory grows. The cause comes from reading the code, and may be incomplete.
+**Cause.** The largest run on a full worker is stopped, whether or not it would fit alone. It was then paused until the cluster's
+memory grew.
 
-**Fix.** None yet.
+**Fix.** The coordinator asks that worker what other runs hold, or have held in the last 5 s (`runtime/src/neighbours.rs`). If that is a
+sixteenth of its memory, and at least 32 MiB, the run goes back to the queue, and from then on asks for its workers' whole memory.
+So it takes turns with the large runs, and does not wait for one that never ends. If small runs crowd it out again, it pauses
+until they hold half as much.
 
-**Test.** `tests/known_bugs/known/run-stays-paused-after-its-neighbours-end.py`, which is expected to fail:
-`scripts/known-bugs H11`. Only `--memory` is not the default. A larger budget takes larger runs.
+**Test.** `tests/faults/test_pauses.py::test_a_run_that_lacked_room_beside_others_goes_on_when_they_end`
+
+**Cost.** A run that would not fit alone either is tried once more, and large runs may have to yield to it once. A run that was crowded
+out shares its workers with no large run for the rest of its life. Beside small runs that never end and never hold less, it stays
+paused, and says so.

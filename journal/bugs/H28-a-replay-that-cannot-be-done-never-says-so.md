@@ -1,6 +1,6 @@
 # H28: A replay that needs a removed batch never says so
 
-**State:** open. **Against:** P21.
+**State:** fixed. **Against:** P21.
 
 **How it showed.** Saved versions are lost, and the batch that they need is gone. The run says `running` for ever, and
 never pauses. A run over a stream has saved versions 1 to 4. Batches 2 and 3 are removed, as a retention policy would
@@ -10,11 +10,12 @@ come. It stays `running`, holds its workers, says that the versions "are being c
 whose disk would help. The control is the same loss with all batches in place, from which the run recovers. All settings
 are the default ones.
 
-**Cause.** `await_batches` (coordinator/src/streams.rs) does not know that an epoch is a replay, so a batch of a version
-that is already saved is awaited like a new one, and `Replay::end` is never reached. The cause comes from reading the
-code, and may be incomplete.
+**Cause.** A replay waited for the batch of a saved version as if that were still to come.
 
-**Fix.** None yet.
+**Fix.** A replay that finds no such batch gives up its workers and pauses. The reason names the batch, and the workers that may have a
+copy. The run goes on by itself when either is back. If what is gone is a pinned input, only an epoch can tell that it is back, so that
+is tried after 5 s, and then twice as late each time.
 
-**Test.** `tests/known_bugs/recovery/a-replay-that-cannot-be-done-never-says-so.py`, which is expected to fail:
-`scripts/known-bugs H28`.
+**Test.** `tests/faults/test_pauses.py::test_a_replay_that_lacks_a_batch_pauses_until_that_is_back`
+
+**Cost.** None known.

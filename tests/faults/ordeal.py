@@ -125,6 +125,7 @@ class Ordeal:
         }
         print(check.summary(history), evidence, sep="\n", flush=True)
         broken = check.broken_promises(history, self.data, self.cache) + check.broken_access(history)
+        broken += check.slow_followers(history)
         broken += ["a log holds a secret"] * bool(evidence["secrets in logs"])
         return broken + [f"the scene had no {what}" for what in self.scene.shows if not evidence[what]]
 

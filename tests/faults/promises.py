@@ -19,6 +19,9 @@ LANDING_S = 3
 NOTICING_S = 10
 # Not a measure of speed: a run that saves nothing for so long, with machines and a quorum, is stuck.
 STUCK_S = 120
+# How a reason begins if it names an outage, and what a client says that reaches no worker at all.
+NO_ANSWER = "no worker is running|did not answer"
+OUTAGE = "too few workers|a checkpoint needs 2 machines|no catalog quorum|the catalog has restarted"
 # The workflows that are in error, and the step that the run's reason must name.
 IN_ERROR = {"overflowing": "scaled"}
 
@@ -134,9 +137,20 @@ def an_outage_saves_nothing_and_says_why(run, answer):
         for event in run.sent("status"):
             if not is_during(outage, NOTICING_S, event["start"], event["end"]):
                 continue
-            status = event["value"] if event["exit"] == 0 else {"phase": "paused", "reason": event["message"]}
-            if status["phase"] == "running" or (status["phase"] not in ENDED and not status["reason"]):
-                yield f"no pause with a reason, {during(outage, event['start'])}", event
+            if not _gives_the_true_reason(run, event):
+                yield f"no pause with the true reason, {during(outage, event['start'])}", event
+
+
+def _gives_the_true_reason(run, event):
+    """Of a `status` in an outage. A pause that had another cause before, which still holds, may keep its reason."""
+    if event["exit"] != 0:
+        return bool(re.search(f"{OUTAGE}|{NO_ANSWER}", event["message"]))
+    status = event["value"]
+    causes = [OUTAGE]
+    causes += ["paused by a user"] * any(order["start"] < event["end"] for order in run.sent("pause"))
+    causes += ["waiting for _SUCCESS"] * (not status.get("coordinator"))
+    is_true = status["phase"] == "paused" and re.match("|".join(causes), status["reason"] or "")
+    return status["phase"] in ENDED or bool(is_true)
 
 
 def a_submitted_run_ends_well(run, answer):

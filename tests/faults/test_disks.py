@@ -212,6 +212,27 @@ def test_a_run_that_has_paused_for_full_disks_goes_on_when_they_have_room(namesp
         fleet.wait_for_phase(run, "finished")
 
 
+def test_a_run_that_has_paused_for_full_disks_goes_on_when_those_workers_die(namespaces, tmp_path):
+    fleet = Fleet(tmp_path, 6, members=1, network=namespaces, BATON_STRATEGY="shuffle")
+    old, new = fleet.workers[:3], fleet.workers[3:]
+    disks = [fleet.network.mount_small_disk(worker.dir, 128) for worker in old]
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "256MiB"]
+    (tmp_path / "spilling.yaml").write_text(SPILLING)
+    with fleet:
+        # The run wants no more than three, so it gains no memory when the others return.
+        fleet.width = 3
+        kill(new)
+        for disk in disks:
+            with (disk / "ballast").open("wb") as ballast:
+                os.posix_fallocate(ballast.fileno(), 0, 112 << 20)
+        run = fleet.submit(tmp_path / "spilling.yaml", "synthetic:claims=2000000")
+        assert "free disk" in fleet.wait_for_phase(run, "paused")["reason"]
+        kill(old)
+        start(new)
+        fleet.wait_for_phase(run, "finished")
+
+
 def test_a_pause_names_full_disks_and_not_only_a_worker_that_is_down(cuttable_fleet, tmp_path):
     fleet = cuttable_fleet
     disks = [fleet.network.mount_small_disk(worker.dir, 16) for worker in fleet.workers]

@@ -13,6 +13,7 @@ use std::{
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::{Host, Shared};
 use baton_protocol::{copies::Member, quorum::Quorum, recovery::Term};
+use baton_store::LocalStores;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
@@ -33,6 +34,9 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_WARNING: Duration = Duration::from_secs(5);
 /// A worker that was asked to make the calls is passed over after this long.
 const DELEGATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// If the first worker has to wait, one on each of so many machines makes the calls too. It may be only the path between
+/// two machines that is broken, and a third then hears everyone.
+const CALLING_MACHINES: usize = 3;
 const LISTED_AT_ONCE: usize = 16;
 const NAMES_SHOWN: usize = 20;
 
@@ -121,11 +125,17 @@ impl Recovery {
     async fn delegate(self: &Arc<Self>) -> Result<(), Unavailable> {
         let refuse_for = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Unavailable(reason)));
         let members = self.fleet.known();
-        for member in members.iter().take_while(|member| member.name != self.fleet.me.name) {
+        let before = Vec::from_iter(members.iter().take_while(|member| member.name != self.fleet.me.name));
+        for member in &before {
             if !member.gone
                 && let Ok(Ok(Reply::Awaited(reason))) =
                     timeout(DELEGATE_TIMEOUT, self.fleet.call(member, &Request::Recover)).await
             {
+                let able = before.iter().filter(|it| !it.gone && !self.fleet.is_suspect(it));
+                let machines = BTreeSet::from_iter(able.map(|it| &it.machine));
+                if reason.is_some() && machines.len() < CALLING_MACHINES && !machines.contains(&self.fleet.me.machine) {
+                    break;
+                }
                 return refuse_for(reason);
             }
         }

@@ -13,6 +13,7 @@ use baton_protocol::{
     admission::Placement,
     bounds::MAX_RUN_WORKERS,
     crashes::CrashLog,
+    pause::Condition,
     record::{Coordinator, RunRecord},
     view::Phase,
 };
@@ -24,9 +25,9 @@ use tokio::time::sleep;
 use crate::{
     CoordinatorService,
     epoch::{self, Outcome},
-    failures, fallback, full_disks,
+    failures, fallback,
     lease::Lease,
-    offer, probation, replay,
+    offer, pauses, probation,
     scale_out::PreparationTime,
     sharding, unreadable,
     worker_group::{self, Blocklist},
@@ -48,7 +49,7 @@ pub(crate) async fn coordinate(
     let mut retryable_failure = None;
     let mut accuser = None::<String>;
     let mut steps = 0;
-    let mut awaited_epoch = None;
+    let (mut awaited_epoch, mut holds_since) = (None, None);
     let (mut reservation, mut placement) = (None, None);
     let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
     loop {
@@ -82,31 +83,24 @@ pub(crate) async fn coordinate(
         if retryable_failure.is_none() {
             record.retry_status.unable.iter().for_each(|name| blocklist.block(name));
         }
-        if record.is_too_large_for(&service.fleet.known()) {
-            if full_disks::try_again(service, &entry, record).await? {
+        if let Some(condition) = record.condition().cloned() {
+            if pauses::review(service, &entry, record, &condition, &mut holds_since).await? {
                 continue;
             }
             return Ok(());
         } else if service.fleet.is_draining() || blocklist.should_resign(&service.fleet.me.name) {
             return step_down(service, &entry, record, None).await;
         }
-        if let Some(reason) = replay::reason_to_wait(service, &record).await {
-            return step_down(service, &entry, record, Some(reason)).await;
-        }
         let submission = match service.submissions.load(&record).await {
             Ok(submission) => submission,
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
         };
+        let demand = record.demand(&submission.demand, &service.tuning.admission);
         if reservation.is_none() && placement.is_none() && record.needs_admission() {
             let offered = service.tasks.take_offer(id, epoch);
-            placement = if offered.is_some() {
-                offered
-            } else {
-                offer::await_turn(service, &record, &submission.demand).await?
-            };
+            placement = if offered.is_some() { offered } else { offer::await_turn(service, &record, &demand).await? };
             let Some(placement) = &placement else { return Ok(()) };
-            reservation =
-                Some(Arc::new(Reservation::keep(&service.fleet, &record, &submission.demand, placement.clone())));
+            reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
         let (names, lean_width) = match &placement {
             Some(Placement { workers, is_lean }) => (workers, is_lean.then_some(workers.len())),
@@ -184,9 +178,8 @@ pub(crate) async fn coordinate(
         // Only now, as a worker that is itself cut off finds all others absent, and never gets this far.
         failures::report(&service.fleet, lost);
         let admitted = Placement { workers: worker_group::names(worker_group), is_lean: lean_width.is_some() };
-        let reservation = reservation.get_or_insert_with(|| {
-            Arc::new(Reservation::keep(&service.fleet, &record, &submission.demand, admitted.clone()))
-        });
+        let reservation = reservation
+            .get_or_insert_with(|| Arc::new(Reservation::keep(&service.fleet, &record, &demand, admitted.clone())));
         let lease = Lease::new(service.clone(), entry, reservation.clone());
         (epoch, placement) = (lease.epoch, None);
         reservation.begin(epoch, admitted);
@@ -219,16 +212,21 @@ pub(crate) async fn coordinate(
         };
         let cause = fallback::try_plainer_plan(&lease, &submission, worker_group, cause).await;
         if let RetryableFailure::NoRoom(cause) = &cause
-            && !record.is_stopped()
             && lease.record().replans.revision().is_none()
         {
-            let _ = lease.write(|record| record.outgrow(&service.fleet.known(), cause, &full_disks)).await;
+            pauses::lack_room(&lease, &submission, worker_group, &worker_group[reporter], cause, full_disks).await;
             return Ok(());
         }
-        if let RetryableFailure::Halted(cause) = &cause
-            && !record.is_stopped()
+        if let RetryableFailure::Halted(cause) = &cause {
+            pauses::halt(&lease, cause).await;
+            return Ok(());
+        }
+        // An old batch is likely to be gone for good, and it is a copy that the run should wait for.
+        if let RetryableFailure::Unreadable(cause) = &cause
+            && lease.record().missing.is_some()
+            && lease.record().retry_status.lacks_input
         {
-            let _ = lease.write(|record| record.halt(cause)).await;
+            let _ = lease.write(|record| record.give_up_replay(Condition::Input, cause)).await;
             return Ok(());
         }
         if let RetryableFailure::Unreadable(cause) | RetryableFailure::CannotSpill(cause) = &cause
@@ -250,7 +248,7 @@ pub(crate) async fn coordinate(
 }
 
 /// Leaves the run without a coordinator, paused if there is a reason. Every worker's reconciler tries again.
-async fn step_down(
+pub(crate) async fn step_down(
     service: &CoordinatorService,
     entry: &Entry,
     mut record: RunRecord,

@@ -3,12 +3,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use baton_protocol::{
-    Rank,
-    checkpoint::{FileName, Head},
-    copies::Member,
-    record::RunRecord,
-};
+use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
 use baton_submission::Submission;
 use futures::future::{join, try_join_all};
@@ -22,7 +17,9 @@ use crate::{
     replay::{Replay, checkpoint_of},
     saver::Saver,
     scale_out::{self, PreparationTime},
-    sharding, stalled_disks, stragglers, unreadable,
+    sharding, stalled_disks, stragglers,
+    streams::AbsentBatch,
+    unreadable,
     worker_group::{Blocklist, Gathered, Shortage},
 };
 
@@ -153,7 +150,7 @@ impl Coordinating<'_> {
             biased;
             ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref()).run() => ended?,
             never = self.loop_end.run(&executor, self.lease, self.submission, stop_after) => match never {},
-            reviewed = self.review(lost) => reviewed?,
+            reviewed = self.review(replay.as_ref()) => reviewed?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
             moved = stragglers::even_out(self.lease, &self.loop_end, &executor, start_time), if lost.is_none() => moved?,
@@ -207,6 +204,11 @@ impl Coordinating<'_> {
             let (sequence, saved) = (record.sequence, record.saved_version());
             let (done, left) = (saved.saturating_sub(before), record.facts.iterations.saturating_sub(saved));
             self.lease.reservation.note_progress(began.elapsed(), done, left, service.tuning.admission.turn);
+            // Its turn begins, although it may save nothing for a day.
+            if self.idle_until().is_some() && service.executors.get(self.lease.fence).is_some_and(|it| it.is_prepared())
+            {
+                self.lease.reservation.note_prepared();
+            }
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
@@ -222,13 +224,24 @@ impl Coordinating<'_> {
         }
     }
 
-    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use.
+    /// The batch that the run waits for, if it has nothing else to do.
+    fn idle_until(&self) -> Option<AbsentBatch> {
+        let absent = self.loop_end.batches.absent.lock().clone()?;
+        (absent.version == self.lease.record().saved_version() + 1).then_some(absent)
+    }
+
+    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use. One that
+    /// only waits for its stream stays away until the batch has come.
     async fn yield_reservation(&self) -> Outcome {
         let before = self.lease.record().saved_version();
         loop {
             self.lease.reservation.told_to_yield().await;
             let record = self.lease.record();
-            if record.saved_version() > before && record.missing.is_none() {
+            if let Some(batch) = self.idle_until().filter(|_| record.missing.is_none()) {
+                let reason = format!("waiting for _SUCCESS in {}; other runs have its memory meanwhile", batch.folder);
+                let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
+                return Outcome::Done;
+            } else if record.saved_version() > before && record.missing.is_none() {
                 if self.lease.write(RunRecord::go_back_to_queue).await.is_ok() {
                     tracing::info!(run = record.run.id, "the run has had its turn, and goes back to the queue");
                 }
@@ -239,8 +252,9 @@ impl Coordinating<'_> {
         }
     }
 
-    /// Returns when a file of the checkpoint has gone missing, or has been found again.
-    async fn review(&self, lost: Option<FileName>) -> Result<(), Deposed> {
+    /// Returns when a file of the checkpoint has gone missing, or has been found again; or when the `replay` lacks a
+    /// batch. That was complete once, so no writer is about to finish it.
+    async fn review(&self, replay: Option<&Replay>) -> Result<(), Deposed> {
         let (service, mut missed_at) = (&self.lease.service, None);
         loop {
             sleep(REVIEW_GAP).await;
@@ -256,9 +270,14 @@ impl Coordinating<'_> {
                     missed_at = None;
                     self.lease.write(|record| record.missing = None).await?;
                 }
-                if is_whole == lost.is_some() {
+                if is_whole == replay.is_some() {
                     return Ok(());
                 }
+            }
+            let absent = self.loop_end.batches.absent.lock().clone();
+            if let Some((replay, batch)) = replay.zip(absent) {
+                let error = format!("the batch in {} is no longer there", batch.folder);
+                return self.lease.write(|record| replay.give_up(record, batch.arrival(), &error)).await;
             }
         }
     }

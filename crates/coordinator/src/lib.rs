@@ -11,7 +11,8 @@
 //! | `preparation`, `work_stealing`, `streams` | who reads which split, before the loop and in it |
 //! | `loop_end`, `batch_log`, `saver`, `replay` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
-//! | `failures`, `unreadable`, `full_disks` | machines that keep failing, cannot read, or cannot spill |
+//! | `failures`, `unreadable` | machines that keep failing, cannot read, or cannot spill |
+//! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `hindrances`, `obstacles` | why an epoch that has not failed yet stands still, and whether other workers could save it |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
@@ -23,12 +24,12 @@ mod epoch;
 mod failures;
 mod fallback;
 mod forecast;
-mod full_disks;
 mod hindrances;
 mod lease;
 mod loop_end;
 mod obstacles;
 mod offer;
+mod pauses;
 mod preparation;
 mod probation;
 mod quarantine;
@@ -117,6 +118,7 @@ impl CoordinatorService {
     pub fn start(self: &Arc<Self>) {
         let (host, service) = (&self.fleet.host, self.clone());
         host.spawn(reconciler::run(self.clone()));
+        host.spawn(reconciler::watch_for_outages(self.clone()));
         host.spawn(quarantine::follow_up(self.clone()));
         host.spawn(async move {
             loop {

@@ -6,14 +6,20 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_protocol::{
     Epoch,
-    admission::{Demand, Placement},
+    admission::{Demand, Placement, RENEWAL_GAP},
     record::RunRecord,
+    view::Phase,
 };
 use baton_scheduler::queue_up;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{CoordinatorService, Request, takeover::accept};
+use crate::{
+    CoordinatorService, Request,
+    coordinate::step_down,
+    takeover::accept,
+    worker_group::{ONE_MACHINE, reaches_second_machine},
+};
 
 /// A worker that has agreed to coordinate may be unable to, for want of the catalog. It gets this long.
 pub(crate) const TIME_TO_CLAIM: Duration = Duration::from_secs(2);
@@ -33,9 +39,7 @@ pub(crate) async fn await_turn(
     record: &RunRecord,
     demand: &Demand,
 ) -> Result<Option<Placement>, Unavailable> {
-    let Some((placement, coordinator)) = queue_up(&service.fleet, &service.registry, record, demand).await? else {
-        return Ok(None);
-    };
+    let Some((placement, coordinator)) = queue_unless_alone(service, record, demand).await? else { return Ok(None) };
     let (id, offer) = (record.run.id.clone(), Offer { epoch: record.epoch, placement });
     let members = service.fleet.known();
     let Some(coordinator) =
@@ -59,5 +63,34 @@ pub(crate) async fn await_turn(
             accept(&this, &id, Some(offer));
         }
     });
+    Ok(None)
+}
+
+/// With one machine left it is not the queue that a run waits for. So it leaves the queue, and is paused until another
+/// machine answers.
+async fn queue_unless_alone(
+    service: &CoordinatorService,
+    record: &RunRecord,
+    demand: &Demand,
+) -> Result<Option<(Placement, String)>, Unavailable> {
+    let CoordinatorService { fleet, registry, .. } = service;
+    let until_alone = async {
+        sleep(RENEWAL_GAP).await;
+        while reaches_second_machine(fleet).await {
+            sleep(RENEWAL_GAP).await;
+        }
+    };
+    if record.phase != Phase::Paused || reaches_second_machine(fleet).await {
+        tokio::select! {
+            biased;
+            turn = queue_up(fleet, registry, record, demand) => return turn,
+            () = until_alone => {}
+        }
+    }
+    let entry = registry.get(&record.run.id).await?;
+    if let Some(now) = entry.live().filter(|now| (&now.run, now.epoch) == (&record.run, record.epoch)) {
+        step_down(service, &entry, now.clone(), Some(ONE_MACHINE.into())).await?;
+        baton_scheduler::withdraw(fleet, now).await;
+    }
     Ok(None)
 }

@@ -7,9 +7,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
+use baton_protocol::copies::Member;
 use tokio::time::{Instant, sleep};
 
-use crate::{CoordinatorService, consider};
+use crate::{CoordinatorService, consider, worker_group::reaches_second_machine};
 
 /// A coordinator writes to its record at least twice in this time.
 const GLANCE_GAP: Duration = Duration::from_secs(1);
@@ -21,6 +22,8 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
 /// In a fleet of at most so many, every worker reads the records as soon as it starts.
 const EAGER_MEMBERS: usize = 64;
+/// In a fleet of at most so many, the rounds alone notice an outage within seconds.
+const QUICK_MEMBERS: usize = 8;
 const GUESSED_ENTRIES: usize = 10_000;
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -33,6 +36,29 @@ pub(crate) async fn run(service: Arc<CoordinatorService>) {
             Err(_) => RETRY.max(PAUSE_PER_MEMBER * service.fleet.known().len() as u32 / 8),
         };
         sleep(up_to(&service, pause)).await;
+    }
+}
+
+/// Makes a round as soon as this worker loses the last other machine. The rounds of a large fleet count on many workers to
+/// take turns, so one that is left alone would let its runs say `running` or `queued` for minutes.
+pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
+    let (fleet, mut companion) = (&service.fleet, None::<Member>);
+    loop {
+        sleep(GLANCE_GAP).await;
+        let members = fleet.known();
+        if members.len() <= QUICK_MEMBERS {
+            continue;
+        }
+        let had_companion = companion.is_some();
+        let others = Vec::from_iter(members.iter().filter(|it| !it.draining && it.machine != fleet.me.machine));
+        let any = || others.get(fleet.host.runtime.random() as usize % others.len().max(1)).map(|&it| it.clone());
+        let Some(member) = companion.take().or_else(any) else { continue };
+        if fleet.is_available(&member).await {
+            companion = Some(member);
+        } else if had_companion && (reaches_second_machine(fleet).await || reconcile(&service).await.is_err()) {
+            // The loss of the next one counts too, whether or not it has ever answered.
+            companion = any();
+        }
     }
 }
 
@@ -68,10 +94,7 @@ async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailab
         let mut records = service.registry.list().await?;
         entries += records.len();
         tombstones = records.extract_if(.., |record| record.is_deleted()).collect();
-        records.retain(|record| {
-            record.wants_coordinator()
-                && (!record.is_too_large_for(&members) || !record.retry_status.full_disks.is_empty())
-        });
+        records.retain(|record| record.wants_coordinator() && record.may_go_on(&members));
         if records.iter().any(|record| record.needs_admission()) {
             // Someone is waiting on behalf of these.
             let queue = baton_scheduler::places(&service.fleet, None).await;

@@ -2,17 +2,17 @@
 //!
 //! It computes the saved versions again, which is called a replay, and keeps the result only if it has the digest that
 //! the record names. A replay can fail although the run is sound, for example if a stream's old batches have been
-//! removed. No worker can know that the copies are lost, so the run then pauses until one of them is back. Only a user
-//! can give it up.
+//! removed. No worker can know that the copies are lost, so the run then pauses until one of them is back. One that has
+//! ended stays as it is, and its readers are told. Only a user can give it up.
 
 use baton_protocol::{
     checkpoint::Head,
     ledger::Ending,
+    pause::{Condition, lost_versions},
     record::{RunRecord, Saved},
+    view::Phase,
 };
 use baton_store::{Missing, Store};
-
-use crate::CoordinatorService;
 
 /// Why an epoch is a replay, and what it must come to.
 pub(crate) struct Replay {
@@ -35,8 +35,14 @@ impl Replay {
                 record.missing = None;
                 record.coordinator.take_if(|_| record.held || record.phase.has_ended());
             }
-            None => record.give_up_replay(error, reason(&self.missing, error)),
+            None => self.give_up(record, Condition::Copy, error),
         }
+    }
+
+    /// Pauses the run until a copy is back, or the `condition` holds.
+    pub fn give_up(&self, record: &mut RunRecord, condition: Condition, error: &str) {
+        record.give_up_replay(condition, error);
+        record.report(Phase::Paused, Some(lost_versions(Some(self.missing.to_string()), error)));
     }
 }
 
@@ -52,19 +58,4 @@ pub(crate) async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<H
         store.get(&record.run, file).await?;
     }
     Ok(head)
-}
-
-/// Why the run must go on waiting, if its replay has failed and still no copy is in reach.
-pub(crate) async fn reason_to_wait(service: &CoordinatorService, record: &RunRecord) -> Option<String> {
-    let error = record.replay_error.as_ref()?;
-    // A copy may have come back on a worker that is new to this one.
-    let _ = service.fleet.refresh().await;
-    checkpoint_of(&service.store, record).await.err().map(|missing| reason(&missing, error))
-}
-
-fn reason(missing: &Missing, error: &str) -> String {
-    format!(
-        "saved versions are out of reach ({missing}), and cannot be computed again: {error}. The run goes on when a \
-         copy is back; if the input is put right, `baton resume` tries again"
-    )
 }

@@ -8,11 +8,14 @@ use std::{
 };
 
 use baton_connectors::{File, InputError};
-use baton_inputs::{Asking, pin_batches};
+use baton_host::Turn;
+use baton_inputs::{Asking, DataRoot, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     Digest, Version,
     balance::{Job, Slack, balance},
+    pause::Condition,
+    record::RunRecord,
 };
 use baton_runtime::{Body, Executor, Fault, Piece, Work};
 use baton_submission::Submission;
@@ -23,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    CoordinatorService,
     batch_log::BatchLog,
     lease::Lease,
     splits::{MAX_SPLIT_BYTES, MOST_SPLITS},
@@ -44,6 +48,21 @@ pub(crate) struct Batches {
     early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
     pub log: Arc<BatchLog>,
+    /// The batch that the next version waits for, if other machines have been asked and do not see it either.
+    pub absent: Mutex<Option<AbsentBatch>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct AbsentBatch {
+    pub input: usize,
+    pub version: Version,
+    pub folder: String,
+}
+
+impl AbsentBatch {
+    pub fn arrival(&self) -> Condition {
+        Condition::Batch { input: self.input, version: self.version }
+    }
 }
 
 impl Batches {
@@ -98,6 +117,9 @@ pub(crate) async fn await_batches(
             }
         }
         *reason.lock() = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
+        if asking == Asking::Always || awaited.is_empty() {
+            *known.absent.lock() = awaited.first().map(|&input| AbsentBatch { input, version, folder: folder(&input) });
+        }
         if !awaited.is_empty() {
             sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
         }
@@ -120,6 +142,22 @@ pub(crate) async fn await_batches(
     }
     known.digests.lock().insert(version, digest);
     Ok(batches)
+}
+
+/// Whether an epoch would now get past this batch, be it with its rows or with an error. What this worker alone cannot
+/// see, another will.
+pub(crate) async fn has_arrived(
+    service: &CoordinatorService,
+    record: &RunRecord,
+    submission: &Submission,
+    input: usize,
+    version: Version,
+) -> bool {
+    let turn = Turn::brief(&record.facts.owner, &record.run.id);
+    let root = DataRoot { inputs: &service.inputs, name: &submission.definition.data, turn };
+    let scope = std::slice::from_ref(&submission.inputs[input].scope);
+    let pinned = pin_batches(root, &service.fleet.known(), scope, version, Asking::OnceSeenHere).await;
+    pinned.iter().all(|batch| batch.as_ref().map_or_else(|error| !error.is_local(), Option::is_some))
 }
 
 fn digest_of(batches: &[Vec<File>]) -> Digest {

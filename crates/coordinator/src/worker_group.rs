@@ -14,6 +14,7 @@ use baton_protocol::{
     partial_partitions::workers_to_exclude,
 };
 use baton_runtime::RetryableFailure;
+use baton_store::LocalStores;
 use baton_submission::Submission;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,7 +28,7 @@ const FAILURES_TO_RESIGN: u32 = 4;
 const BLAME_TIME: Duration = Duration::from_secs(30);
 /// If no other machine has answered after this long, all members are called at once.
 const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
-const ONE_MACHINE: &str = "too few workers: a run needs two machines to be saved, and only one is in reach";
+pub(crate) const ONE_MACHINE: &str = "too few workers: a run needs two machines to be saved, and only one is in reach";
 
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
 /// machine's own fault.
@@ -166,6 +167,19 @@ async fn until_found_alone(fleet: &Fleet, members: &[Member], has_second_machine
         }
     }
     std::future::pending().await
+}
+
+/// Whether a worker of another machine answers. In a healthy fleet this takes one call.
+pub(crate) async fn reaches_second_machine(fleet: &Fleet) -> bool {
+    let is_other = |member: &&Member| !member.draining && member.machine != fleet.me.machine;
+    let members = fleet.known();
+    if let Some(likely) = members.iter().filter(is_other).find(|member| !fleet.is_suspect(member))
+        && timeout(CALL_ALL_AFTER, fleet.is_available(likely)).await == Ok(true)
+    {
+        return true;
+    }
+    let members = fleet.refresh().await.unwrap_or(members);
+    first_available(fleet, members.iter().filter(is_other).collect()).await.is_some()
 }
 
 /// Does the work of [`gather`], and asks no more workers at a time than are still wanted.

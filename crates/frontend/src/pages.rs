@@ -127,7 +127,9 @@ impl Worker {
         // A newer checkpoint may have replaced the file, or a new member may have it.
         let _ = self.parts.fleet.refresh().await;
         if self.misses.is_repeated(file) {
-            self.report_missing(run, file).await?;
+            if let Some(obstacle) = self.report_missing(run, file).await? {
+                return Err(Refusal::Unavailable(obstacle));
+            }
         } else if search_began.elapsed() < SEARCH_TIME {
             return Ok(());
         }
@@ -138,15 +140,17 @@ impl Worker {
     }
 
     /// Has the run's coordinator look for the file, and compute the saved versions again if it finds none either.
-    async fn report_missing(&self, run: &RunKey, file: FileName) -> Result<(), Refusal> {
+    /// Gives the reason, if that has been tried in vain.
+    async fn report_missing(&self, run: &RunKey, file: FileName) -> Result<Option<String>, Refusal> {
         // The search may have taken seconds, and a coordinator writes more often than that.
         let entry = self.parts.registry.get(&run.id).await.map_err(unavailable)?;
-        if let Some(record) = entry.live().filter(|record| record.run == *run && record.missing.is_none()) {
+        let Some(record) = entry.live().filter(|record| record.run == *run) else { return Ok(None) };
+        if record.missing.is_none() {
             let noted = RunRecord { missing: Some(file), ..record.clone() };
             self.parts.registry.swap(&entry, noted).await.map_err(unavailable)?;
             consider(&self.parts.coordinator, &run.id);
         }
-        Ok(())
+        Ok(record.replay_obstacle())
     }
 
     /// The workers that wrote the files of these versions' sinks, as far as they seem to be up.

@@ -46,6 +46,7 @@ mod tests {
         delivery::{Destination, Report},
         halt::Halt,
         layout::Layout,
+        pause::{Condition, Shortfall},
         quota::{Resource, Usage},
         real_places::RealPlaces,
         record::{Coordinator, Facts, RunRecord, Saved},
@@ -84,7 +85,9 @@ mod tests {
         let revision = replans.revision().cloned().unwrap();
         replans.fall_back(Fallback::AsWritten, MOST, MOST, Lack::Halted(full()));
         replans.add(MOST, MOST, &long(MAX_ENTRY_BYTES), &revision);
-        retry_status.full_disks = [retry_status.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
+        let full_disks = [retry_status.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
+        let crowded = Some((long(MAX_LABEL_BYTES), MOST));
+        let shortfall = Shortfall { table_bytes: MOST, wanted_workers: usize::MAX, full_disks, crowded };
         let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
         let record = RunRecord {
             run: RunKey { id: long(128), generation: MOST },
@@ -120,6 +123,7 @@ mod tests {
                 fence: MOST,
             }),
             workers: workers.clone(),
+            has_reservation: false,
             lean_width: Some(usize::MAX),
             layout: Layout {
                 homes: workers,
@@ -138,7 +142,8 @@ mod tests {
                 lifted: vec![Resource::Time, Resource::Output],
             },
             suspicion: Suspicion { newest_crash: Some(MOST), probation: Some(long(MAX_LABEL_BYTES)) },
-            outgrew: Some(MOST),
+            pause: Some(Condition::Room(shortfall)),
+            needed_bytes: Some(MOST),
             may_be_slow: false,
             missing: Some(file),
             replay_error: Some(full()),

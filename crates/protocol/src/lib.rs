@@ -6,7 +6,8 @@
 //! run's [`record`] makes it saved. On a wide worker group, markers are merged on their way ([`grid`], [`relay`]).
 //! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
 //! [`recovery`], and readers see a run up to its high [`watermark`].
-//! A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`].
+//! A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`], and one that lacks something waits in a
+//! [`pause`].
 
 pub mod access;
 pub mod admission;
@@ -32,6 +33,7 @@ pub mod ledger;
 pub mod orders;
 pub mod origin;
 pub mod partial_partitions;
+pub mod pause;
 pub mod quorum;
 pub mod quota;
 pub mod ranges;

@@ -193,14 +193,15 @@ pub enum Sponsor {
 /// all the other members that a recovery needs.
 ///
 /// A recovery hears two machines or all, so one machine need not know, provided that a witness does. As that one may come back
-/// with an old disk, a second machine must know too, unless the worker `is_known` from an earlier disk.
+/// with an old disk, a second machine must know too. A worker that `is_known` from an earlier disk needs only the witness:
+/// had it kept that disk, it would count already, however many machines are away.
 pub fn is_known_enough(sponsors: &[(&Member, Sponsor)], is_known: bool) -> bool {
     let machines = |counts: fn(Sponsor) -> bool| {
         BTreeSet::from_iter(sponsors.iter().filter(|(_, it)| counts(*it)).map(|(member, _)| &member.machine)).len()
     };
-    let can_spare_one = machines(|it| it == Sponsor::Witness) > 0
-        && (is_known || machines(|it| it >= Sponsor::Known) >= DURABLE_COPIES);
-    machines(|it| it == Sponsor::Unaware) <= usize::from(can_spare_one)
+    let has_witness = machines(|it| it == Sponsor::Witness) > 0;
+    let can_spare_one = has_witness && machines(|it| it >= Sponsor::Known) >= DURABLE_COPIES;
+    (has_witness && is_known) || machines(|it| it == Sponsor::Unaware) <= usize::from(can_spare_one)
 }
 
 #[cfg(test)]
@@ -264,7 +265,8 @@ mod tests {
             (&[Witness, New, Unaware], false, false),
             (&[Witness, Known, Unaware], false, true),
             (&[Known, Known, Unaware], true, false),
-            (&[Witness, Unaware, Unaware], true, false),
+            (&[Witness, Unaware, Unaware], false, false),
+            (&[Witness, Unaware, Unaware], true, true),
             (&[New, New], false, true),
         ] {
             let sponsors = Vec::from_iter(members.iter().zip(sponsors.iter().copied()));

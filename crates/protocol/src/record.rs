@@ -11,13 +11,13 @@ use crate::{
     Digest, Epoch, Fence, Version,
     access::Sources,
     checkpoint::{FileName, RunKey},
-    copies::Member,
     crashes::Suspicion,
     delivery::Destination,
     halt::Halt,
     layout::Layout,
     ledger::Ending,
     orders::CommandId,
+    pause::Condition,
     quota::Usage,
     real_places::RealPlaces,
     recovery::TermNumber,
@@ -27,8 +27,6 @@ use crate::{
     view::{Control, Phase, Refusal, RunStatus},
 };
 
-/// More memory than any fleet has. See [`RunRecord::halt`].
-pub const HALTED: u64 = u64::MAX;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// See the module.
@@ -72,6 +70,8 @@ pub struct RunRecord {
     pub coordinator: Option<Coordinator>,
     /// The workers of the newest epoch.
     pub workers: Vec<String>,
+    /// Whether it has been admitted, and has not given its turn up since.
+    pub has_reservation: bool,
     /// Set if it was admitted to a crowded fleet: so many workers are all that it may have.
     pub lean_width: Option<usize>,
     /// Where its shards are.
@@ -95,14 +95,15 @@ pub struct RunRecord {
     /// What has been done about crashes of workers that name it.
     #[serde(default)]
     pub suspicion: Suspicion,
-    /// It needed more memory than it could get, from workers that had so much in all. It waits for more, or for a user.
-    /// If no amount would help, this is [`HALTED`].
-    pub outgrew: Option<u64>,
+    /// What it waits for, if another epoch would only end as the last one has.
+    pub pause: Option<Condition>,
+    /// The memory that it asks for, if it has lacked room beside other runs or in a crowded fleet.
+    pub needed_bytes: Option<u64>,
     /// Its owner has resumed it after it was halted, so its functions may take any time.
     pub may_be_slow: bool,
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
-    /// Why they could not be computed again. The run waits for a copy of the file, or for a user's order.
+    /// Why they could not be computed again. The run waits for a copy of the file, or until its `pause` ends.
     pub replay_error: Option<Reason>,
     /// A rule has named a column that the plan left out.
     pub all_rule_columns: bool,
@@ -185,6 +186,7 @@ impl RunRecord {
             epoch: 0,
             coordinator: None,
             workers: Vec::new(),
+            has_reservation: false,
             lean_width: None,
             layout: Layout::default(),
             saved: None,
@@ -194,7 +196,8 @@ impl RunRecord {
             halt: None,
             usage: Usage::default(),
             suspicion: Suspicion::default(),
-            outgrew: None,
+            pause: None,
+            needed_bytes: None,
             may_be_slow: false,
             missing: None,
             replay_error: None,
@@ -234,57 +237,12 @@ impl RunRecord {
 
     /// Whether it must wait for its turn. One that has had a retryable failure has not lost its reservation.
     pub fn needs_admission(&self) -> bool {
-        let has_no_reservation = self.phase == Phase::Queued || self.workers.is_empty() || self.outgrew.is_some();
-        !self.is_stopped() && self.missing.is_none() && has_no_reservation
-    }
-
-    /// Whether it would only run out of memory again with these workers.
-    pub fn is_too_large_for(&self, members: &[Member]) -> bool {
-        self.missing.is_none() && self.outgrew.is_some_and(|bytes| bytes >= table_bytes(members))
-    }
-
-    /// Pauses a run that needs more memory than these workers give it, or room on their `full_disks`.
-    pub fn outgrow(&mut self, members: &[Member], cause: &str, full_disks: &[String]) {
-        self.coordinator = None;
-        self.outgrew = Some(table_bytes(members));
-        let disk_retries = self.retry_status.disk_retries;
-        self.retry_status = RetryStatus { full_disks: full_disks.into(), disk_retries, ..RetryStatus::default() };
-        let more = if full_disks.is_empty() { "more memory" } else { "more memory or free disk" };
-        let remedy = format!("It goes on when the cluster has {more}, or after `baton resume`");
-        self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
-    }
-
-    /// Pauses a run whose evaluation has crashed or has taken too long, until a user resumes it.
-    pub fn halt(&mut self, cause: &str) {
-        self.coordinator = None;
-        self.outgrew = Some(HALTED);
-        self.retry_status = RetryStatus::default();
-        self.report(Phase::Paused, Some(format!("halted: {cause}. `baton resume` tries again")));
-    }
-
-    /// Sends a run that has paused for full disks back to the queue.
-    pub fn retry_with_freed_disks(&mut self) {
-        self.outgrew = None;
-        self.retry_status.full_disks.clear();
-        self.retry_status.disk_retries += 1;
-        self.go_back_to_queue();
-    }
-
-    /// Ends an epoch that could not compute the saved versions again. That says nothing about their copies, which may
-    /// only be away, so the run is paused and not failed. One that is stopped anyway waits for its next reader.
-    pub fn give_up_replay(&mut self, error: &str, reason: String) {
-        self.coordinator = None;
-        if self.is_stopped() {
-            self.missing = None;
-        } else {
-            self.replay_error = Some(error.into());
-            self.report(Phase::Paused, Some(reason));
-        }
+        !self.is_stopped() && self.missing.is_none() && !self.has_reservation
     }
 
     /// Ends the epoch, so that another run can have its memory.
     pub fn go_back_to_queue(&mut self) {
-        self.coordinator = None;
+        (self.coordinator, self.has_reservation) = (None, false);
         self.report(Phase::Queued, None);
     }
 
@@ -296,8 +254,7 @@ impl RunRecord {
     /// Begins a new epoch, which fences off every earlier one.
     pub fn claim(&mut self, coordinator: Coordinator, workers: Vec<String>) {
         self.epoch += 1;
-        self.outgrew = None;
-        self.replay_error = None;
+        (self.pause, self.replay_error, self.has_reservation) = (None, None, true);
         self.coordinator = Some(coordinator);
         self.workers = workers;
         self.report(self.retry_status.phase(), self.retry_status.reason());
@@ -336,19 +293,22 @@ impl RunRecord {
         let (phase, reason) = match control {
             // It may still have rows to deliver.
             _ if was_halted && self.phase.has_ended() => return Ok(()),
+            Control::Resume if self.phase.has_ended() && self.replay_error.is_some() => {
+                (self.phase, self.reason.clone())
+            }
             // Its reason says more than that of a pause would.
             Control::Pause if self.halt.is_some() && self.held => return Ok(()),
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
-            Control::Resume if !self.held && self.outgrew.is_none() && self.replay_error.is_none() => return Ok(()),
+            Control::Resume if !self.held && self.pause.is_none() => return Ok(()),
             Control::Resume => (Phase::Queued, Some("resumed, and looking for workers".into())),
             Control::Pause => (Phase::Paused, Some("paused by a user; `baton resume` goes on".into())),
             Control::Cancel => (Phase::Cancelled, None),
         };
         (self.phase, self.reason) = (phase, reason);
-        self.may_be_slow |= self.outgrew == Some(HALTED);
-        (self.held, self.outgrew) = (control == Control::Pause, None);
-        self.replay_error = None;
+        self.may_be_slow |= self.pause.take() == Some(Condition::Halted);
+        (self.held, self.has_reservation, self.replay_error) = (control == Control::Pause, false, None);
+        self.retry_status.fruitless_pauses = 0;
         // Without its fence, the coordinator can save nothing from this write on.
         self.coordinator = None;
         Ok(())
@@ -390,6 +350,9 @@ impl RunRecord {
 
     /// The run as clients see it.
     pub fn status(&self) -> RunStatus {
+        // No coordinator reports on a run that is stopped, so one without a reason of its own gets that of its readers.
+        let reason = self.reason.as_deref().map(String::from);
+        let reason = reason.or_else(|| self.replay_obstacle().filter(|_| self.phase.has_ended()));
         RunStatus {
             id: self.run.id.clone(),
             uid: self.facts.submission.to_string(),
@@ -397,7 +360,7 @@ impl RunRecord {
             owner: self.facts.owner.to_string(),
             phase: self.phase,
             saved_version: self.saved_version(),
-            reason: self.reason.as_deref().map(String::from),
+            reason,
             place: None,
             iterations: self.facts.iterations,
             epoch: self.epoch,
@@ -409,10 +372,6 @@ impl RunRecord {
             unconfirmed: false,
         }
     }
-}
-
-fn table_bytes(members: &[Member]) -> u64 {
-    members.iter().map(|member| member.table_bytes).sum()
 }
 
 #[cfg(test)]
@@ -507,15 +466,18 @@ pub(crate) mod tests {
         record.end(Ending::Finished);
         record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
         assert!(record.wants_coordinator());
-        record.give_up_replay("an input has changed", String::new());
-        assert!(!record.wants_coordinator() && record.phase == Phase::Finished);
+        record.give_up_replay(Condition::Copy, "an input has changed");
+        assert!(record.condition().is_some() && record.phase == Phase::Finished);
+        assert!(record.status().reason.is_some_and(|reason| reason.contains("an input has changed")));
+        record.control(Control::Resume).unwrap();
+        assert!(record.condition().is_none() && record.phase == Phase::Finished && record.status().reason.is_none());
     }
 
     #[test]
     fn a_run_that_cannot_be_computed_again_waits_and_a_resume_has_it_tried_again() {
         let mut record = led_under(7);
         record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
-        record.give_up_replay("an input is gone", String::new());
+        record.give_up_replay(Condition::Copy, "an input is gone");
         assert!(record.wants_coordinator() && record.phase == Phase::Paused && record.replay_error.is_some());
         record.control(Control::Resume).unwrap();
         assert!(record.wants_coordinator() && record.replay_error.is_none());

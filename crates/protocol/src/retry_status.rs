@@ -17,10 +17,8 @@ pub struct RetryStatus {
     /// Whether no worker at all could see that input. It may be gone, or only not mounted.
     #[serde(default)]
     pub lacks_input: bool,
-    /// The workers for whose full disks the run has paused.
-    pub full_disks: Vec<String>,
-    /// How often it has been tried again after such a pause.
-    pub disk_retries: u32,
+    /// How often it has been tried again after a pause that [backs off](crate::pause::Condition::backs_off).
+    pub fruitless_pauses: u32,
 }
 
 impl RetryStatus {

@@ -26,6 +26,7 @@ use crate::{
     memory::{Memory, guard, rest_when_idle, write_when_idle},
     message::{Forecast, Message, Reply, Request},
     meter::{Meters, Reading, Survey, gather},
+    neighbours::Neighbours,
 };
 
 /// Work for a run that has not begun is given up after this, as no `cancel` reaches it.
@@ -49,6 +50,7 @@ pub struct Executors {
     pub plans: Arc<Plans>,
     pub(crate) meters: Meters,
     pub(crate) isolation: Isolation,
+    pub(crate) neighbours: Neighbours,
     pub(crate) running: Mutex<BTreeMap<Fence, Arc<Executor>>>,
     /// The epochs that this worker coordinates, and is still planning.
     pub(crate) planning: Mutex<BTreeSet<Fence>>,
@@ -80,6 +82,7 @@ impl Executors {
             plans,
             meters,
             isolation,
+            neighbours: Neighbours::default(),
             running,
             orphans,
         })
@@ -184,6 +187,7 @@ impl Executors {
             }
             Request::File(fence, file) => Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok()),
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
+            Request::HeldByOthers(run) => Reply::Bytes(self.held_by_others(run)),
             Request::CanSpill => {
                 let disk = self.host.disk.clone();
                 self.host.compute(Turn::brief("", ""), move || disk.spill(vec![0; TRIAL_BYTES]).ok().map(drop)).await?;

@@ -13,6 +13,7 @@
 //! | `message/` | what the workers of an epoch say to each other |
 //! | `fan_out` | the calls that the coordinator and the hubs make to their workers |
 //! | `isolation` | keeping apart the runs that are suspected of crashing workers |
+//! | `neighbours` | what other runs hold, for one that lacks room |
 
 /// Emits an event of the trace, if the executor's worker keeps one.
 macro_rules! trace {
@@ -30,6 +31,7 @@ mod isolation;
 mod memory;
 mod message;
 mod meter;
+mod neighbours;
 
 pub use crate::{
     executor::{Executor, Feedback, LoopLedger, evaluate_until},

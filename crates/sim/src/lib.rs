@@ -21,6 +21,7 @@ mod flapping;
 mod log;
 mod long_after;
 mod office;
+mod operator;
 mod output;
 mod run;
 mod scenario;

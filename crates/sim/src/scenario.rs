@@ -18,6 +18,7 @@ use crate::{
     flapping::{self, FIRST_FLAPPING_SEED},
     long_after,
     office::Office,
+    operator,
     run::Run,
     stories,
     tuning::{tuning, with_many_shards},
@@ -133,7 +134,7 @@ pub async fn stormy_story(cluster: Arc<Cluster>, seed: u64, is_catalog_failing: 
     if is_uneven(seed) {
         world.wires.lock().slow_processors.insert(0, 4 * world.pace.compute);
     }
-    world.spawn(Owner::Outside, clients::forget_lost_workers(cluster.clone()));
+    world.spawn(Owner::Outside, operator::forget_lost_workers(cluster.clone()));
     let office = Office::open(&cluster, seed);
     let analysts: Vec<_> =
         (0..chance.pick(&[1, 1, 1, 2, 2, 4])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();

@@ -35,6 +35,21 @@ fn a_coordinator_that_cannot_save_makes_way_for_one_that_can() {
 }
 
 #[test]
+fn a_run_that_waits_for_its_stream_starves_no_other() {
+    check("idle_stream", 20, ("streams that gave way while they waited", 10));
+}
+
+#[test]
+fn a_recovery_gets_round_a_broken_path() {
+    check("broken_path", 8, ("recoveries beside a broken path", 8));
+}
+
+#[test]
+fn the_last_machine_of_a_large_fleet_soon_names_the_outage() {
+    check("lone_bystander", 4, ("outages that a bystander named", 4));
+}
+
+#[test]
 fn one_machines_bad_mount_costs_only_time() {
     check("bad_mounts", 60, ("bad mounts", 60));
 }
@@ -147,6 +162,11 @@ fn a_witness_does_not_take_a_failed_read_for_an_empty_disk() {
 #[test]
 fn a_recovery_learns_of_every_witness() {
     check("unknown_witness", 20, ("orders that a new worker has witnessed", 4));
+}
+
+#[test]
+fn a_wiped_worker_and_one_witness_need_no_operator() {
+    check("wiped_witness", 10, ("orders that a new worker has witnessed", 10));
 }
 
 #[test]

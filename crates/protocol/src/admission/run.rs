@@ -7,6 +7,8 @@ use crate::{Digest, Epoch};
 
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
 const WORTH_PREPARING: u32 = 4;
+/// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
+pub(super) const TURNS_TO_OVERSTAY: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Run {
@@ -35,6 +37,8 @@ pub(super) struct Reservation {
     pub is_cold: bool,
     pub ends_soon: bool,
     pub must_yield: bool,
+    /// Since when another run has been waiting for it to yield.
+    pub asked_at: Option<Duration>,
 }
 
 impl Run {
@@ -58,7 +62,14 @@ impl Reservation {
             is_cold: true,
             ends_soon: false,
             must_yield: false,
+            asked_at: None,
         }
+    }
+
+    /// Whether it has long been unable to yield: in its first epoch, or in a later one that gets nowhere.
+    pub fn has_overstayed(&self, now: Duration, turn: Duration) -> bool {
+        let since = if self.prepared_at.is_none() { Some(self.since) } else { self.asked_at };
+        since.is_some_and(|since| now >= since + TURNS_TO_OVERSTAY * turn)
     }
 
     pub fn has_had_its_turn(&self, now: Duration, turn: Duration) -> bool {

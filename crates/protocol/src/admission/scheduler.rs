@@ -9,7 +9,7 @@ use super::{
     Application, CHOOSY_FROM_WORKERS, Place, Policy, RENEWAL_GAP, Standing, Verdict,
     occupancy::{Choice, Lack, Occupancy, bytes_each, tables_on},
     queue::{Obstacle, in_turn},
-    run::{Reservation, Run, State},
+    run::{Reservation, Run, State, TURNS_TO_OVERSTAY},
     speed_probes::SpeedProbes,
 };
 use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
@@ -19,8 +19,6 @@ const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
 /// A new scheduler has heard from every coordinator by then. Small runs do not wait for that, as a few too many do no
 /// harm.
 const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
-/// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
-const TURNS_TO_OVERSTAY: u32 = 10;
 /// The large runs' queue may be long, so it is gone through no more often than this, unless one of them has news.
 const LARGE_GAP: Duration = Duration::from_millis(200);
 const MAX_PREPARED: usize = 4096;
@@ -77,6 +75,7 @@ impl Scheduler {
                 if let Some(old) = old {
                     (reservation.since, reservation.prepared_at, reservation.must_yield) =
                         (old.since, old.prepared_at, old.must_yield);
+                    reservation.asked_at = old.asked_at;
                     reservation.is_cold = old.is_cold || old.tables != reservation.tables;
                 }
                 reservation.prepared_at = reservation.prepared_at.or(is_prepared.then_some(now));
@@ -200,12 +199,15 @@ impl Scheduler {
         let has_room = wanted <= available && !is_astir;
         for run in self.runs.values_mut().filter(|run| is_of_size(run)) {
             if let State::Admitted(reservation) = &mut run.state {
+                if !reservation.must_yield {
+                    reservation.asked_at = None;
+                }
                 // It comes back at its full width.
                 reservation.must_yield = has_room
                     && reservation.placement.is_lean
                     && !reservation.ends_soon
                     && reservation.has_had_its_turn(now, turn);
-                if reservation.prepared_at.is_some() || now < reservation.since + TURNS_TO_OVERSTAY * turn {
+                if !reservation.has_overstayed(now, turn) {
                     let turns = if reservation.ends_soon { TURNS_TO_OVERSTAY } else { 1 };
                     occupancy.reserve(
                         &run.demand,
@@ -275,7 +277,8 @@ impl Scheduler {
         (!self.prepared.contains_key(&tables)).then(|| key.id.clone())
     }
 
-    /// Picks the run that has sat longest on any of these workers, if it has had its turn.
+    /// Picks the run that has sat longest on any of these workers, if it has had its turn. Those that have overstayed
+    /// are still asked, but no longer counted on.
     fn ask_to_yield(&mut self, now: Duration, worker_group: &[String], is_of_size: impl Fn(&Run) -> bool) {
         let turn = self.policy.turn;
         let reservations =
@@ -287,8 +290,10 @@ impl Scheduler {
             reservation.has_had_its_turn(now, turn)
                 && reservation.placement.workers.iter().any(|name| worker_group.binary_search(name).is_ok())
         });
-        if let Some(reservation) = in_the_way.min_by_key(|reservation| reservation.since) {
+        let (overstayed, others): (Vec<_>, Vec<_>) = in_the_way.partition(|it| it.has_overstayed(now, turn));
+        for reservation in overstayed.into_iter().chain(others.into_iter().min_by_key(|it| it.since)) {
             reservation.must_yield = true;
+            reservation.asked_at.get_or_insert(now);
         }
     }
 

@@ -23,6 +23,8 @@ struct Hall {
     /// What must hold after every step.
     check: fn(&Hall),
     yields: usize,
+    /// The run that does not yield when it is asked to.
+    stuck: &'static str,
 }
 
 impl Hall {
@@ -49,6 +51,7 @@ impl Hall {
             lean_divisor: 1,
             check: |_| {},
             yields: 0,
+            stuck: "",
         }
     }
 
@@ -108,7 +111,7 @@ impl Hall {
                 Verdict::Go { placement, .. } => {
                     application.standing = Standing::Running { placement, is_prepared: false, ends_soon: false }
                 }
-                Verdict::Stay { must_yield: true, .. } => {
+                Verdict::Stay { must_yield: true, .. } if application.run.id != self.stuck => {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
                     application.epoch += 1;
                     self.yields += 1;
@@ -275,6 +278,19 @@ fn an_endless_run_gives_up_its_slot_and_takes_turns_with_its_memory() {
     assert_eq!(hall.running(), "e");
     hall.wait(35);
     assert_eq!(hall.running(), "a b c");
+}
+
+#[test]
+fn a_run_that_can_no_longer_save_is_not_waited_for_without_end() {
+    let mut hall = Hall::new(2);
+    hall.stuck = "a";
+    hall.submit("a", 1, 100, 2);
+    hall.submit("b", 2, 100, 2);
+    hall.submit("c", 3, 250, 2);
+    hall.wait(300);
+    assert_eq!(hall.running(), "a b");
+    hall.wait(45);
+    assert_eq!(hall.running(), "a c");
 }
 
 #[test]

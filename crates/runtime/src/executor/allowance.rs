@@ -68,6 +68,7 @@ impl Claim {
         let (own, growth) = (self.set(bytes as u64), (bytes as u64).saturating_sub(self.bytes));
         self.bytes = bytes as u64;
         let Executor { executors, host, fleet, memory, .. } = &*self.executor;
+        self.executor.note_memory();
         // About half of a claim is for what the operator will need at its end.
         memory.make_room(own / 2);
         check_memory(0)?;
@@ -108,6 +109,12 @@ impl Drop for Claim {
 }
 
 impl Executor {
+    /// Tells [the neighbours](crate::neighbours) what the run holds, by its claims or by its account.
+    pub(crate) fn note_memory(&self) {
+        let bytes = self.allowance.0.load(Relaxed).max(self.account.bytes() as u64);
+        self.executors.neighbours.note(self.start.crash_scope.tag, bytes);
+    }
+
     /// Has the epoch end if its account is stopped, even if all its work is waiting then.
     pub(super) fn report_shortage(self: &Arc<Self>) {
         let executor = Arc::downgrade(self);

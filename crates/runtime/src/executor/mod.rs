@@ -238,6 +238,11 @@ impl Executor {
         self.pinned.lock().holdings.clone()
     }
 
+    /// Whether this worker has done its part of the work before the loop.
+    pub fn is_prepared(&self) -> bool {
+        self.is_prepared.peek(|is_prepared| *is_prepared)
+    }
+
     /// By this, workers check that they have all made the same plan.
     pub fn plan_digest(&self) -> Digest {
         Digest::of(self.plan.to_string().as_bytes())

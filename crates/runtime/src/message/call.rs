@@ -11,6 +11,7 @@ use baton_protocol::{
     admission::Demand,
     checkpoint::{FileName, RunKey},
     copies::Member,
+    crashes::RunTag,
 };
 use baton_submission::{Definition, Tuning};
 use bytes::Bytes;
@@ -70,6 +71,8 @@ pub enum Request {
     Statistics(Fence, u32),
     /// Whether the worker's disk has room for spilled rows.
     CanSpill,
+    /// How much of the worker's memory the runs beside this one take. Gets [`Reply::Bytes`].
+    HeldByOthers(RunTag),
     /// To the coordinator: find this file of the checkpoint for a worker that reaches no copy. Gets [`Reply::File`].
     File(Fence, FileName),
 }
@@ -109,6 +112,8 @@ pub enum Reply {
     Counts(Vec<Count>),
     /// Its contents, unless no copy is in reach.
     File(Option<Bytes>),
+    /// An amount of memory.
+    Bytes(u64),
     /// Why there is no other answer.
     Failed(String),
 }

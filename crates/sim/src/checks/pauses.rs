@@ -17,13 +17,24 @@ pub fn check_reason(status: &RunStatus) -> Verdict {
 /// Of what a healthy node says after the cluster has long been unable to save.
 pub fn check_stalled(answer: Option<&Result<RunStatus, Refusal>>, has_quorum: bool) -> Verdict {
     let is_honest = match answer {
-        Some(Ok(status)) => status.phase.has_ended() || (status.phase != Phase::Running && has_reason(status)),
+        Some(Ok(status)) => status.phase.has_ended() || (status.phase == Phase::Paused && is_true(status, has_quorum)),
         Some(Err(Refusal::Unavailable(reason))) => !has_quorum && !reason.is_empty(),
         _ => false,
     };
     let trouble = if has_quorum { "one machine" } else { "no quorum" };
     require!(RULE, is_honest, "with {trouble}, the status is {answer:?}");
     Ok(())
+}
+
+/// A user's pause stays the reason. So may the wait for a batch, of a run that has no workers to lose.
+fn is_true(status: &RunStatus, has_quorum: bool) -> bool {
+    let outage: &[_] = match has_quorum {
+        true => &["too few workers", "a checkpoint needs 2 machines"],
+        false => &["no catalog quorum"],
+    };
+    let idle = status.coordinator.is_none().then_some(&"waiting for _SUCCESS");
+    let mut causes = outage.iter().chain(idle).chain(&["paused by a user"]);
+    status.reason.as_ref().is_some_and(|reason| causes.any(|cause| reason.starts_with(cause)))
 }
 
 fn has_reason(status: &RunStatus) -> bool {

@@ -16,6 +16,7 @@ mod forgotten_witness;
 mod full_witness;
 mod half_cut_off;
 mod hasty_takeover;
+mod idle_stream;
 mod inherited_files;
 mod kept_work;
 mod lagging_copies;
@@ -29,6 +30,7 @@ mod lone_submission;
 mod long_dead;
 mod old_records;
 mod old_witness;
+mod outages;
 mod repeated_order;
 mod replaced_witnesses;
 mod restarted_gateway;
@@ -112,6 +114,10 @@ const STORIES: &[(&str, Story)] = &[
     ("unreached_copies", |cluster, seed| unreached_copies::reading(cluster, seed).boxed()),
     ("unreached_disks", |cluster, seed| unreached_copies::writing(cluster, seed).boxed()),
     ("large_fleet", |cluster, seed| large_fleet::story(cluster, seed).boxed()),
+    ("idle_stream", |cluster, seed| idle_stream::story(cluster, seed).boxed()),
+    ("wiped_witness", |cluster, seed| unknown_witness::story_of_a_wiped_worker(cluster, seed).boxed()),
+    ("broken_path", |cluster, seed| outages::broken_path(cluster, seed).boxed()),
+    ("lone_bystander", |cluster, seed| outages::lone_bystander(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -7,9 +7,9 @@ use tokio::time::sleep;
 
 use super::start_machines;
 use crate::{
-    clients::forget_lost_workers,
     cluster::{Cluster, Role},
     data::Arriving,
+    operator::forget_lost_workers,
     run::Run,
     scenario::in_time,
     workflows,

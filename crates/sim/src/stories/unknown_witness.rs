@@ -14,8 +14,17 @@ use crate::{
 };
 
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
-    let (world, chance) = (&cluster.world, &cluster.world.chance);
     let (machines, has_old_name) = [(2, false), (3, false), (3, true)][(seed % 3) as usize];
+    enact(cluster, seed, machines, has_old_name).await;
+}
+
+/// The same with a wiped worker, while two or three machines are down.
+pub async fn story_of_a_wiped_worker(cluster: Arc<Cluster>, seed: u64) {
+    enact(cluster, seed, 4 + (seed % 2) as usize, true).await;
+}
+
+async fn enact(cluster: Arc<Cluster>, seed: u64, machines: usize, has_old_name: bool) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
     start_machines(&cluster, machines).await;
     // Until the catalog has restarted, the founders are witnesses by their names alone.
     world.catalog.lock().restart();

@@ -1,0 +1,166 @@
+//! Pauses a run with a [condition](baton_protocol::pause), and lets it go on once that holds.
+//!
+//! No one coordinates such a run. Every worker's reconciler has the condition checked now and then.
+
+use std::time::Duration;
+
+use baton_catalog::Unavailable;
+use baton_cluster::Entry;
+use baton_protocol::{
+    bounds::MAX_RUN_WORKERS,
+    copies::Member,
+    pause::{Condition, Shortfall, lost_versions},
+    record::RunRecord,
+    view::Phase,
+};
+use baton_runtime::{Reply, Request};
+use baton_submission::Submission;
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    CoordinatorService, consider,
+    coordinate::step_down,
+    lease::Lease,
+    replay::checkpoint_of,
+    streams,
+    worker_group::{self, Blocklist, ONE_MACHINE},
+};
+
+/// More room may still be too little, and a run that fills the disks itself finds room as soon as it has paused. So each
+/// further attempt that saves nothing waits twice as long.
+const FIRST_WAIT: Duration = Duration::from_secs(5);
+/// The wait is then about a day.
+const MOST_DOUBLINGS: u32 = 14;
+const ASKING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Ends an epoch in which `reporter` had too little room.
+pub(crate) async fn lack_room(
+    lease: &Lease,
+    submission: &Submission,
+    worker_group: &[Member],
+    reporter: &Member,
+    cause: &str,
+    full_disks: Vec<String>,
+) {
+    let (service, record) = (&lease.service, lease.record());
+    let held = match ask(service, reporter, Request::HeldByOthers(record.tag())).await {
+        Some(Reply::Bytes(held)) => held,
+        // Who cannot say that the run was alone must not keep it paused.
+        _ => u64::MAX,
+    };
+    let shortfall = Shortfall {
+        table_bytes: worker_group.iter().map(|member| member.table_bytes).sum(),
+        wanted_workers: submission.demand.workers.min(MAX_RUN_WORKERS),
+        full_disks,
+        crowded: (held > 0).then(|| (reporter.name.clone(), held)),
+    };
+    let was_misjudged = record.needed_bytes.is_none() && (held > 0 || record.lean_width.is_some());
+    let change = |record: &mut RunRecord| {
+        record.lean_width = None;
+        if was_misjudged {
+            // The scheduler lets it take turns with the large runs, so it does not wait for one that never ends.
+            record.needed_bytes = Some(shortfall.table_bytes);
+            record.go_back_to_queue();
+        } else if record.missing.is_some() {
+            record.give_up_replay(Condition::Room(shortfall.clone()), &format!("too little room: {cause}"));
+        } else {
+            record.pause_until(Condition::Room(shortfall.clone()), shortfall.describe(cause));
+        }
+    };
+    if lease.write(change).await.is_ok() && was_misjudged {
+        consider(service, &record.run.id);
+    }
+}
+
+/// Ends an epoch whose evaluation has crashed or has taken too long.
+pub(crate) async fn halt(lease: &Lease, cause: &str) {
+    let change = |record: &mut RunRecord| match record.missing {
+        Some(_) => record.give_up_replay(Condition::Halted, &format!("halted: {cause}")),
+        None => record.pause_until(Condition::Halted, format!("halted: {cause}. `baton resume` tries again")),
+    };
+    let _ = lease.write(change).await;
+}
+
+/// Lifts the pause if its condition holds, and has held since `holds_since` for as long as it must. Gives whether the record
+/// should be read again.
+pub(crate) async fn review(
+    service: &CoordinatorService,
+    entry: &Entry,
+    mut record: RunRecord,
+    condition: &Condition,
+    holds_since: &mut Option<Instant>,
+) -> Result<bool, Unavailable> {
+    let mut has_copy = false;
+    if let Some(error) = record.replay_error.clone() {
+        // A copy may have come back on a worker that is new to this one.
+        let _ = service.fleet.refresh().await;
+        match checkpoint_of(&service.store, &record).await {
+            Ok(_) => has_copy = true,
+            Err(missing) => record.report(Phase::Paused, Some(lost_versions(Some(missing.to_string()), &error))),
+        }
+    }
+    if !has_copy {
+        let holds = holds(service, &record, condition).await;
+        let wait = FIRST_WAIT * (1 << record.retry_status.fruitless_pauses.min(MOST_DOUBLINGS));
+        if !holds || (condition.backs_off() && holds_since.get_or_insert_with(Instant::now).elapsed() < wait) {
+            let (id, sequence) = (record.run.id.clone(), record.sequence);
+            step_down(service, entry, record, None).await?;
+            if holds {
+                // A copy or an order may come at any time.
+                let _ = timeout(FIRST_WAIT, service.registry.witness.watch(&id, sequence)).await;
+            }
+            return Ok(holds);
+        }
+    }
+    *holds_since = None;
+    record.lift_pause();
+    if !worker_group::reaches_second_machine(&service.fleet).await {
+        record.report(Phase::Paused, Some(ONE_MACHINE.into()));
+    }
+    service.registry.swap(entry, record).await.map(|_| true)
+}
+
+async fn holds(service: &CoordinatorService, record: &RunRecord, condition: &Condition) -> bool {
+    match (condition, service.submissions.load(record).await) {
+        (Condition::Halted | Condition::Copy, _) | (_, Err(_)) => false,
+        (Condition::Input, _) => true,
+        (Condition::Room(shortfall), Ok(submission)) => has_more_room(service, record, &submission, shortfall).await,
+        (&Condition::Batch { input, version }, Ok(submission)) => {
+            streams::has_arrived(service, record, &submission, input, version).await
+        }
+    }
+}
+
+/// A worker that was full or crowded, and no longer answers, is no reason to wait: another would take its place.
+async fn has_more_room(
+    service: &CoordinatorService,
+    record: &RunRecord,
+    submission: &Submission,
+    shortfall: &Shortfall,
+) -> bool {
+    let members = service.fleet.known();
+    let ask_by_name = async |name: &String, request| {
+        ask(service, members.iter().find(|member| member.name == *name && !member.draining)?, request).await
+    };
+    let asked = Vec::from_iter(shortfall.full_disks.iter().map(|name| ask_by_name(name, Request::CanSpill)));
+    if join_all(asked).await.iter().any(|reply| !matches!(reply, Some(Reply::No))) {
+        return true;
+    }
+    if let Some((name, held)) = &shortfall.crowded {
+        let reply = ask_by_name(name, Request::HeldByOthers(record.tag())).await;
+        if !matches!(reply, Some(Reply::Bytes(now)) if now > held / 2) {
+            return true;
+        }
+    }
+    let mut blocklist = Blocklist::default();
+    shortfall.full_disks.iter().for_each(|name| blocklist.block(name));
+    let gathered = worker_group::gather(service, &record.workers, shortfall.wanted_workers, submission, &blocklist);
+    let Ok(gathered) = gathered.await else { return false };
+    // This worker is in any group that it gathers, and may only have taken the place of a smaller one.
+    shortfall.is_relieved_by(&gathered.worker_group) && shortfall.may_be_relieved_by(&members, &record.workers)
+}
+
+async fn ask(service: &CoordinatorService, member: &Member, request: Request) -> Option<Reply> {
+    timeout(ASKING_TIMEOUT, service.fleet.call(member, &request)).await.ok()?.ok()
+}

@@ -1,0 +1,87 @@
+//! An operator who declares workers gone, but only where no rule could safely do without them.
+//!
+//! Those cases are under "What cannot be had" in `journal/evidence-for-the-catalog.md`. In any other, runs must go on by
+//! themselves, so a wait that the code could have avoided is not hidden.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use baton_frontend::Worker;
+use baton_protocol::standing::Standings;
+use tokio::time::sleep;
+
+use crate::{
+    clients::ask,
+    cluster::{Cluster, Role, name},
+    faults::Fault,
+    world::{MachineId, NodeId},
+};
+
+/// How long runs wait for the catalog's recovery, or for new witnesses, before an operator looks into it.
+const DELAY: Duration = Duration::from_secs(20);
+
+/// What the operator does, for as long as the story lasts.
+pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
+    let (world, mut waiting_since, mut struck_off) = (&cluster.world, Duration::ZERO, BTreeSet::new());
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let (standings, count) = (standings(&cluster), world.drives.lock().len());
+        let gone = Vec::from_iter((0..count).filter(|&node| cluster.role(node) == Role::Gone));
+        // One that was drained, retired or forgotten is never forgotten again, not even after a restore.
+        struck_off.extend(gone.iter().copied().filter(|&node| !standings.is_needed(&name(node))));
+        if is_recovered(&cluster) && cluster.machines_with_new_disks().is_empty() {
+            waiting_since = world.now();
+        } else if world.now() > waiting_since + DELAY {
+            let lost = gone.into_iter().filter(|node| !struck_off.contains(node));
+            let absent = Vec::from_iter(lost.chain(cut_off(&cluster)));
+            for &node in &absent {
+                let Some(why) = necessity(&cluster, cluster.machine(node), &absent) else { continue };
+                let forget = async move |worker: Worker| worker.forget(&name(node)).await;
+                if let Some(Ok(())) = ask(&cluster, world.chance.pick(&cluster.nodes()), forget).await {
+                    let fault = cluster.lasting_fault.lock().filter(|_| cluster.role(node) != Role::Gone);
+                    let trouble = fault.map_or(Fault::Loss, |(fault, _)| fault);
+                    world.count(format!("workers that an operator declared gone: {why} ({trouble:?})"));
+                }
+            }
+        }
+    }
+}
+
+/// Why nothing can safely go on without word from this machine, which has one of the `absent` witnesses.
+fn necessity(cluster: &Cluster, machine: MachineId, absent: &[NodeId]) -> Option<&'static str> {
+    let is_other = |other: &MachineId| *other != machine;
+    let blank = cluster.machines_with_new_disks();
+    let has_enrolled = |node| cluster.world.catalog.lock().entries.contains_key(&format!("enrolled/{}", name(node)));
+    let present = cluster.staying_machines(|node| !absent.contains(&node));
+    if present.iter().all(|other| blank.contains(other)) {
+        // It might come back to an emptied catalog, and recover that without knowing of the new ones.
+        Some("the last witness")
+    } else if is_recovered(cluster) {
+        // A new worker's name would be on one disk alone.
+        let known = cluster.staying_machines(|node| !absent.contains(&node) && has_enrolled(node));
+        (known.len() < 2).then_some("one of two")
+    } else if absent.iter().any(|&node| is_other(&cluster.machine(node))) {
+        // A change may be on just these two.
+        Some("two are absent")
+    } else {
+        // The other's disk may be an old one, for all that a recovery can tell.
+        cluster.machines_that_lag().iter().any(is_other).then_some("another has only its disk")
+    }
+}
+
+/// The nodes that cannot take part in a recovery for as long as the runs last.
+fn cut_off(cluster: &Cluster) -> Vec<NodeId> {
+    match *cluster.lasting_fault.lock() {
+        // A third machine reaches both ends of a broken path, and a slow disk answers in the end.
+        None | Some((Fault::BrokenPath | Fault::SlowDisk, _)) => Vec::new(),
+        Some((_, machine)) => cluster.nodes_on(machine),
+    }
+}
+
+fn is_recovered(cluster: &Cluster) -> bool {
+    cluster.world.catalog.lock().recovered_term().is_some()
+}
+
+fn standings(cluster: &Cluster) -> Standings {
+    let entry = cluster.world.catalog.lock().entries.get("standings").map(|entry| entry.value.clone());
+    entry.map(|value| serde_json::from_slice(&value).expect("the entry holds standings")).unwrap_or_default()
+}
