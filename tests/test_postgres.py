@@ -255,7 +255,8 @@ sinks: {many: {from: rows, postgres: {connection: claims}}}
 """
 
 
-def test_a_sink_writer_whose_large_packets_vanish_makes_way(database, tmp_path):
+@pytest.mark.parametrize("login", ["", "?options=-cpost_auth_delay%3D2"], ids=["prompt", "slower than a renewal"])
+def test_a_sink_writer_whose_large_packets_vanish_makes_way(login, database, tmp_path):
     (workflow := tmp_path / "many.yaml").write_text(MANY_ROWS)
     with narrow_path(database.port) as port:
         url = database.url.replace(f"localhost:{database.port}", f"127.0.0.1:{port}")
@@ -264,7 +265,7 @@ def test_a_sink_writer_whose_large_packets_vanish_makes_way(database, tmp_path):
             wait_for_reason(cluster, run, "the database does not answer")
             other = next(node for node in cluster.nodes("worker") if node != sink_writer(cluster))
             os.kill(other["pid"], signal.SIGKILL)
-            cluster.processes.env["BATON_POSTGRES_CLAIMS"] = database.url
+            cluster.processes.env["BATON_POSTGRES_CLAIMS"] = database.url + login
             cluster.up()
             wait_for("the delivery", lambda: delivery(cluster, run)["version"] == 3)
     assert database.query("SELECT count(*) FROM many") == [(15000,)]

@@ -201,6 +201,32 @@ def test_a_worker_that_the_store_does_not_answer_is_named_and_left_out(s3, tmp_p
     oracle.compare(case.answer(case.write(tmp_path / "whole")[1], tmp_path / "want"), tmp_path / "got")
 
 
+def test_a_run_says_why_while_silent_requests_hold_the_threads_that_would_plan_it(s3, tmp_path):
+    bucket, case = s3.new_bucket(), load_case("loop/carry_in_flight")
+    workflow, data = case.write(tmp_path)
+    for path in ("sales", "days/1"):
+        s3.upload(data / path, bucket, f"data/{path}")
+    (counter := tmp_path / "counter.yaml").write_text(
+        "loop: {iterations: 3}\nsteps: {rows: SELECT $iteration AS id}\nsinks: {ids: {from: rows}}"
+    )
+    fleet, healed, is_held = Fleet(tmp_path, 3, members=1, threads=1), threading.Event(), threading.Event()
+    with contextlib.ExitStack() as stack:
+        proxies = {worker.name: stack.enter_context(Proxy(s3)) for worker in fleet.workers}
+        for worker in fleet.workers:
+            worker.variables = proxies[worker.name].environment
+        stack.callback(healed.set)
+        stack.enter_context(fleet)
+        cut_off = fleet.wait_for_version(fleet.submit(workflow, f"s3://{bucket}/data"), 1)["coordinator"]
+        fleet.addresses = ",".join(worker.address for worker in fleet.workers if worker.name != cut_off)
+        proxies[cut_off].fault = lambda *_: is_held.set() or (healed.wait() and None)
+        assert is_held.wait(60)
+        run = fleet.submit(counter, f"s3://{bucket}/data")
+        reason = f"{cut_off} gets no answer from the object store"
+        fleet.wait_for_status(run, "the reason", lambda status: status["reason"] == reason)
+        healed.set()
+        fleet.wait_for_phase(run, "finished")
+
+
 def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp_path):
     run = StalledRun(s3, proxy, cluster, tmp_path, 403, versioned=True)
     s3.upload(run.data / "days", run.bucket, "data/days")

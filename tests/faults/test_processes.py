@@ -4,12 +4,13 @@
 """
 
 import contextlib
+import os
 import socket
 import time
 
 import pytest
 
-from .fleet import PORT, Fleet, kill, start
+from .fleet import PORT, Fleet, kill, preloaded, start
 from .promises import NOTICING_S
 
 OUTAGE_S = NOTICING_S + 4
@@ -180,3 +181,12 @@ def test_random_bytes_arrive_on_every_port(load, fleet):
                 if n % 20:
                     connection.close()
         trial.outlast()
+
+
+def test_a_client_detaches_no_thread_as_it_ends(endless, claims, cache, tmp_path):
+    with Fleet(tmp_path, 2, members=1, threads=1) as fleet:
+        run = fleet.submit(endless, claims)
+        fleet.wait_for_version(run, 2)
+        fleet.command("cancel", run)
+        fleet.env = (fleet.env or os.environ) | preloaded(cache, "hasty_detach")
+        fleet.command("results", run, "--out", tmp_path / "out")

@@ -17,6 +17,8 @@ mod restrict;
 mod show;
 mod stamp;
 
+use std::{thread::sleep, time::Duration};
+
 use anyhow::Result;
 use baton_host::STACK_BYTES;
 use baton_protocol::view::Control;
@@ -164,7 +166,13 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
 
 /// A client mostly waits, so one thread is enough.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        // The shutdown below detaches the threads for blocking work, and glibc may crash if one ends at that moment
+        // (its bug 19951). So they last as long as the process.
+        .thread_keep_alive(Duration::MAX)
+        .on_thread_stop(|| sleep(Duration::MAX))
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(command);
     // After an interruption a thread may still be writing, and need not be waited for.
     runtime.shutdown_background();

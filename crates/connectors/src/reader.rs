@@ -2,9 +2,12 @@
 
 use std::{
     collections::VecDeque,
-    panic::resume_unwind,
-    sync::Arc,
-    thread::{self, JoinHandle},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::{
+        Arc,
+        mpsc::{Receiver, sync_channel},
+    },
+    thread,
 };
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -22,7 +25,9 @@ use crate::{
 const AHEAD_BYTES: u64 = 16 << 20;
 const MOST_PIECES_AHEAD: usize = 8;
 
-type Opening = JoinHandle<Result<Box<dyn Decoder>>>;
+/// Its thread lasts until this is read or dropped. A `JoinHandle` that is dropped would detach a thread that may just be
+/// ending, and glibc can crash on that (its bug 19951).
+type Opening = Receiver<thread::Result<Result<Box<dyn Decoder>>>>;
 
 /// The batches of a split. None is empty, and nothing follows an error.
 pub struct Reader {
@@ -71,7 +76,8 @@ impl Reader {
             self.current = None;
             if let Some((_, opening)) = self.opening.pop_front() {
                 self.open_ahead();
-                self.current = Some(opening.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+                let opened = opening.recv().expect("the thread answers even after a panic");
+                self.current = Some(opened.unwrap_or_else(|panic| resume_unwind(panic))?);
             } else if let Some(piece) = self.pieces.pop_front() {
                 self.current = Some(open(&*self.source, &piece, self.wanted.clone())?);
             } else {
@@ -88,8 +94,12 @@ impl Reader {
             let (source, wanted, tag) = (self.source.clone(), self.wanted.clone(), crash::current_tag());
             let (bytes, payer) = (piece.end.saturating_sub(piece.start), baton_sandbox::Payer::current());
             let work = move || crash::attribute(tag, || payer.charge(|| open(&*source, &piece, wanted)));
+            let (sender, opening) = sync_channel(0);
+            let hand_over = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
             // If the system has no thread to spare, the piece is opened when its turn comes.
-            let Ok(opening) = thread::Builder::new().name("baton-open".into()).spawn(work) else { return };
+            if thread::Builder::new().name("baton-open".into()).spawn(hand_over).is_err() {
+                return;
+            }
             self.opening.push_back((bytes, opening));
             self.pieces.pop_front();
         }

@@ -27,7 +27,7 @@ const TRIAL_TIME: Duration = Duration::from_secs(3);
 impl SinkWriter {
     /// Whether this worker can do something that the writer of the `report` cannot, and all else that the job needs.
     pub async fn does_better_than(&self, report: &Report) -> bool {
-        if report.retry_status.is_none() && report.unread.is_empty() {
+        if !is_hindered(report) {
             return false;
         }
         let Ok(Ok(runs)) = timeout(TRIAL_TIME, self.worker.runs_to_deliver()).await else { return false };
@@ -120,6 +120,11 @@ impl SinkWriter {
             tracing::warn!(run = run.id, connection = run.connection, reason = &*reason, "delivery waits");
         }
     }
+}
+
+/// Whether the report tells of something that another worker may be able to do.
+pub fn is_hindered(report: &Report) -> bool {
+    report.retry_status.is_some() || !report.unread.is_empty()
 }
 
 pub fn page_from(version: u64) -> Read {

@@ -11,7 +11,7 @@ use baton_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{Connection, sink_writer::SinkWriter};
+use crate::{Connection, hindrances::is_hindered, sink_writer::SinkWriter};
 
 /// A report that has stood still for this long is a dead sink writer's.
 const LEASE: Duration = Duration::from_secs(3);
@@ -52,23 +52,29 @@ impl Lease {
     /// Takes the lease if it is free, and then returns only on losing it.
     async fn campaign(&self) -> Result<(), Unavailable> {
         let mut entry = self.catalog.get(&self.key).await?;
-        let mut is_taken = false;
         if let Some(first) = entry.as_ref().filter(|entry| !self.is_mine(entry)).map(|entry| entry.revision) {
             sleep(LEASE).await;
             entry = self.catalog.get(&self.key).await?;
-            is_taken = entry.as_ref().is_some_and(|entry| entry.revision != first);
+            if let Some(tried) = entry.as_ref().filter(|entry| entry.revision != first).map(report) {
+                let candidate = SinkWriter::new(self.worker.clone(), self.connection.clone(), Report::default());
+                if !candidate.does_better_than(&tried).await {
+                    return Ok(());
+                }
+                // The trial may have taken longer than the holder does from one report to the next.
+                entry = self.catalog.get(&self.key).await?;
+                if !entry
+                    .as_ref()
+                    .map(report)
+                    .is_some_and(|now| now.sink_writer == tried.sink_writer && is_hindered(&now))
+                {
+                    return Ok(());
+                }
+            }
         }
         let found = entry.as_ref().map(report).unwrap_or_default();
-        let mine = Report {
-            sink_writer: self.name.clone(),
-            life: self.worker.life(),
-            unread: Default::default(),
-            ..found.clone()
-        };
+        let mine =
+            Report { sink_writer: self.name.clone(), life: self.worker.life(), unread: Default::default(), ..found };
         let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
-        if is_taken && !sink_writer.does_better_than(&found).await {
-            return Ok(());
-        }
         let expected = entry.map(|entry| entry.revision);
         let Some(revision) = self.catalog.swap(&self.key, expected, codec::encode(&mine)).await? else { return Ok(()) };
         tracing::info!(connection = self.connection.name, "this worker delivers");

@@ -215,11 +215,15 @@ impl Connection {
         owed.is_watched = false;
         let stuck_ticks = owed.stuck_ticks;
         drop(owed);
-        if let Some(detector) = self.detector.as_ref().filter(|_| stuck_ticks >= STUCK_AGAIN_TICKS)
-            && (stuck_ticks >= STUCK_TICKS || detector.was_stuck(&self.peer))
-        {
-            detector.note_stuck(&self.peer, true);
-            self.fail(Cause::Stuck);
+        if let Some(detector) = &self.detector {
+            let was_stuck = detector.was_stuck(&self.peer);
+            if stuck_ticks >= if was_stuck { STUCK_AGAIN_TICKS } else { STUCK_TICKS } {
+                detector.note_stuck(&self.peer, true);
+                self.fail(Cause::Stuck);
+            } else if was_stuck && (is_waiting || has_progress) {
+                // Or else a peer that is only sent messages, and never called, would keep the short limit for good.
+                self.send_echo();
+            }
         }
         if self.error().is_some() {
             return None;

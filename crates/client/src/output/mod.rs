@@ -217,7 +217,9 @@ fn side_by_side(tables: &mut [Table], work: impl Fn(&mut Table) -> Result<u64, E
             .chunks_mut(tables_each)
             .map(|chunk| scope.spawn(|| chunk.iter_mut().map(&work).sum::<Result<u64, Error>>()))
             .collect();
-        threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).sum()
+        // All are joined, also after an error: glibc may crash if a thread is detached as it ends.
+        let outcomes = Vec::from_iter(threads.into_iter().map(|thread| thread.join()));
+        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).sum()
     })
 }
 

@@ -70,6 +70,22 @@ async fn a_peer_whose_large_replies_vanish_is_given_up_until_they_get_through_ag
     assert_eq!(call(Traffic::Bulk, 100_000).await, (None, 0));
 }
 
+/// Two workers of a run may never call each other.
+#[tokio::test(start_paused = true)]
+async fn a_link_that_has_healed_gets_its_full_time_again_without_a_call() {
+    let (wires, a, _b) = pair();
+    wires.conditions.lock().stuck_sockets = usize::MAX;
+    assert_eq!(a.peers.link("b").broken().await.cause, Cause::Stuck);
+    wires.conditions.lock().stuck_sockets = 0;
+    let link = a.peers.link("b");
+    link.send(0, &[pattern(100_000)]);
+    sleep(MINUTE).await;
+
+    wires.conditions.lock().stuck_sockets = usize::MAX;
+    link.send(0, &["late".into()]);
+    assert!(timeout(Duration::from_secs(15), link.broken()).await.is_err());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_peer_that_freezes_as_its_socket_breaks_is_not_called_dead() {
     let (wires, a, _b) = pair();

@@ -1,15 +1,52 @@
 //! Tells Loop End what this worker has long been waiting for. A deadline will end the wait, and the epoch with it. But
 //! that must leave time for what is only slow, and users should not have to guess meanwhile.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use tokio::time::sleep;
+use baton_cluster::Fleet;
+use baton_protocol::{Rank, codec};
+use tokio::time::{sleep, timeout};
 
-use super::Executor;
-use crate::message::{Body, Hindrance};
+use super::{Executor, Feedback};
+use crate::message::{Body, Hindrance, Message, Start};
 
 const LOOK_GAP: Duration = Duration::from_millis(500);
 const LONG_SILENCE: Duration = Duration::from_secs(4);
+
+/// Waits for `planning`. That needs a compute thread, and other runs' requests to a silent bucket may hold them all.
+pub(super) async fn report_while_planning<T>(
+    fleet: &Fleet,
+    start: &Start,
+    from: Rank,
+    loop_end: Option<&dyn Feedback>,
+    planning: impl Future<Output = T>,
+) -> T {
+    let tell = |hindrance| match loop_end {
+        Some(loop_end) => loop_end.hindrance(from, hindrance),
+        None => {
+            let message = Message { fence: start.fence, from, body: Body::Hindrance(hindrance) };
+            let link = fleet.link(&start.worker_group[start.coordinator]);
+            link.send(message.stream(start.coordinator), &[codec::encode(&message)]);
+        }
+    };
+    let (mut planning, mut was_hindered) = (pin!(planning), false);
+    loop {
+        let planned = timeout(LOOK_GAP, &mut planning).await;
+        let hindrance = planned.is_err().then(|| silent_bucket(fleet, start)).flatten();
+        if std::mem::replace(&mut was_hindered, hindrance.is_some()) || was_hindered {
+            tell(hindrance);
+        }
+        if let Ok(planned) = planned {
+            return planned;
+        }
+    }
+}
+
+fn silent_bucket(fleet: &Fleet, start: &Start) -> Option<Hindrance> {
+    let is_silent = baton_connectors::bucket_silence(&start.definition.data) >= LONG_SILENCE;
+    let reason = is_silent.then(|| format!("{} gets no answer from the object store", fleet.me.name))?;
+    Some(Hindrance { reason, is_pause: false })
+}
 
 impl Executor {
     /// It is said again and again, as the coordinator may not have joined the epoch yet.
@@ -26,13 +63,8 @@ impl Executor {
 
     fn hindrance(&self) -> Option<Hindrance> {
         let pause = self.stuck_connections().map(|reason| Hindrance { reason, is_pause: true });
-        pause.or_else(|| self.silent_bucket().map(|reason| Hindrance { reason, is_pause: false }))
-    }
-
-    fn silent_bucket(&self) -> Option<String> {
         let reads = !self.is_prepared.peek(|it| *it) || self.plan.graph.inputs.iter().any(|input| input.is_stream);
-        let is_silent = reads && baton_connectors::bucket_silence(&self.start.definition.data) >= LONG_SILENCE;
-        is_silent.then(|| format!("{} gets no answer from the object store", self.fleet.me.name))
+        pause.or_else(|| reads.then(|| silent_bucket(&self.fleet, &self.start)).flatten())
     }
 
     /// Either end of a connection may be at fault, so both are named.

@@ -177,6 +177,7 @@ impl Executor {
 
         let account = Account::open();
         let planning = executors.plans.plan(start.turn(0), &account, &start.definition, start.sizing, &start.revision);
+        let planning = hindrance::report_while_planning(fleet, &start, rank, loop_end.as_deref(), planning);
         let planned = succession::while_epoch_lasts(executors, &start, loop_end.is_some(), planning).await;
         let (program, plan) =
             planned.ok_or("the epoch ended while it was being planned")?.map_err(|error| error.to_string())?;
