@@ -1,8 +1,11 @@
 """The catalog comes back old or empty, at the worst moments. No order is undone, and PostgreSQL gets nothing twice."""
 
+import base64
 import json
 import time
 
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 import oracle
@@ -13,6 +16,7 @@ from test_postgres import TABLES, check_tables, fed_run
 
 from .fleet import Fleet, kill, start
 from .test_full_catalog import etcd
+from .test_large_fleet import call_etcd
 
 # Longer than any worker has ever waited for witnesses before it went on without them.
 LATE_S = 14
@@ -253,7 +257,7 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_pa
 
 
 def restore_without_the_second_machine(fleet):
-    first, _ = fleet.workers
+    first = fleet.workers[0]
     kill(fleet.nodes)
     for node in [*fleet.members, first]:
         node.restore()
@@ -331,6 +335,113 @@ def test_a_run_whose_id_is_taken_while_the_second_machine_is_away_returns_under_
         away.rename(old.data)
         fleet.command("resume", old.id)
         old.finish()
+
+
+def test_a_run_that_followed_a_forgotten_delete_gets_its_id_back(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        FedRun(fleet, tmp_path / "deleted", "--id", "twice")
+        back_up_running([*fleet.members, first])
+        second.start()
+        fleet.wait_for_workers()
+        fleet.command("delete", "twice")
+        run = FedRun(fleet, tmp_path / "run", "--id", "twice")
+        uid = run.advance(2)["uid"]
+        restore_without_the_second_machine(fleet)
+        assert fleet.status(run.id)["uid"] != uid
+        second.start()
+        assert wait_for("the later run", lambda: ids_of(fleet, uid)) == [run.id]
+        run.finish()
+
+
+def test_a_run_outlives_the_delete_of_another_that_had_taken_its_id(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        second.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        uid = old.advance(2)["uid"]
+        released = oracle.read_output(old.results().rename(tmp_path / "before"))
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        FedRun(fleet, tmp_path / "deleted", "--id", "twice")
+        fleet.command("delete", "twice")
+        FedRun(fleet, tmp_path / "new", "--id", "twice")
+        old.data.rename(tmp_path / "away")
+        second.start()
+        [old.id] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        assert oracle.read_output(old.results()) == released
+
+
+def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):
+    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+        first, unaware, aware = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        unaware.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        uid = old.advance(2)["uid"]
+        aware.start()
+        fleet.wait_for_workers()
+        wait_for("three witnesses", lambda: len(enrolled(fleet)) == 3)
+        unaware.kill()
+        fleet.command("delete", old.id)
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        FedRun(fleet, tmp_path / "new", "--id", "twice")
+        unaware.start()
+        wait_for("the old run", lambda: ids_of(fleet, uid))
+        aware.start()
+        wait_for("its delete", lambda: ids_of(fleet, uid) == [])
+
+
+COPY = """
+loop: {iterations: 1}
+inputs: {numbers: rows.parquet}
+steps: {copy: "SELECT n, n * n AS square FROM numbers"}
+sinks: {out: {from: copy}}
+"""
+
+
+class VersionsLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=VersionsLost, strict=False, reason="N-catalog-a-recovered-run-lacks-files")
+def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses(tmp_path):
+    with Fleet(tmp_path, 1, spares=11, members=1, threads=1) as fleet:
+        first, *joined = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        start(joined)
+        fleet.wait_for_workers()
+        fleet.width = len(fleet.workers)
+        (data := tmp_path / "data").mkdir()
+        pyarrow.parquet.write_table(pyarrow.table({"n": range(600_000)}), data / "rows.parquet", row_group_size=10_000)
+        (workflow := tmp_path / "copy.yaml").write_text(COPY)
+        uid = fleet.wait_for_phase(fleet.submit(workflow, data, "--id", "twice"), "finished")["uid"]
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", "twice").stderr)
+        FedRun(fleet, tmp_path / "new", "--id", "twice")
+        data.rename(tmp_path / "away")
+        start(joined)
+        [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        done = fleet.command("results", recovered, "--out", tmp_path / "out", check=False)
+        if done.returncode:
+            raise VersionsLost(done.stderr)
+
+
+def ids_of(fleet, uid):
+    """The ids under which this run is listed, if there is an answer."""
+    done = ask(fleet, fleet.workers[:1], "status")
+    runs = map(json.loads, done.stdout.splitlines())
+    return None if done.returncode else [run["id"] for run in runs if run["uid"] == uid]
+
+
+def enrolled(fleet):
+    ends = {"key": b"baton/value/enrolled/", "range_end": b"baton/value/enrolled0"}
+    return call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()})["kvs"]
 
 
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])

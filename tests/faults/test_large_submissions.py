@@ -69,6 +69,19 @@ def test_runs_over_the_same_files_share_their_room_in_the_catalog(tmp_path):
         assert catalog_bytes(fleet) < of_one / 10
 
 
+def test_a_submission_that_was_put_back_only_in_part_is_completed(tmp_path):
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        finish_a_run(fleet, make_input(tmp_path / "data"), 0)
+        kill(fleet.workers)
+        # What a worker leaves in an emptied catalog if it dies after it has written the list of pieces.
+        for family in (b"value", b"revision"):
+            ends = {"key": b"baton/%s/pieces/" % family, "range_end": b"baton/%s/pieces0" % family}
+            request = {name: base64.b64encode(end).decode() for name, end in ends.items()}
+            assert int(call_etcd(fleet, "deleterange", request)["deleted"]) > 1
+        start(fleet.workers)
+        wait_for("the pieces", lambda: catalog_bytes(fleet) > 2 << 20)
+
+
 class KeepsGrowing(Exception):
     pass
 

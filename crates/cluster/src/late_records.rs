@@ -83,7 +83,7 @@ async fn rescue(cluster: &Cluster, late: &RunRecord) -> Result<(), Unavailable> 
             },
         };
         tracing::warn!(run = late.run.id, "a returning witness has what the catalog had lost; putting it back");
-        registry.swap(&entry, rescued).await?;
+        registry.put_back(&entry, rescued).await?;
     }
 }
 

@@ -230,14 +230,19 @@ impl Registry {
 
     /// Replaces what `entry` holds, unless someone else has written since it was read.
     pub async fn swap(&self, entry: &Entry, mut record: RunRecord) -> Result<Option<Entry>, Unavailable> {
+        if record.orders != entry.orders() {
+            record.ordered_in = entry.term;
+        }
+        self.put_back(entry, record).await
+    }
+
+    /// The same, but the record's last order keeps its term. Or else one that was missed would hide later ones that were too.
+    pub(crate) async fn put_back(&self, entry: &Entry, mut record: RunRecord) -> Result<Option<Entry>, Unavailable> {
         let trust = self.recovery.trust().await?;
         if trust.term.number != entry.term {
             return Ok(None);
         }
         (record.term, record.sequence, record.acknowledged) = (entry.term, record.sequence + 1, 0);
-        if record.orders != entry.orders() {
-            record.ordered_in = entry.term;
-        }
         let Some(revision) = self.write(entry.revision, &record).await? else { return Ok(None) };
         if self.catalog.era() != trust.era {
             return Err(restarted());

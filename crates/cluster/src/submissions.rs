@@ -70,11 +70,10 @@ impl SubmissionStore {
         Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))
     }
 
-    /// Puts the spare copy into the catalog, if that has lost the submission.
+    /// Puts the spare copy into the catalog, if that lacks any of the submission. An earlier attempt may have stopped halfway.
     pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
         let digest = record.facts.submission;
-        if self.catalog.get(&key(digest)).await?.is_none()
-            && !pieces::has(&*self.catalog, digest).await?
+        if self.read(digest).await?.is_none()
             && let Ok(spare) = self.store.get(&record.run, record.submission_file()).await
         {
             self.write(digest, &spare).await?;

@@ -110,6 +110,7 @@ mod tests {
             sequence: MOST,
             orders: MOST,
             first_order: MOST,
+            predecessors: vec![DIGEST; crate::late_records::KEPT_PREDECESSORS],
             commands: vec![Some(MOST); 1 + crate::orders::RECENT_COMMANDS],
             ordered_in: MOST,
             phase: Phase::Cancelled,

@@ -8,6 +8,7 @@
 //! cancel has been answered. [`RunRecord::acknowledged`] tells the two apart: no sound recovery ends up below it.
 
 use crate::{
+    Digest,
     checkpoint::RunKey,
     record::RunRecord,
     view::{Control, Phase},
@@ -15,6 +16,7 @@ use crate::{
 
 /// So much of an id leaves room for what [`RunRecord::set_aside`] adds.
 const KEPT_ID_BYTES: usize = 100;
+pub(crate) const KEPT_PREDECESSORS: usize = 8;
 
 impl RunRecord {
     /// This record with what it has missed of a superseded one, if it has missed anything.
@@ -37,10 +39,11 @@ impl RunRecord {
     }
 
     /// Whether this run took the id while the catalog had forgotten the other, which has saved versions or is deleted.
-    /// A run that follows a delete begins at a higher count of orders.
+    /// Not if this one has followed the other's delete, nor if the other has followed a delete that this one has missed.
     pub fn has_displaced(&self, late: &Self) -> bool {
         late.facts.submission != self.facts.submission
-            && self.first_order <= late.first_order
+            && !self.follows(late)
+            && self.with_order_of(late).is_none()
             && (late.acknowledged > 0 || late.is_deleted())
     }
 
@@ -69,12 +72,24 @@ impl RunRecord {
         if !self.has_missed_order(late) {
             return None;
         } else if late.facts.submission != self.facts.submission {
-            return (late.first_order > self.first_order).then(|| self.replaced_by(late));
+            return late.follows(self).then(|| self.replaced_by(late));
         } else if late.is_deleted() || self.is_deleted() {
             return late.is_deleted().then(|| self.replaced_by(late));
         }
-        let mut ordered = Self { orders: late.orders, commands: late.commands.clone(), ..self.clone() };
+        let (orders, ordered_in, commands) = (late.orders, late.ordered_in, late.commands.clone());
+        let mut ordered = Self { orders, ordered_in, commands, ..self.clone() };
         ordered.control(late.last_control()).is_ok().then_some(ordered)
+    }
+
+    /// Whether it was submitted after the other's delete. Beyond the runs that it remembers, the count of orders must do.
+    fn follows(&self, other: &Self) -> bool {
+        let may_have_forgotten = self.predecessors.len() == KEPT_PREDECESSORS && other.first_order < self.first_order;
+        self.predecessors.contains(&other.facts.submission) || may_have_forgotten
+    }
+
+    /// The [predecessors](Self::predecessors) of a run that follows this one's delete.
+    pub(crate) fn lineage(&self) -> Vec<Digest> {
+        [self.facts.submission].iter().chain(&self.predecessors).take(KEPT_PREDECESSORS).copied().collect()
     }
 
     /// Not if it has had an order in a later term, as nothing that was asked earlier may take effect after that.
@@ -99,7 +114,7 @@ impl RunRecord {
 mod tests {
     use super::*;
     use crate::{
-        Digest, Version,
+        Version,
         checkpoint::{FileName, is_valid_id},
         orders::Quote,
         record::{Saved, tests::led_under},
@@ -147,5 +162,29 @@ mod tests {
         let [twin, successor] = [None, Some(&late)].map(|old| RunRecord::new(late.run.id.clone(), facts.clone(), old));
         assert!(twin.has_displaced(&late) && !twin.has_displaced(&saved(3, 0)) && !successor.has_displaced(&late));
         assert!(late.set_aside().held && is_valid_id(&late.set_aside().run.id));
+    }
+
+    fn submitted(submission: Digest, deleted: Option<&RunRecord>) -> RunRecord {
+        let facts = crate::record::Facts { submission, ..led_under(7).facts };
+        RunRecord { acknowledged: 3, ..RunRecord::new("run".into(), facts, deleted) }
+    }
+
+    #[test]
+    fn a_run_that_followed_a_missed_delete_replaces_the_deleted_one_unless_that_has_had_an_order_since() {
+        let old = submitted(Digest(1), None);
+        let late = submitted(Digest(2), Some(&old));
+        assert!(!old.has_displaced(&late) && old.with_missed(&late).unwrap().facts == late.facts);
+        assert!(ordered(old, Control::Pause, 1).has_displaced(&late));
+    }
+
+    #[test]
+    fn the_delete_of_another_run_does_not_count_for_one_that_was_missed() {
+        let (missed, mut later) = (submitted(Digest(1), None), submitted(Digest(3), Some(&submitted(Digest(2), None))));
+        assert!(later.has_displaced(&missed) && missed.has_displaced(&later) && missed.with_missed(&later).is_none());
+        let deleted = later.clone();
+        for submission in 4..20 {
+            later = submitted(Digest(submission), Some(&later));
+            assert!(!later.has_displaced(&deleted));
+        }
     }
 }

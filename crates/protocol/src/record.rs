@@ -49,6 +49,9 @@ pub struct RunRecord {
     /// Which of those submitted this run.
     #[serde(default)]
     pub first_order: u64,
+    /// The submissions of the last few runs that had this id before, the newest first.
+    #[serde(default)]
+    pub predecessors: Vec<Digest>,
     /// The commands of the first of those and of the newest, if they named one. See [`crate::orders`].
     #[serde(default)]
     pub commands: Vec<Option<CommandId>>,
@@ -177,6 +180,7 @@ impl RunRecord {
             sequence: deleted.map_or(0, |old| old.sequence),
             orders,
             first_order: orders,
+            predecessors: deleted.map_or_else(Vec::new, Self::lineage),
             commands: deleted.map_or_else(Vec::new, |old| old.commands.clone()),
             ordered_in: 0,
             phase: Phase::Queued,

@@ -50,6 +50,11 @@ fn the_last_machine_of_a_large_fleet_soon_names_the_outage() {
 }
 
 #[test]
+fn a_coordinator_that_cannot_enrol_makes_way_for_one_that_reaches_two_witnesses() {
+    check("unenrolled_coordinator", 30, ("runs that left a coordinator which could not enrol", 3));
+}
+
+#[test]
 fn one_machines_bad_mount_costs_only_time() {
     check("bad_mounts", 60, ("bad mounts", 60));
 }

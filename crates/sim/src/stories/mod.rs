@@ -42,6 +42,7 @@ mod silent_fleet;
 mod stalled_disks;
 mod twin_drains;
 mod twin_submissions;
+mod unenrolled_coordinator;
 mod unknown_witness;
 mod unreached_copies;
 mod wrong_mtu;
@@ -118,6 +119,7 @@ const STORIES: &[(&str, Story)] = &[
     ("wiped_witness", |cluster, seed| unknown_witness::story_of_a_wiped_worker(cluster, seed).boxed()),
     ("broken_path", |cluster, seed| outages::broken_path(cluster, seed).boxed()),
     ("lone_bystander", |cluster, seed| outages::lone_bystander(cluster, seed).boxed()),
+    ("unenrolled_coordinator", |cluster, seed| unenrolled_coordinator::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

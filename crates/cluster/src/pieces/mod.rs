@@ -12,26 +12,36 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 const LISTS: &str = "piece-lists/";
+/// The pieces that are being removed, by the submission that named them last.
+const REMOVALS: &str = "piece-removals/";
 const LEAST_BYTES: usize = 32 << 10;
 const MOST_BYTES: usize = 256 << 10;
 /// The embedded catalog holds only so much of unfinished requests.
 const PIECES_AT_ONCE: usize = 16;
 
-/// The list comes first, so that whoever removes a piece meanwhile finds out that it is needed.
+/// The list comes first, so that later removals spare the pieces. Those that an earlier one may yet remove get a new revision.
 pub(crate) async fn write(catalog: &dyn Catalog, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
     let pieces = Vec::from_iter(cut(bytes).into_iter().map(|piece| (Digest::of(&piece), piece)));
     let list = Vec::from_iter(pieces.iter().map(|(name, _)| *name));
     catalog.swap(&list_key(digest), None, codec::encode(&list)).await?;
-    let write = async |(name, piece)| match catalog.get(&piece_key(name)).await? {
-        Some(_) => Ok(()),
-        None => catalog.swap(&piece_key(name), None, piece).await.map(drop),
+    let doomed = named_under(catalog, REMOVALS).await?;
+    let write = async |(name, piece): (Digest, Bytes)| {
+        let key = piece_key(name);
+        let revision = async || Ok::<_, Unavailable>(catalog.get(&key).await?.map(|found| found.revision));
+        let mut expected = revision().await?;
+        if expected.is_some() && !doomed.contains(&name) {
+            return Ok(());
+        }
+        while catalog.swap(&key, expected, piece.clone()).await?.is_none() {
+            expected = revision().await?;
+            // Another writer's revision does as well.
+            if expected.is_some() {
+                break;
+            }
+        }
+        Ok(())
     };
     all(BTreeMap::from_iter(pieces).into_iter().map(write).collect()).await.map(drop)
-}
-
-/// Whether a write has begun.
-pub(crate) async fn has(catalog: &dyn Catalog, digest: Digest) -> Result<bool, Unavailable> {
-    Ok(catalog.get(&list_key(digest)).await?.is_some())
 }
 
 /// As much of it as the catalog has.
@@ -42,22 +52,26 @@ pub(crate) async fn read(catalog: &dyn Catalog, digest: Digest) -> Result<Bytes,
     Ok(Vec::from_iter(pieces.iter().flatten().map(|piece| &piece.value[..])).concat().into())
 }
 
-/// Removes the list, and the pieces that no other names. Those that a new submission has just counted on are put back.
+/// Removes the list, and the pieces that no other names. It may stop at any point, and no other submission is the worse.
 pub(crate) async fn remove(catalog: &dyn Catalog, digest: Digest) -> Result<(), Unavailable> {
     let Some(list) = catalog.get(&list_key(digest)).await? else { return Ok(()) };
     catalog.remove(&list.key).await?;
-    let needed = async || Ok::<_, Unavailable>(BTreeSet::from_iter(catalog.list(LISTS).await?.iter().flat_map(names)));
-    let unneeded = &BTreeSet::from_iter(names(&list)) - &needed().await?;
-    let take = async |name| {
-        let Some(piece) = catalog.get(&piece_key(name)).await? else { return Ok(None) };
-        catalog.remove_at(&piece.key, piece.revision).await.map(|()| Some((name, piece)))
-    };
-    let taken = all(unneeded.into_iter().map(take).collect()).await?;
-    let needed = needed().await?;
-    for (_, piece) in taken.into_iter().flatten().filter(|(name, _)| needed.contains(name)) {
-        catalog.swap(&piece.key, None, piece.value).await?;
+    let unneeded = Vec::from_iter(&BTreeSet::from_iter(names(&list)) - &named_under(catalog, LISTS).await?);
+    let notice = format!("{REMOVALS}{digest}");
+    if catalog.swap(&notice, None, codec::encode(&unneeded)).await?.is_none() {
+        return Ok(());
     }
-    Ok(())
+    let find = async |name| Ok(catalog.get(&piece_key(name)).await?.map(|piece| (name, piece.revision)));
+    let found = all(unneeded.into_iter().map(find).collect()).await?;
+    // Only the lists that are read after the notice and the revisions count.
+    let needed = named_under(catalog, LISTS).await?;
+    let remove = async |(name, revision)| catalog.remove_at(&piece_key(name), revision).await;
+    all(found.into_iter().flatten().filter(|(name, _)| !needed.contains(name)).map(remove).collect()).await?;
+    catalog.remove(&notice).await
+}
+
+async fn named_under(catalog: &dyn Catalog, prefix: &str) -> Result<BTreeSet<Digest>, Unavailable> {
+    Ok(catalog.list(prefix).await?.iter().flat_map(names).collect())
 }
 
 /// Each cut is where a hash of the last 64 bytes is least. Two series of cuts that begin apart soon meet at such a place.
@@ -91,3 +105,6 @@ fn list_key(digest: Digest) -> String {
 fn piece_key(name: Digest) -> String {
     format!("pieces/{name}")
 }
+
+#[cfg(test)]
+mod tests;
