@@ -22,7 +22,8 @@ When one was enough, the deadlines of a slow disk never settled.
 
 The kinds are judged apart. With one breaker for the whole disk, a slow fsync on a busy host would have spilled rows refused, and
 so end an epoch. With one clock for all, reads from the page cache would hide a stall of the fsyncs. The cache's writes have
-the lowest priority and may starve on a sound machine, so their time decides nothing.
+the lowest priority and may starve on a sound machine, so their time decides nothing. One kind follows another: nothing is spilled
+while spilled rows cannot be read back.
 
 Each worker also has its disk take one byte every second, so that a stall shows while there is nothing to save.
 
@@ -33,7 +34,8 @@ Each worker also has its disk take one byte every second, so that a stall shows 
 - A read that was given up does not show that the file is absent. Its worker counts as not heard, and no file of the cache is
   removed for it. If it lists the file, an epoch that is under way waits 30 s for it before the saved versions are computed again.
   Without that, disks that were only slow had a whole run computed again.
-- A stalled disk vouches for nothing. Its stamp changes only if a call that was given up then fails. At first every stall
+- A stalled disk vouches for nothing. Its stamp changes only if a call that was given up then fails, which a read that finds
+  no file does not. At first every stall
   changed it, and a disk that was only slow then had all its files to read again.
 
 ## What the rest does

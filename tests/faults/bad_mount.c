@@ -55,6 +55,8 @@ ssize_t pread64(int fd, void *into, size_t bytes, off64_t offset) {
   return fails(path_of(fd)) ? -1 : REAL(pread64)(fd, into, bytes, offset);
 }
 
+ssize_t pread(int fd, void *into, size_t bytes, off_t offset) { return pread64(fd, into, bytes, offset); }
+
 // Baton uses this only for what is in the page cache, and of a bad mount nothing is.
 ssize_t preadv2(int fd, const struct iovec *into, int count, off_t offset, int flags) {
   if (trouble(path_of(fd)) < 0) return REAL(preadv2)(fd, into, count, offset, flags);

@@ -139,6 +139,31 @@ def test_a_run_that_spills_does_not_wait_for_a_stalled_disk(cache, tmp_path):
         assert reason_of(fleet, fleet.workers[1]) == "its disk does not answer"
 
 
+def test_a_run_pauses_if_a_worker_that_it_needs_cannot_read_back_what_it_spills(cache, tmp_path):
+    fleet = Fleet(tmp_path, 2, members=1, BATON_STRATEGY="shuffle")
+    # An open spill file has this name, so it can be created and written.
+    (flag := hanging(fleet.workers[1], cache, ".spill (deleted)")).write_text("0")
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "128MiB"]
+    with fleet:
+        run = submit(fleet, SPILLING, "synthetic:claims=400000")
+        assert "disk does not answer" in fleet.wait_for_phase(run, "paused")["reason"]
+        flag.unlink()
+        fleet.wait_for_phase(run, "finished")
+
+
+def test_a_worker_whose_records_hang_when_it_starts_says_so(cache, tmp_path):
+    fleet = Fleet(tmp_path, 3, members=1)
+    flag = hanging(worker := fleet.workers[2], cache, "records")
+    with fleet:
+        worker.kill()
+        flag.write_text("0")
+        worker.start()
+        wait_for("the reason", lambda: reason_of(fleet, worker) == "it cannot read its records from its disk")
+        flag.unlink()
+        fleet.wait_for_workers()
+
+
 def test_writes_do_not_pile_up_behind_a_stalled_disk(cache, tmp_path):
     fleet = Fleet(tmp_path, 4, members=1, threads=1, **stallable_disks(cache))
     for worker in fleet.workers:

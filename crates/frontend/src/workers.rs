@@ -47,6 +47,7 @@ impl Worker {
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
+                    Ok(Reply::No) => Some("it cannot read its records from its disk".into()),
                     reply => reply.err().map(|error| error.to_string()),
                 },
                 draining: member.draining,

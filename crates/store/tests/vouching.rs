@@ -1,13 +1,16 @@
 //! What a local store says that it has, after its disk has failed.
 
-use std::{fs, path::Path};
+use std::{fs, io, path::Path, sync::Arc, time::Duration};
 
-use baton_host::Host;
+use async_trait::async_trait;
+use baton_host::{Disk, Host, Spilled, watched};
 use baton_protocol::{
     Digest,
     checkpoint::{FileName, RunKey},
 };
 use baton_store::{Holding, LocalStore, Reply, Request, path_of};
+use bytes::Bytes;
+use tokio::{sync::Notify, time::sleep};
 
 fn run() -> RunKey {
     RunKey { id: "run".into(), generation: 1 }
@@ -63,4 +66,61 @@ async fn damage_that_no_one_has_found_yet_is_found_for_a_handover() {
     fs::write(dir.path().join(path_of(&run(), &names[1])), "rot").unwrap();
     assert!(ask(&store, Request::Verify(run(), names.clone())).await.lacking.contains(&names[1]));
     assert_eq!(ask(&store, Request::Lacks(run(), names.clone())).await.lacking, [names[1]]);
+}
+
+/// A disk that has nothing, and says so only when it is told to.
+#[derive(Default)]
+struct LateDisk(Notify);
+
+#[async_trait]
+impl Disk for LateDisk {
+    async fn read(&self, _: &str) -> io::Result<Bytes> {
+        self.0.notified().await;
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
+        unreachable!()
+    }
+
+    async fn write_durably(&self, _: &str, _: Bytes) -> io::Result<()> {
+        unreachable!()
+    }
+
+    async fn sync(&self, _: &str) -> io::Result<()> {
+        unreachable!()
+    }
+
+    async fn remove(&self, _: &str) -> io::Result<()> {
+        unreachable!()
+    }
+
+    async fn sync_removals(&self) -> io::Result<()> {
+        unreachable!()
+    }
+
+    async fn list(&self, _: &str) -> io::Result<Vec<String>> {
+        unreachable!()
+    }
+
+    fn spill(&self, _: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
+        unreachable!()
+    }
+}
+
+#[tokio::test]
+async fn a_late_answer_that_a_new_file_is_absent_puts_no_other_in_doubt() {
+    let (dir, late) = (tempfile::tempdir().unwrap(), Arc::new(LateDisk::default()));
+    let (host, _) = Host::real(dir.path(), baton_host::listen("127.0.0.1:0").await.unwrap(), 1, None).unwrap();
+    let disk = watched(late.clone(), host.runtime.clone());
+    let store = LocalStore::new(Host { disk: disk.clone(), ..host }, "machine".into(), 1 << 30);
+    let before = ask(&store, Request::Lacks(run(), Vec::new())).await;
+
+    let name = FileName { group: 0, epoch: 1, version: 1, digest: Digest::of(b"new") };
+    assert!(matches!(store.handle(Request::Put(run(), name, "new".into())).await, Reply::Failed(_)));
+    late.0.notify_one();
+    while disk.is_stalled() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(ask(&store, Request::Lacks(run(), Vec::new())).await.stamp, before.stamp);
 }

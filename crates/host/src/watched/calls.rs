@@ -100,7 +100,10 @@ impl Calls {
     /// write or removal would undo a newer one that has been acknowledged.
     pub fn admission(&self, kind: Kind, path: Option<&str>) -> Admission {
         let earlier = self.under_way.values().find(|call| path.is_some() && call.path.as_deref() == path);
-        if self.health[kind as usize].is_stalled || earlier.is_some_and(|call| call.give_up.is_none()) {
+        let is_stalled = |kind: Kind| self.health[kind as usize].is_stalled;
+        // Rows that could not be read back would end one epoch after another, so they had better stay in memory.
+        let is_futile = kind == Kind::Spill && is_stalled(Kind::ReadSpilled);
+        if is_stalled(kind) || is_futile || earlier.is_some_and(|call| call.give_up.is_none()) {
             Admission::Refuse
         } else if earlier.is_some() || self.of(kind).count() >= MOST_UNDER_WAY {
             Admission::Wait

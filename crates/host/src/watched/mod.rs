@@ -99,7 +99,9 @@ impl Watch {
         let (this, call) = (self.clone(), call(self.disk.clone(), path.into()));
         self.runtime.spawn(Box::pin(async move {
             let outcome = call.await;
-            this.calls.update(|calls| calls.end(id, outcome.is_err()));
+            // That a file is absent is an answer, and the usual one before it is written.
+            let is_absent = |error: &io::Error| kind == Kind::Read && error.kind() == ErrorKind::NotFound;
+            this.calls.update(|calls| calls.end(id, outcome.as_ref().is_err_and(|error| !is_absent(error))));
             let _ = answer.send(outcome);
         }));
         answers.recv().await.unwrap_or_else(|| Err(stalled()))
