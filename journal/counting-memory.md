@@ -23,8 +23,8 @@ holds, and the entry of the first of those names the payer. For large blocks tha
 and most of them cost one comparison. The table takes a thousandth of the heap.
 
 **The size of the process decides when, and the accounts decide who** (`sandbox/guard.rs`). An account also counts capacity
-that was never touched, so it would stop runs that fit. The limit is the budget plus 96 MiB. A budget under 512 MiB counts
-as 512 MiB here, as it does for claims: a tiny budget sends all rows at rest to disk, but leaves operators room to work.
+that was never touched, so it would stop runs that fit. The limit is the budget plus 96 MiB. A budget under 64 MiB counts
+as 512 MiB here, as it does for claims: so tiny a budget sends all rows at rest to disk, but leaves operators room to work.
 Past the limit, the worker
 
 1. drops its caches, sends rows to disk, and returns free memory to the system;

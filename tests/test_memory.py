@@ -169,3 +169,16 @@ def test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it(claims
         after = cluster.wait_for_version(innocent, cluster.status(innocent)["saved_version"] + 1)
         assert (after["phase"], after["epoch"]) == ("running", before["epoch"])
         assert max(sizes_mib(cluster, "VmHWM")) < 800
+
+
+@pytest.mark.parametrize(
+    "budget_mib",
+    [128, pytest.param(16, marks=pytest.mark.xfail(reason="N-memory-a-small-budget-is-not-kept", strict=False))],
+)
+def test_a_run_that_grows_without_end_is_stopped_at_a_small_budget(tmp_path, budget_mib):
+    """The bound leaves room for the last step. Operators that may have 512 MiB take a worker to 600."""
+    lists = "SELECT DISTINCT range(k, k + 200) FROM (SELECT claim_id * 5 + value AS k FROM claims CROSS JOIN range(5))"
+    with Cluster(tmp_path / "cluster", 2, "--memory", f"{budget_mib}MiB") as cluster, Watch(cluster, 1536 << 20):
+        run = cluster.submit(one_step(tmp_path, f"SELECT count(*) AS n FROM ({lists})"), "synthetic:claims=1000000")
+        assert "too little room" in cluster.wait_for_phase(run, "paused")["reason"]
+        assert max(sizes_mib(cluster, "VmHWM")) < budget_mib + 256

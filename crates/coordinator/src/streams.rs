@@ -37,9 +37,12 @@ use crate::{
 const SLOW_LISTING: Duration = Duration::from_secs(3);
 /// How often the coordinator asks others about a batch that it does not see, in case its own mount is missing or stale.
 const ASKING_GAP: Duration = Duration::from_millis(500);
-/// How many versions' batches are pinned ahead. With more versions than that in flight, workers do not read ahead, as
-/// the later versions are reading while the first ends.
-const MOST_VERSIONS_AHEAD: u64 = 3;
+/// How many versions' batches are pinned ahead, if so many may be in flight. No more than these open for each write of
+/// the run's record.
+const MOST_VERSIONS_AHEAD: u64 = 8;
+/// With more versions than this in flight, workers do not read ahead, as the later versions are reading while the first
+/// ends.
+const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
 
 /// What the coordinator knows of the batches of the versions in flight.
 #[derive(Default)]
@@ -189,7 +192,9 @@ pub(crate) fn pin_ahead(executor: &Arc<Executor>, submission: &Submission, known
             Entry::Occupied(_) => continue,
         }
         // Only a version that waits for `opened` gains by reading ahead. In a grid the coordinator has few links.
-        let reads_ahead = version == opened + graph.in_flight && !executor.has_grid();
+        let reads_ahead = version == opened + graph.in_flight
+            && graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD
+            && !executor.has_grid();
         let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
         let (coordinator, streams, log) = (executor.clone(), streams.clone(), known.log.clone());
         executor.spawn(async move {

@@ -104,7 +104,7 @@ impl Disk for Folder {
         self.locate(path).map_or(0, |path| self.0.reads.progress(&path))
     }
 
-    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
+    fn spill(&self, contents: Bytes) -> io::Result<Box<dyn Spilled>> {
         self.0.spill.write(&contents)
     }
 

@@ -242,7 +242,7 @@ pub trait Disk: Send + Sync {
     /// The paths of all files below `folder`, in order.
     async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Sets bytes aside until the result is dropped, or the node dies. This blocks, so it is for compute threads.
-    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>>;
+    fn spill(&self, contents: Bytes) -> io::Result<Box<dyn Spilled>>;
 }
 
 /// The room on a file system, which other nodes and programs may share.
@@ -257,5 +257,9 @@ pub struct Space {
 /// Bytes that were set aside on disk.
 pub trait Spilled: Send + Sync {
     /// Reads them back, unchecked. This blocks.
-    fn read(&self) -> io::Result<Bytes>;
+    fn read(&self) -> io::Result<Bytes> {
+        self.read_into(Vec::new())
+    }
+    /// The same, into an empty `buffer` that may have room for them already.
+    fn read_into(&self, buffer: Vec<u8>) -> io::Result<Bytes>;
 }

@@ -89,9 +89,9 @@ pub(crate) fn space(file: &File) -> io::Result<Option<Space>> {
 }
 
 impl Spilled for Extent {
-    fn read(&self) -> io::Result<Bytes> {
+    fn read_into(&self, mut contents: Vec<u8>) -> io::Result<Bytes> {
         // A spilled table is read in every iteration, so the buffer is not zeroed first.
-        let mut contents = Vec::<u8>::with_capacity(self.bytes);
+        contents.reserve_exact(self.bytes);
         while contents.len() < self.bytes {
             let done = contents.len();
             let (spare, offset) = (contents.spare_capacity_mut().as_mut_ptr(), self.offset + done as u64);

@@ -134,7 +134,7 @@ mod tests {
             saved: Some(Saved { head: file, history: DIGEST }),
             acknowledged: MOST,
             // The most versions in flight, and those that are pinned ahead of them.
-            batches: (0..1024 + 3).map(|version| (MOST - version, DIGEST)).collect(),
+            batches: (0..1024 + 8).map(|version| (MOST - version, DIGEST)).collect(),
             held: false,
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {

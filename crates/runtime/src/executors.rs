@@ -190,7 +190,9 @@ impl Executors {
             Request::HeldByOthers(run) => Reply::Bytes(self.held_by_others(run)),
             Request::CanSpill => {
                 let disk = self.host.disk.clone();
-                self.host.compute(Turn::brief("", ""), move || disk.spill(vec![0; TRIAL_BYTES]).ok().map(drop)).await?;
+                self.host
+                    .compute(Turn::brief("", ""), move || disk.spill(vec![0; TRIAL_BYTES].into()).ok().map(drop))
+                    .await?;
                 Reply::Yes
             }
         })

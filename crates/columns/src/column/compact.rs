@@ -6,6 +6,7 @@ use arrow::{
     array::{Array, ArrayRef, MutableArrayData, StringViewArray, make_array},
     buffer::{BooleanBuffer, NullBuffer},
 };
+use baton_sandbox::ensure_memory;
 
 use super::{Column, Dictionary, Int, Ints, Values, dictionary::DictionaryBuilder, gather, ints::detached};
 use crate::{hash::hash_text_at, with_ints};
@@ -105,7 +106,9 @@ fn detached_bits(bits: &BooleanBuffer) -> BooleanBuffer {
 
 pub(super) fn detached_text(text: &StringViewArray) -> StringViewArray {
     let held: usize = text.data_buffers().iter().map(|buffer| buffer.capacity().max(buffer.len())).sum();
-    if held > 0 && held > text.total_buffer_bytes_used() * 5 / 4 {
+    let used = if held > 0 { text.total_buffer_bytes_used() } else { 0 };
+    if held > used * 5 / 4 {
+        ensure_memory(used);
         return text.gc();
     }
     // SAFETY: the views and the buffers are those of `text`.

@@ -108,6 +108,9 @@ impl Watch {
     }
 
     /// The same, for a caller that blocks. It has a thread to itself, so there are few such calls.
+    ///
+    /// The caller should allocate and free the buffers. Each thread keeps free memory for itself, and `call` may run on
+    /// any of many, which are idle when the worker asks for that memory back.
     fn call_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         (kind, bytes): (Kind, usize),
@@ -203,25 +206,30 @@ impl Disk for Watched {
         self.0.call((Kind::Look, folder, 0), async |disk, folder| disk.list(&folder).await).await
     }
 
-    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
-        let disk = self.0.disk.clone();
-        let spilled = self.0.call_blocking((Kind::Spill, contents.len()), move || disk.spill(contents))?;
-        Ok(Box::new(WatchedSpill(self.0.clone(), Some(spilled.into()))))
+    fn spill(&self, contents: Bytes) -> io::Result<Box<dyn Spilled>> {
+        let (disk, lent) = (self.0.disk.clone(), contents.clone());
+        let spilled = self.0.call_blocking((Kind::Spill, contents.len()), move || disk.spill(lent))?;
+        Ok(Box::new(WatchedSpill { watch: self.0.clone(), spilled: Some(spilled.into()), bytes: contents.len() }))
     }
 }
 
-/// The bytes are there until this is dropped.
-struct WatchedSpill(Arc<Watch>, Option<Arc<dyn Spilled>>);
+struct WatchedSpill {
+    watch: Arc<Watch>,
+    /// It is there until this is dropped.
+    spilled: Option<Arc<dyn Spilled>>,
+    bytes: usize,
+}
 
 impl Spilled for WatchedSpill {
-    fn read(&self) -> io::Result<Bytes> {
-        let spilled = self.1.clone().expect("it has not been dropped");
-        self.0.call_blocking((Kind::ReadSpilled, 0), move || spilled.read())
+    fn read_into(&self, mut buffer: Vec<u8>) -> io::Result<Bytes> {
+        let spilled = self.spilled.clone().expect("it has not been dropped");
+        buffer.reserve_exact(self.bytes);
+        self.watch.call_blocking((Kind::ReadSpilled, 0), move || spilled.read_into(buffer))
     }
 }
 
 impl Drop for WatchedSpill {
     fn drop(&mut self) {
-        self.1.take().into_iter().for_each(|spilled| self.0.drop_later(spilled));
+        self.spilled.take().into_iter().for_each(|spilled| self.watch.drop_later(spilled));
     }
 }

@@ -243,7 +243,7 @@ struct NoDisk;
 
 #[async_trait]
 impl baton_host::Disk for NoDisk {
-    fn spill(&self, _: Vec<u8>) -> io::Result<Box<dyn baton_host::Spilled>> {
+    fn spill(&self, _: Bytes) -> io::Result<Box<dyn baton_host::Spilled>> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

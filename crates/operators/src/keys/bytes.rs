@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::make_view;
+use baton_sandbox::ensure_memory;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{CACHED_SLOTS, Id, MISSING, STEP_ROWS, next_id};
@@ -67,6 +68,11 @@ impl BytesIds {
         &bytes[..view as u32 as usize]
     }
 
+    /// What a copy of the strings takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.views[..]) + self.long.len()
+    }
+
     /// The view of each id, if all strings are short.
     pub fn short_views(&self) -> Option<Vec<u128>> {
         self.long.is_empty().then(|| self.views.iter().copied().map(u128::from_le_bytes).collect())
@@ -80,6 +86,7 @@ impl BytesIds {
         }
         // Each step moves every string, so the first ones are large.
         let slots = slots.max((4 * self.slots.len()).min(4 * CACHED_SLOTS));
+        ensure_memory(slots * size_of::<Slot>());
         let old = std::mem::replace(&mut self.slots, vec![Slot { hash: 0, id: MISSING }; slots]);
         for slot in old.into_iter().filter(|slot| slot.id != MISSING) {
             let mut at = slot.hash as usize & (slots - 1);
@@ -95,6 +102,7 @@ impl BytesIds {
         let hashes = strings.hashes();
         for start in (0..ids.len()).step_by(STEP_ROWS) {
             let rows = start..ids.len().min(start + STEP_ROWS);
+            ensure_memory(0);
             self.expect(self.len() + rows.len());
             for row in self.try_homes(strings.views, &hashes, rows, ids, false) {
                 let at = self.probe(strings, hashes[row], row);
@@ -103,13 +111,22 @@ impl BytesIds {
                     let mut view = strings.views[row];
                     if !is_short(view) {
                         view = u128::from(view as u64) | (self.long.len() as u128) << 64;
-                        self.long.extend_from_slice((strings.bytes)(row));
+                        self.append((strings.bytes)(row));
                     }
                     self.views.push(view.to_le_bytes());
                 }
                 ids[row] = self.slots[at].id;
             }
         }
+    }
+
+    #[inline(always)]
+    fn append(&mut self, string: &[u8]) {
+        if self.long.len() + string.len() > self.long.capacity() {
+            // All of them are there twice while they move.
+            ensure_memory(self.long.len() + string.len());
+        }
+        self.long.extend_from_slice(string);
     }
 
     /// Writes the id at each string's home, and gives the rows for which that does not settle it. With no branch to

@@ -10,6 +10,7 @@ use arrow::{
 };
 use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, canonical_bits, is_stored_as_ints, with_ints};
 use baton_functions::ordering::{bools_as_ints, canonical};
+use baton_sandbox::ensure_memory;
 
 use super::{
     Id, MISSING,
@@ -88,6 +89,7 @@ impl ColumnIds {
     }
 
     fn insert_valid(&mut self, column: &Column) -> Result<Vec<Id>> {
+        ensure_memory(column.rows() * size_of::<Id>());
         let mut ids = vec![0; column.rows()];
         match &mut self.table {
             _ if ids.is_empty() => {}
@@ -130,6 +132,9 @@ impl ColumnIds {
     /// The value of each id.
     pub fn values(&self) -> Result<Column> {
         let count = self.len();
+        if let Table::Text(TextIds { texts: strings, .. }) | Table::Encoded(strings) = &self.table {
+            ensure_memory(strings.bytes());
+        }
         let nulls = self.null.map(|null| NullBuffer::new(BooleanBuffer::collect_bool(count, |id| id != null as usize)));
         Ok(match &self.table {
             _ if count == usize::from(self.null.is_some()) => Column::null(&self.data_type, count),
@@ -177,5 +182,7 @@ fn converter(data_type: &DataType) -> Result<RowConverter> {
 }
 
 fn encode(column: &Column) -> Result<Rows> {
-    Ok(converter(column.data_type())?.convert_columns(&[canonical(&column.to_arrow()?)])?)
+    let values = canonical(&column.to_arrow()?);
+    ensure_memory(column.bytes());
+    Ok(converter(column.data_type())?.convert_columns(&[values])?)
 }

@@ -1,6 +1,7 @@
 //! Numbers integers in the order in which they are first seen.
 
 use baton_columns::simd;
+use baton_sandbox::ensure_memory;
 
 use super::{CACHED_SLOTS, Id, MISSING, READ_AHEAD_ROWS, STEP_ROWS, next_id, read_ahead};
 
@@ -250,6 +251,7 @@ impl IntIds {
                 () if self.values.is_empty() => span as i64 / 64,
                 () => span as i64 / 2,
             };
+            ensure_memory(span as usize * size_of::<Id>());
             if !self.direct.is_empty() && low >= self.base {
                 return self.direct.resize(high.saturating_add(margin).abs_diff(self.base) as usize + 1, MISSING);
             }
@@ -264,6 +266,7 @@ impl IntIds {
         self.room = room.max(self.values.len() + rows.min(1)).next_power_of_two();
         let slots = if 4 * self.room <= CACHED_SLOTS { 4 * self.room } else { 2 * self.room };
         self.direct = Vec::new();
+        ensure_memory(slots * size_of::<Slot>());
         self.slots = vec![Slot { value: 0, id: MISSING }; slots];
         for (value, id) in known {
             if let Some(&later) = self.values.get(id as usize + READ_AHEAD_ROWS) {

@@ -22,6 +22,7 @@ mod words;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, Selection};
+use baton_sandbox::ensure_memory;
 
 pub(crate) use self::{
     codes::Codes,
@@ -162,6 +163,8 @@ impl KeyTable {
 /// From the ids of a key's first columns, those with the next `columns` too. `tables` starts with the first of those.
 fn extend(mut ids: Vec<Id>, tables: &mut [(Seconds, PairIds)], columns: &[Column]) -> Result<Vec<Id>> {
     for ((seconds, pairs), column) in tables.iter_mut().zip(columns) {
+        // A key may have many columns, and a whole table comes at once.
+        ensure_memory(ids.len() * size_of::<i64>());
         if seconds.is_outgrown_by(column) {
             let (mut firsts, known) = std::mem::take(pairs).into_halves();
             pairs.insert(&mut firsts, &seconds.renumber(known)?, seconds.count());

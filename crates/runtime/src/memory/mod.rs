@@ -243,7 +243,7 @@ impl Memory {
     fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {
         Allocator::set_frugal(true);
         self.spilling.notify_one();
-        let spilled = self.disk.spill(batch.encode_to_spill()).ok();
+        let spilled = self.disk.spill(batch.encode_to_spill().into()).ok();
         self.is_disk_full.store(spilled.is_none(), Relaxed);
         self.spilled_bytes.fetch_add(spilled.as_ref().map_or(0, |_| batch.bytes() as u64), Relaxed);
         spilled

@@ -9,6 +9,8 @@ use arrow::datatypes::SchemaRef;
 use baton_columns::Batch;
 use baton_host::Spilled;
 use baton_operators::Part;
+use baton_plan::EvalError;
+use baton_sandbox::check_memory;
 use parking_lot::Mutex;
 
 use super::LOOKUP_WEIGHT;
@@ -75,6 +77,8 @@ impl SpillBuffer {
             Place::Memory { batch, .. } => return Ok(batch.clone()),
             Place::Disk(spilled, _) => spilled.clone(),
         };
+        // A part is loaded whole, and a claim is not always refused when there is no room for it.
+        check_memory(self.bytes).map_err(EvalError::from)?;
         let batch = spilled.read().ok().and_then(|bytes| Batch::decode_spilled(bytes.into()).ok());
         batch.ok_or(Fault::RetryableFailure(RetryableFailure::DamagedSpill))
     }

@@ -167,7 +167,7 @@ impl Process {
 struct SetAside(Bytes, Arc<World>, NodeId);
 
 impl Spilled for SetAside {
-    fn read(&self) -> io::Result<Bytes> {
+    fn read_into(&self, _: Vec<u8>) -> io::Result<Bytes> {
         if self.1.drives.lock()[self.2].health == DriveHealth::Stalled { Err(stalled()) } else { Ok(self.0.clone()) }
     }
 }
@@ -175,11 +175,11 @@ impl Spilled for SetAside {
 #[async_trait]
 impl Disk for Process {
     // Nothing can block here, so on a stalled disk it is as if the deadline had passed.
-    fn spill(&self, contents: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
+    fn spill(&self, contents: Bytes) -> io::Result<Box<dyn Spilled>> {
         match self.world.drives.lock()[self.id.node].health {
             DriveHealth::Full => Err(ErrorKind::StorageFull.into()),
             DriveHealth::Stalled => Err(stalled()),
-            _ => Ok(Box::new(SetAside(contents.into(), self.world.clone(), self.id.node))),
+            _ => Ok(Box::new(SetAside(contents, self.world.clone(), self.id.node))),
         }
     }
 
