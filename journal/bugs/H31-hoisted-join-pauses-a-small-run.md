@@ -19,7 +19,8 @@ filters and expressions that may be slow, where they were written, but keeps the
 every rule off. A plan is not tried if it equals the one before, or if it has a further cross join, which would need no
 room and never end. If the last plan fails too, the run pauses for what the first one lacked, or for a halt if there was
 one. When it goes on it has all optimizations again. The record says how far the run has fallen back, and `baton
-explain` says why.
+explain` says why. [An independent check](attempts-fallback.md) has since added a fourth plan, and changed which lack is
+named and which plan a halted run is resumed with.
 
 **Test.** `tests/hostile/cases/optimizing/join_moved_out_of_the_loop.yaml`, and the tests in
 crates/protocol/src/replans.rs and crates/optimizer/tests/plans/rules.rs.

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use baton_host::Turn;
-use baton_plan::{Operator, Pipe, Plan, Replan, Stage};
+use baton_plan::{Operator, Pipe, Plan, Replan, Route, Stage};
 use baton_protocol::{
     copies::Member,
-    replans::{Fallback, Lack},
+    replans::{Fallback, Lack, Replans},
 };
 use baton_runtime::RetryableFailure;
 use baton_sandbox::Account;
@@ -47,21 +47,40 @@ pub(crate) async fn try_plainer_plan(
     };
     let present = record.replans.fallback();
     let failed = plan(present).await;
-    let is_worth_trying = |plainer: Arc<Plan>| failed.as_ref().is_none_or(|failed| may_do_better(&plainer, failed));
-    for fallback in [Fallback::Frugal, Fallback::AsWritten, Fallback::NoRules] {
+    let lacks_room = matches!(lack, Lack::Room(_));
+    let is_worth_trying = async |fallback| {
         // Cached columns take room too, and no plan shows them.
-        let spares_cache = fallback == Fallback::Frugal && matches!(lack, Lack::Room(_));
-        if Some(fallback) > present && (spares_cache || plan(Some(fallback)).await.is_some_and(is_worth_trying)) {
+        if fallback == Fallback::Frugal && lacks_room {
+            return true;
+        }
+        let Some(plainer) = plan(Some(fallback)).await else { return false };
+        let copies_less = |written: Arc<Plan>| lacks_room && broadcasts(&plainer) < broadcasts(&written);
+        failed.as_ref().is_none_or(|failed| may_do_better(&plainer, failed))
+            && (fallback != Fallback::Sharded || plan(Some(Fallback::AsWritten)).await.is_some_and(copies_less))
+    };
+    for fallback in [Fallback::Frugal, Fallback::AsWritten, Fallback::NoRules, Fallback::Sharded] {
+        if Some(fallback) > present && is_worth_trying(fallback).await {
             tracing::info!(run = record.run.id, ?fallback, "the run goes on with a plainer plan");
             let after = record.saved_version();
             let _ = lease.write(|record| record.replans.fall_back(fallback, lease.epoch, after, lack.clone())).await;
             return RetryableFailure::Regroup;
         }
     }
-    if present.is_some() {
+    if record.replans.has_kept_fallback() && lacks_room {
+        // The optimized plan has lacked only time, and may fit.
         let _ = lease.write(|record| record.replans.end_fallback()).await;
+        return RetryableFailure::Regroup;
     }
-    match record.replans.lack_after(lack) {
+    let lack = record.replans.lack_after(lack, record.saved_version());
+    let resumes_as_written = matches!(lack, Lack::Halted(_))
+        && present >= Some(Fallback::AsWritten)
+        && (plan(Some(Fallback::AsWritten)).await.zip(plan(Some(Fallback::Frugal)).await))
+            .is_some_and(|(written, moved)| may_do_better(&written, &moved));
+    if present.is_some() {
+        let change = if resumes_as_written { Replans::keep_fallback } else { Replans::end_fallback };
+        let _ = lease.write(|record| change(&mut record.replans)).await;
+    }
+    match lack {
         Lack::Room(cause) => RetryableFailure::NoRoom(cause.to_string()),
         Lack::Halted(cause) => RetryableFailure::Halted(cause.to_string()),
     }
@@ -72,4 +91,8 @@ fn may_do_better(plainer: &Plan, failed: &Plan) -> bool {
     let is_cross_join = |pipe: &&Pipe| matches!(&pipe.operator, Operator::Join(_, join) if join.keys.is_empty());
     let cross_joins = |plan: &Plan| plan.stages.iter().flat_map(Stage::operators).filter(is_cross_join).count();
     cross_joins(plainer) <= cross_joins(failed) && format!("{plainer:#}") != format!("{failed:#}")
+}
+
+fn broadcasts(plan: &Plan) -> usize {
+    plan.edges.iter().filter(|edge| edge.route == Route::Broadcast).count()
 }

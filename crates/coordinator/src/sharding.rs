@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_optimizer::DisabledRules;
-use baton_plan::Sizing;
+use baton_plan::{Sizing, Strategy};
 use baton_protocol::{copies::Member, layout::Layout, record::RunRecord, replans::Fallback};
 use baton_submission::Submission;
 
@@ -64,7 +64,7 @@ pub(crate) fn sizing_of_run(
     let disabled = match fallback {
         None => disabled,
         Some(Fallback::Frugal) => disabled.and_spending(),
-        Some(Fallback::AsWritten) => disabled.and_spending().and_venturing(),
+        Some(Fallback::AsWritten | Fallback::Sharded) => disabled.and_spending().and_venturing(),
         Some(Fallback::NoRules) => DisabledRules::all(),
     };
     Sizing {
@@ -72,6 +72,7 @@ pub(crate) fn sizing_of_run(
         all_tie_breakers: record.all_tie_breakers,
         tracks_errors: record.tracks_errors || service.tuning.always_tracks_errors,
         disabled_rules: disabled.into(),
+        strategy: if fallback == Some(Fallback::Sharded) { Strategy::Shuffle } else { service.tuning.strategy },
         ..sizing(service, &record.layout, worker_group)
     }
 }

@@ -30,6 +30,9 @@ struct Fallen {
     after: Version,
     /// See [`Replans::lack_after`].
     lack: Lack,
+    /// See [`Replans::keep_fallback`].
+    #[serde(default)]
+    is_kept: bool,
 }
 
 /// Why a plan could not go on.
@@ -41,7 +44,7 @@ pub enum Lack {
     Halted(Reason),
 }
 
-/// What a run does without, as it has lacked room or time with it. Each leaves out all that the one before does.
+/// What a run does without, as it has lacked room or time with it. They are tried in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fallback {
     /// No memory is spent to save time: not on settled rows, on fixed keys, or on cached columns.
@@ -50,6 +53,8 @@ pub enum Fallback {
     AsWritten,
     /// Every rule that has a switch is off.
     NoRules,
+    /// As written, and no table is copied to every worker if it can be sharded. A hot key makes that far worse.
+    Sharded,
 }
 
 /// One change of plan.
@@ -87,9 +92,10 @@ impl Replans {
     }
 
     /// What the run lacks, if its present plan has had this `latest` lack. That is what the first plan lacked, as a plainer
-    /// one may fail at a step that is not to blame. But a halt goes first: resuming it lifts the limit on time.
-    pub fn lack_after(&self, latest: Lack) -> Lack {
-        match (self.fallen.as_ref().map(|fallen| &fallen.lack), &latest) {
+    /// one may fail at a step that is not to blame. But a halt goes first: resuming it lifts the limit on time. A lack
+    /// counts only until a further version is `saved`.
+    pub fn lack_after(&self, latest: Lack, saved: Version) -> Lack {
+        match (self.fallen.as_ref().filter(|fallen| fallen.after >= saved).map(|fallen| &fallen.lack), &latest) {
             (None, _) | (Some(Lack::Room(_)), Lack::Halted(_)) => latest,
             (Some(earlier), _) => earlier.clone(),
         }
@@ -97,7 +103,21 @@ impl Replans {
 
     /// An epoch has ended for a `lack`, and the next is to have a plainer plan.
     pub fn fall_back(&mut self, to: Fallback, epoch: Epoch, after: Version, lack: Lack) {
-        (self.revision, self.fallen) = (None, Some(Fallen { to, epoch, after, lack: self.lack_after(lack) }));
+        let (lack, is_kept) = (self.lack_after(lack, after), self.has_kept_fallback());
+        (self.revision, self.fallen) = (None, Some(Fallen { to, epoch, after, lack, is_kept }));
+    }
+
+    /// The run is halted, and is to be resumed as it was written. With no limit on time, nothing would end work that the
+    /// optimizer had added.
+    pub fn keep_fallback(&mut self) {
+        if let Some(fallen) = &mut self.fallen {
+            (fallen.to, fallen.is_kept) = (Fallback::AsWritten, true);
+        }
+    }
+
+    /// Whether the run has not had its optimized plan since it was halted.
+    pub fn has_kept_fallback(&self) -> bool {
+        self.fallen.as_ref().is_some_and(|fallen| fallen.is_kept)
     }
 
     /// The plainest plan has not helped, so the optimizations were not to blame.
@@ -146,6 +166,7 @@ impl Fallen {
             Fallback::Frugal => "without the optimizations that take memory",
             Fallback::AsWritten => "with its joins and filters where they were written",
             Fallback::NoRules => "without the optimizer's rules",
+            Fallback::Sharded => "with its tables sharded, not copied to every worker",
         };
         let (Lack::Room(cause) | Lack::Halted(cause)) = &self.lack;
         Replan { epoch: self.epoch, after: self.after, reason: format!("{cause}; the run goes on {how}").into() }
@@ -161,14 +182,24 @@ mod tests {
         let (room, halted) = (|cause: &str| Lack::Room(cause.into()), |cause: &str| Lack::Halted(cause.into()));
         let mut replans = Replans::default();
         replans.fall_back(Fallback::Frugal, 1, 0, room("first"));
-        assert_eq!(replans.lack_after(room("second")), room("first"));
+        assert_eq!(replans.lack_after(room("second"), 0), room("first"));
         replans.fall_back(Fallback::AsWritten, 2, 0, halted("second"));
         assert_eq!(
-            [room("third"), halted("third")].map(|it| replans.lack_after(it)),
+            [room("third"), halted("third")].map(|it| replans.lack_after(it, 0)),
             [(); 2].map(|()| halted("second"))
         );
         replans.end_fallback();
         assert_eq!(replans, Replans::default());
+    }
+
+    #[test]
+    fn a_lack_that_a_plainer_plan_has_overcome_is_no_reason_for_a_pause() {
+        let (room, halted) = (Lack::Room("later".into()), Lack::Halted("first".into()));
+        let mut replans = Replans::default();
+        replans.fall_back(Fallback::AsWritten, 1, 0, halted);
+        assert_eq!(replans.lack_after(room.clone(), 3), room);
+        replans.fall_back(Fallback::NoRules, 2, 3, room.clone());
+        assert_eq!(replans.lack_after(Lack::Room("last".into()), 3), room);
     }
 
     #[test]
