@@ -21,5 +21,3 @@ their rows out of their buffers to be shipped.
 
 **Cost.** In a workflow with over four sinks, those of a few megabytes now take files of their own. The message with the
 splitters has a new field. The time was not measured.
-
-Such a run harms no worker now, but [another bug](N-runtime-a-batch-is-claimed-once-for-each-sink.md) may still pause it.

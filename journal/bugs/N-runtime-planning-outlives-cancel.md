@@ -14,8 +14,8 @@ has been planning for a second asks the coordinator whether the epoch goes on, a
 run that has not begun is given up after 2 s. In a trial by hand, the workers were idle 3 s after a `cancel` in the
 middle of planning.
 
-**Test.** `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` takes 12 s with the fix and 57 s without.
-That is just within its limit of a minute, so it does not fail without the fix. No test cancels a run while it is being
-planned.
+**Test.** `tests/hostile/test_slow_planning.py` cancels such a run, and allows two workers 8 s of processor time after
+that. They took 51 s without the fix, and 0.6 s with it. Either half of the fix would pass it alone, as all planning now
+takes about 4 s. `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` checks the run's rows.
 
 **Cost.** A workflow that takes over 2 s to compile or to plan may have 2 s of that done twice.

@@ -85,7 +85,17 @@ pub fn list_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<F
 /// [`list_batch`] for each of several streams. In a folder this costs much less than a call for each.
 pub fn list_batches(root: &str, paths: &[String], iteration: u64) -> Vec<Result<Option<Vec<File>>, InputError>> {
     let own = paths.to_vec();
-    let list_all = move |root: &str, _: &str| Ok(own.iter().map(|path| list_batch(root, path, iteration)).collect());
+    let list_all = move |root: &str, _: &str| {
+        let (mut bytes, mut listings) = (crate::ListedBytes::default(), Vec::new());
+        for path in &own {
+            let listing = list_batch(root, path, iteration);
+            if let Ok(Some(files)) = &listing {
+                bytes.add(path, files)?;
+            }
+            listings.push(listing);
+        }
+        Ok(listings)
+    };
     on_one_helper(root, root, list_all).unwrap_or_else(|error| vec![Err(error); paths.len()])
 }
 

@@ -15,6 +15,8 @@ const BUDGET_DIVISOR: u64 = 4;
 const LEAST_BYTES: u64 = 96 << 20;
 /// A smaller answer needs no room. The limit on a caller's requests is enough for those.
 const SMALL_BYTES: usize = 32 << 10;
+/// A reservation is a guess: a page ends with the segment that fills it. An answer may take this many times as much.
+const OVERRUN_FACTOR: usize = 2;
 /// After this a client had better ask another worker.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 
@@ -55,8 +57,8 @@ impl Room {
     ) -> Result<Option<Reservation>, Refusal> {
         match before {
             _ if bytes <= SMALL_BYTES => Ok(None),
-            Some(mut before) if bytes <= before.bytes => {
-                before.shrink(bytes);
+            Some(mut before) if bytes <= OVERRUN_FACTOR * before.bytes => {
+                before.resize(bytes);
                 Ok(Some(before))
             }
             before => {
@@ -68,7 +70,9 @@ impl Room {
 
     fn admit(self: &Arc<Self>, held: &mut Held, caller: &str, run: &str, bytes: usize) -> Option<Reservation> {
         let parts = held.get(caller).map_or(3, |runs| if runs.contains_key(run) { 1 } else { 2 });
-        if held.values().flat_map(BTreeMap::values).sum::<usize>() >= parts * self.part_bytes {
+        // However large one caller's answers have turned out, they leave the last part to the others.
+        let of_caller = |runs: &BTreeMap<_, _>| runs.values().sum::<usize>().min(2 * self.part_bytes);
+        if held.values().map(of_caller).sum::<usize>() >= parts * self.part_bytes {
             return None;
         }
         *held.entry(caller.into()).or_default().entry(run.into()).or_default() += bytes;
@@ -81,11 +85,11 @@ impl Reservation {
         self.bytes
     }
 
-    fn shrink(&mut self, bytes: usize) {
-        let freed = std::mem::replace(&mut self.bytes, bytes) - bytes;
+    fn resize(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.bytes, bytes);
         self.room.held.update(|held| {
             let Some(runs) = held.get_mut(&self.caller) else { return };
-            runs.entry(self.run.clone()).and_modify(|held| *held -= freed);
+            runs.entry(self.run.clone()).and_modify(|held| *held = *held - before + bytes);
             runs.retain(|_, held| *held > 0);
             held.retain(|_, runs| !runs.is_empty());
         });
@@ -94,7 +98,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.shrink(0);
+        self.resize(0);
     }
 }
 
@@ -116,4 +120,22 @@ fn answers_that_are_not_read_leave_room_for_other_runs_and_other_callers() {
     assert!(room.keep("ann", None, SMALL_BYTES).is_ok() && room.keep("ann", None, 1 << 20).is_err());
     drop((first, other_runs, other_caller));
     assert!(room.keep("ann", None, 1 << 30).is_ok() && room.held.peek(Held::is_empty));
+}
+
+#[test]
+fn an_answer_that_is_a_little_larger_than_its_reservation_is_not_thrown_away() {
+    let room = Room::new(0);
+    let admitted = Vec::from_iter(std::iter::from_fn(|| room.held.update(|held| room.admit(held, "", "a", 8 << 20))));
+    let kept = Vec::from_iter(admitted.into_iter().map(|before| room.keep("", Some(before), 12 << 20)));
+    assert!(kept.len() == 4 && kept.iter().all(Result::is_ok));
+    drop(kept);
+    assert!(room.held.peek(Held::is_empty));
+}
+
+#[test]
+fn one_huge_answer_that_is_not_read_leaves_room_for_other_callers() {
+    let room = Room::new(0);
+    let huge = room.keep("ann", None, 200 << 20);
+    assert!(huge.is_ok() && room.keep("ann", None, 1 << 20).is_err());
+    assert!(room.keep("bob", None, 1 << 20).is_ok());
 }

@@ -6,10 +6,14 @@
 
 use std::time::Duration;
 
-use baton_connectors::{File, InputError};
+use baton_connectors::{File, InputError, ListedBytes};
 use baton_protocol::{Digest, Version, copies::Member};
 use baton_store::LocalStores;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -20,6 +24,8 @@ use crate::{
 
 /// Further machines are asked if the first have not answered in this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// Each vote holds its list of files, whose size is not known beforehand.
+const VOTES_AT_ONCE: usize = 8;
 
 /// For each of the `streams`, its pinned batch, or `None` if that is not complete yet. The `worker_group` are
 /// asked first.
@@ -32,14 +38,31 @@ pub async fn pin_batches(
 ) -> Vec<Result<Option<Vec<File>>, InputError>> {
     // All machines see a bucket alike, and its listings are slow enough to be worth making side by side.
     let settled = match baton_connectors::is_folder(root.name) {
-        Ok(true) => pin_undisputed(root, worker_group, streams, version, asking).await,
+        Ok(true) => {
+            let listings = list(root, Vec::from_iter(streams.iter().map(|stream| stream.path.clone())), version).await;
+            // That is this worker's limit, on which others have no vote.
+            if let Some(error) = listings.iter().find(|it| matches!(it, Err(InputError::TooCostly { .. }))) {
+                return vec![error.clone(); streams.len()];
+            }
+            pin_undisputed(root, worker_group, streams, listings, version, asking).await
+        }
         _ => vec![None; streams.len()],
     };
     let or_vote = async |(stream, settled): (&InputScope, Option<Option<Vec<File>>>)| match settled {
         Some(batch) => Ok(batch),
         None => pin_batch(root, worker_group, stream, version, asking).await,
     };
-    join_all(Vec::from_iter(streams.iter().zip(settled).map(or_vote))).await
+    let mut votes = stream::iter(Vec::from_iter(streams.iter().zip(settled).map(or_vote))).buffered(VOTES_AT_ONCE);
+    let (mut bytes, mut batches) = (ListedBytes::default(), Vec::new());
+    while let Some(batch) = votes.next().await {
+        if let Ok(Some(files)) = &batch
+            && let Err(error) = bytes.add(&streams[batches.len()].path, files)
+        {
+            return vec![Err(error); streams.len()];
+        }
+        batches.push(batch);
+    }
+    batches
 }
 
 /// The outer `None` is for a batch that needs a vote, and the inner one for a batch that is not complete yet.
@@ -47,12 +70,13 @@ async fn pin_undisputed(
     root: DataRoot<'_>,
     worker_group: &[Member],
     streams: &[InputScope],
+    listings: Vec<Listing>,
     version: Version,
     asking: Asking,
 ) -> Vec<Option<Option<Vec<File>>>> {
     let (mut settled, mut seen) = (vec![None; streams.len()], Vec::new());
     let paths = Vec::from_iter(streams.iter().map(|stream| stream.path.clone()));
-    for (stream, listing) in list(root, paths.clone(), version).await.into_iter().enumerate() {
+    for (stream, listing) in listings.into_iter().enumerate() {
         match listing {
             Ok(Some(files)) => seen.push((stream, files)),
             Ok(None) if asking == Asking::OnceSeenHere => settled[stream] = Some(None),

@@ -63,6 +63,7 @@ pub struct Config {
 pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let Config { tuning, quota, .. } = config;
     let memory = Memory::new(&host, config.memory_bytes, config.cache);
+    baton_connectors::limit_listings(memory.table_bytes());
     let me = Member {
         name: config.name,
         machine: config.machine,

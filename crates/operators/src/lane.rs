@@ -9,7 +9,8 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
 use baton_plan::{EdgeId, StageId};
 
 use crate::{
-    Destinations, KeyCache, Part, Question, Remainder, Result, coalesce::Coalescer, key_cache::Entries, punctuation,
+    Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, coalesce::Coalescer, key_cache::Entries,
+    punctuation,
 };
 
 /// How often a lane calls its [`Supervisor`].
@@ -203,7 +204,7 @@ impl Lane {
     }
 
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
-    pub fn push(&mut self, batch: Batch, outputs: &mut Vec<Output>) -> Result<()> {
+    pub fn push(&mut self, batch: Batch, outputs: &mut dyn Outbox) -> Result<()> {
         let lasting = self.relies_on_source.then(|| batch.clone());
         if self.relies_on_source && self.source.is_fixed {
             batch.columns().iter().for_each(Column::fix);
@@ -217,14 +218,14 @@ impl Lane {
     }
 
     /// Takes what the settled rows contribute. Of the lanes that share the rows of `remainder`, exactly one must.
-    pub fn add_settled(&mut self, remainder: &Remainder, outputs: &mut Vec<Output>) -> Result<()> {
+    pub fn add_settled(&mut self, remainder: &Remainder, outputs: &mut dyn Outbox) -> Result<()> {
         self.stats.iter_mut().zip(&remainder.stats).for_each(|(stats, settled)| stats.add(settled));
         self.drive(outputs, &[], |source| source.merge_settled(remainder))
     }
 
     /// Does a little of the work on rows that wait in a fetch, and gives whether there was any to do. A lane with
     /// fetches should get no further rows until there is none. After each call, look for a [`Self::question`].
-    pub fn resume(&mut self, outputs: &mut Vec<Output>) -> Result<bool> {
+    pub fn resume(&mut self, outputs: &mut dyn Outbox) -> Result<bool> {
         self.drive(outputs, &[], |source| source.resume_readers())
     }
 
@@ -235,13 +236,13 @@ impl Lane {
 
     /// Ends the source, and appends what is left. Gives whether that was all. If not, the rest waits in a fetch: call
     /// [`Self::resume`] until it has nothing to do, and then this again.
-    pub fn drain(&mut self, outputs: &mut Vec<Output>) -> Result<bool> {
+    pub fn drain(&mut self, outputs: &mut dyn Outbox) -> Result<bool> {
         self.drive(outputs, &[], |source| source.finish_readers())
     }
 
     /// Ends the source, and appends all that is left. A lane with fetches must have been [drained](Self::drain). The
     /// figures are in the order of [`baton_plan::Stage::operators`].
-    pub fn finish(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<OperatorStats>> {
+    pub fn finish(&mut self, outputs: &mut dyn Outbox) -> Result<Vec<OperatorStats>> {
         assert!(self.drain(outputs)?, "rows are left in a fetch");
         self.readers = Readers::default();
         Ok(self.stats.clone())
@@ -249,7 +250,7 @@ impl Lane {
 
     fn drive<T>(
         &mut self,
-        outputs: &mut Vec<Output>,
+        outputs: &mut dyn Outbox,
         lasting: &[Column],
         work: impl FnOnce(&mut Downstream) -> Result<T>,
     ) -> Result<T> {
@@ -295,7 +296,7 @@ struct Ledger<'a> {
     bundle_bytes: &'a [(EdgeId, usize)],
     entries: Option<&'a Entries>,
     lasting: &'a [Column],
-    outputs: &'a mut Vec<Output>,
+    outputs: &'a mut dyn Outbox,
     question: &'a mut Option<Question>,
     supervisor: &'a mut Supervisor,
     supervised_at: Option<Instant>,
@@ -392,19 +393,19 @@ impl Downstream<'_, '_> {
         self.ledger.lasting
     }
 
-    /// Hands rows to the worker.
     /// See [`Lane::allow_bundle`].
     pub fn bundle_bytes(&self, edge: EdgeId) -> Option<usize> {
         self.ledger.bundle_bytes.iter().find(|(other, _)| *other == edge).map(|(_, bytes)| *bytes)
     }
 
+    /// Hands rows to the worker.
     pub fn send(&mut self, output: Output) {
         if let Some(position) = self.position {
             self.ledger.stats[position].rows_out += output.batch.rows() as u64;
         }
         // They will be there twice while they are encoded.
-        self.ledger.sent_bytes += 2 * output.batch.bytes();
-        self.ledger.outputs.push(output);
+        let bytes = 2 * output.batch.bytes();
+        self.ledger.sent_bytes += if self.ledger.outputs.put(output) { bytes } else { 0 };
     }
 
     fn merge_settled(&mut self, remainder: &Remainder) -> Result<()> {

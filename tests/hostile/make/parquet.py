@@ -117,13 +117,25 @@ def many_files(root):
         (parts / f"{'part-' * 46}{number}.parquet").hardlink_to(parts / "first.parquet")
 
 
-def claims_in_small_files(root):
-    """100,000 rows, in 50 files."""
-    (claims := root / "claims").mkdir()
-    for number in range(50):
-        ids = range(2000 * number, 2000 * (number + 1))
-        columns = {"claim_id": ids, "policy_id": [n * 7 % 9973 for n in ids], "amount_cents": [n * n for n in ids]}
-        pq.write_table(pa.table(columns), claims / f"{number}.parquet")
+def many_files_in_the_second_batch(root):
+    many_files(root)
+    (root / "1").mkdir()
+    (root / "1/first.parquet").hardlink_to(root / "parts/first.parquet")
+    (root / "parts").rename(root / "2")
+    for batch in "12":
+        (root / batch / "_SUCCESS").touch()
+
+
+def enormous_second_batch(root):
+    """Not `t.parquet`, but a stream. Its second batch has 60,000 files, with long paths so that these are enough."""
+    for batch, files in (("1", 1), ("2", 60_000)):
+        (folder := root / batch).mkdir()
+        pq.write_table(pa.table({"a": [1]}), folder / "0.parquet")
+        for number in range(1, files):
+            (folder / f"{number}.parquet").hardlink_to(folder / "0.parquet")
+        (folder / "_SUCCESS").touch()
+        (stream := root.joinpath(*["d" * 250] * 14)).mkdir(parents=True, exist_ok=True)
+        folder.rename(stream / batch)
 
 
 def thousands_of_features(root):

@@ -20,6 +20,8 @@ use crate::{
 
 /// A batch of this size is sent, however few rows it has.
 const FULL_BYTES: usize = 4 << 20;
+/// The senders of a stage with many edges share this much instead, as rows that wait in them cannot be spilled.
+const ALL_FULL_BYTES: usize = 16 * FULL_BYTES;
 /// The most that wait for all shards together, if the worker has memory to spare.
 const MOST_WAITING_BYTES: usize = 32 << 20;
 /// With thousands of shards more may wait, this much for each, or their batches would be tiny.
@@ -50,6 +52,7 @@ pub(crate) struct SenderSpec {
     edge: EdgeId,
     routing: Option<Routing>,
     has_fixed_keys: bool,
+    full_bytes: usize,
     most_waiting_bytes: usize,
     /// A prepared table is read in every iteration, so its batches are worth making large and narrow. It has one of
     /// these for each column.
@@ -76,7 +79,9 @@ impl SenderSpec {
         let is_waiting_room = plan.edges[edge].route == Route::Local
             && matches!(plan.edges[edge].to, Target::Table(table)
                 if (plan.tables[table].scope, plan.tables[table].role) == (Scope::EachVersion, Role::Rows));
-        Self { edge, routing, has_fixed_keys, most_waiting_bytes, prepared, is_waiting_room }
+        let edges = plan.edges.iter().filter(|other| other.from == plan.edges[edge].from).count();
+        let full_bytes = FULL_BYTES.min(ALL_FULL_BYTES / edges);
+        Self { edge, routing, has_fixed_keys, full_bytes, most_waiting_bytes, prepared, is_waiting_room }
     }
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
@@ -94,7 +99,7 @@ impl SenderSpec {
         }
         waiting.add(batch);
         let full_rows = if self.prepared.is_some() { BATCH_ROWS } else { BATCH_ROWS / 2 };
-        if waiting.rows >= full_rows || waiting.bytes >= FULL_BYTES {
+        if waiting.rows >= full_rows || waiting.bytes >= self.full_bytes {
             self.send(waiting, shard, next);
         }
     }

@@ -15,6 +15,7 @@ use super::{
     Executor, carried,
     fetch::{Answered, Asking},
     inlet::Rows,
+    outbox::StepOutbox,
     scan,
     splits::SplitQueue,
     topology::Parcel,
@@ -24,7 +25,6 @@ use super::{
 use crate::{
     memory::{Key, Parts, SpillBuffer, SplitKey, is_lane_wise},
     message::Fault,
-    meter::Tally,
 };
 
 /// A step ends after this many rows, so that an older version or another run can have the thread.
@@ -183,7 +183,7 @@ impl Slot {
         self.edges.iter().filter_map(own_part).collect()
     }
 
-    fn lane(&self, part: usize, outputs: &mut Vec<Output>) -> Result<Lane, Fault> {
+    fn lane(&self, part: usize, outputs: &mut StepOutbox) -> Result<Lane, Fault> {
         let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
         let supervisor = self.opened.executor.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
         let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
@@ -230,16 +230,6 @@ impl Slot {
         }
     }
 
-    /// Rows for a table of this worker are put to rest at once, as no credit holds their sender back.
-    fn buffer_local(&self, parcel: &mut Parcel) {
-        let executor = &self.opened.executor;
-        if let (Target::Table(table), Rows::Batch(batch), 0) =
-            (executor.plan.edges[parcel.edge].to, &parcel.data.rows, parcel.data.bytes)
-        {
-            parcel.data.rows = Rows::Buffered(executor.memory.buffer(batch.clone(), executor.tables.keeping(table)));
-        }
-    }
-
     /// The shard of the lane for `part`, if the stage is sharded and runs before the loop.
     fn shard(&self, part: usize) -> Option<usize> {
         let executor = &self.opened.executor;
@@ -247,7 +237,7 @@ impl Slot {
             .then(|| executor.topology.shards[part])
     }
 
-    fn is_wanted(&self, output: &Output, part: usize) -> bool {
+    pub fn is_wanted(&self, output: &Output, part: usize) -> bool {
         let target = self.opened.executor.plan.edges[output.edge].to;
         self.edges.contains(&output.edge)
             && output.shard.or(self.shard(part)).is_none_or(|shard| self.opened.wants(target, shard))
@@ -307,14 +297,13 @@ impl Running {
         let (slot, part) = (self.slot.clone(), self.part);
         let (executor, has_fetches) = (&slot.opened.executor, !slot.directories.is_empty());
         self.answered.take().map_or(Ok(()), |answered| answered.decode(executor))?;
-        let mut outputs = Vec::new();
+        let mut outputs = StepOutbox::new(&slot, part);
         let mut lane = self.lane.take().map_or_else(|| slot.lane(part, &mut outputs), Ok)?;
         let mut rows = 0;
-        let mut tally = Tally::new(&slot.opened.executor.plan.stages[slot.stage].source);
         let step = loop {
-            let is_alone = outputs.is_empty() && !slot.opened.executor.host.runtime.has_waiting_jobs();
+            let is_alone = outputs.is_empty && !slot.opened.executor.host.runtime.has_waiting_jobs();
             if rows >= if is_alone { LONG_STEP_ROWS } else { STEP_ROWS }
-                || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
+                || outputs.bytes >= STEP_BYTES
                 || (rows > 0 && executor.fetches.is_asked() && executor.host.runtime.has_waiting_jobs())
             {
                 break Step::Paused(Self { lane: Some(lane), ..self });
@@ -329,7 +318,7 @@ impl Running {
                 rows += BATCH_ROWS;
                 continue;
             }
-            match tally.read(|| self.feed.next().transpose())? {
+            match outputs.tally.read(|| self.feed.next().transpose())? {
                 Some(batch) => {
                     rows += batch.rows();
                     lane.push(batch, &mut outputs)?;
@@ -339,22 +328,7 @@ impl Running {
                 None => break Step::Hungry(Self { lane: Some(lane), ..self }),
             }
         };
-        let mut parcels = Vec::new();
-        let outputs = outputs.into_iter().filter(|output| slot.is_wanted(output, part));
-        for output in outputs.flat_map(|output| executor.topology.split_bundle(output)) {
-            let (edge, rows) = (output.edge, output.batch.rows());
-            tally.send(edge, rows, output.batch.bytes(), || {
-                let (topology, routed) = (&slot.opened.executor.topology, parcels.len());
-                topology.route(output, (slot.opened.version, part), &slot.opened.executor.sent_columns, &mut parcels);
-                let leaving = parcels[routed..].iter().filter(|parcel| parcel.to != topology.rank);
-                let network_bytes = leaving.map(|parcel| parcel.data.bytes).sum();
-                slot.opened.executor.count_sent(edge, slot.opened.version, rows, network_bytes);
-                network_bytes
-            });
-        }
-        slot.opened.executor.meter.add_step(slot.stage, slot.opened.version, tally);
-        parcels.iter_mut().for_each(|parcel| slot.buffer_local(parcel));
-        Ok((step, parcels))
+        Ok((step, outputs.close()))
     }
 }
 

@@ -35,6 +35,7 @@ mod hub;
 mod inlet;
 mod lane;
 mod links;
+mod outbox;
 mod outlet;
 mod relay;
 mod restore;

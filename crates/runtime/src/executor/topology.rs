@@ -252,7 +252,7 @@ impl Topology {
     }
 
     /// A local edge into a table needs no credit: its rows are where they will stay.
-    fn is_free(&self, edge: EdgeId) -> bool {
+    pub fn is_free(&self, edge: EdgeId) -> bool {
         matches!(self.plan.edges[edge], baton_plan::Edge { route: Route::Local, to: Target::Table(_), .. })
     }
 

@@ -1,5 +1,4 @@
-# Each of 400 sinks is small enough for the coordinator to keep, but all of them are not. The input comes in
-# small batches, as large ones meet another limit first: see `one_batch_for_many_sinks`.
+# Each of 400 sinks is small enough for the coordinator to keep, but all of them are not.
 inputs: {claims: claims/}
 loop: {iterations: 1}
 steps:
@@ -7,7 +6,6 @@ steps:
 sinks:
 @sinks@
 ---
-make: parquet.claims_in_small_files
 outcome: finished
 most_mib: 900
 repeat: {sinks: ["  o{n}: {from: s}\n", 400]}

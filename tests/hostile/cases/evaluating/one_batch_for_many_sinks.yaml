@@ -7,5 +7,4 @@ sinks:
 @sinks@
 ---
 outcome: finished
-known_bug: N-runtime-a-batch-is-claimed-once-for-each-sink
 repeat: {sinks: ["  o{n}: {from: s}\n", 1990]}

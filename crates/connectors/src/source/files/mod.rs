@@ -75,6 +75,7 @@ impl<S: Store> Files<S> {
         let (paths, stats) = match self.0.find(path)? {
             Found::File(stat) => (vec![path.to_owned()], vec![stat]),
             Found::Folder(entries) => {
+                crate::listing::check(path, &entries)?;
                 let paths = names::data_files(path, entries)?;
                 let stats = self.0.stat(path, &paths)?;
                 (paths, stats)

@@ -22,7 +22,7 @@ use crate::{
     File, InputError, confine,
     error::Result,
     file::{Revision, Stamp},
-    parallel,
+    listing, parallel,
 };
 
 /// So many files are looked at in one call to the mount.
@@ -159,6 +159,7 @@ fn entries(root: &Path, path: &str) -> Result<io::Result<Vec<Entry>>> {
     mount::call(root, path, 0, |root, path| Ok(confine::with(root.join(path), entries_in)))
 }
 
+/// It stops once there are more than [`listing::check`] lets pass.
 fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
     let entry = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
@@ -173,7 +174,13 @@ fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
         };
         Ok(Entry { name: entry.file_name().to_string_lossy().into_owned(), is_folder, flaw })
     };
-    fs::read_dir(folder)?.map(entry).collect()
+    let mut bytes = 0;
+    let is_needed = |entry: &io::Result<Entry>| {
+        let before = bytes;
+        bytes += entry.as_ref().map_or(0, listing::entry_bytes);
+        !listing::is_too_large(before)
+    };
+    fs::read_dir(folder)?.map(entry).take_while(is_needed).collect()
 }
 
 /// Whether a link certainly leads to nothing. If the folder that it leads into is empty or absent, that may be a mount

@@ -1,0 +1,83 @@
+//! Turns what one step of a lane sends into parcels.
+
+use baton_operators::{Outbox, Output};
+use baton_plan::Target;
+
+use super::{inlet::Rows, lane::Slot, topology::Parcel};
+use crate::meter::Tally;
+
+/// A step cannot end within a batch, which may have thousands of readers. Once it has sent this much, rows for this
+/// worker's tables no longer wait for its end.
+const OVERFLOW_BYTES: usize = 8 << 20;
+
+pub(super) struct StepOutbox<'a> {
+    slot: &'a Slot,
+    part: usize,
+    pub tally: Tally,
+    /// Of all that the step has sent.
+    pub bytes: usize,
+    pub is_empty: bool,
+    has_overflowed: bool,
+    waiting: Vec<Output>,
+    parcels: Vec<Parcel>,
+}
+
+impl Outbox for StepOutbox<'_> {
+    fn put(&mut self, output: Output) -> bool {
+        let topology = &self.slot.opened.executor.topology;
+        if self.bytes >= OVERFLOW_BYTES && !std::mem::replace(&mut self.has_overflowed, true) {
+            // The rows of an edge keep their order.
+            let earlier = Vec::from_iter(self.waiting.extract_if(.., |output| topology.is_free(output.edge)));
+            earlier.into_iter().for_each(|output| self.pack(output));
+        }
+        (self.bytes, self.is_empty) = (self.bytes + output.batch.bytes(), false);
+        let waits = !(self.has_overflowed && topology.is_free(output.edge));
+        match waits {
+            true => self.waiting.push(output),
+            false => self.pack(output),
+        }
+        waits
+    }
+}
+
+impl<'a> StepOutbox<'a> {
+    pub fn new(slot: &'a Slot, part: usize) -> Self {
+        let tally = Tally::new(&slot.opened.executor.plan.stages[slot.stage].source);
+        let (waiting, parcels) = Default::default();
+        Self { slot, part, tally, bytes: 0, is_empty: true, has_overflowed: false, waiting, parcels }
+    }
+
+    /// Ends the step.
+    pub fn close(mut self) -> Vec<Parcel> {
+        std::mem::take(&mut self.waiting).into_iter().for_each(|output| self.pack(output));
+        self.slot.opened.executor.meter.add_step(self.slot.stage, self.slot.opened.version, self.tally);
+        self.parcels
+    }
+
+    fn pack(&mut self, output: Output) {
+        let (executor, version, part) = (&self.slot.opened.executor, self.slot.opened.version, self.part);
+        if !self.slot.is_wanted(&output, part) {
+            return;
+        }
+        let (topology, first, parcels) = (&executor.topology, self.parcels.len(), &mut self.parcels);
+        for output in topology.split_bundle(output) {
+            let (edge, rows, routed) = (output.edge, output.batch.rows(), parcels.len());
+            self.tally.send(edge, rows, output.batch.bytes(), || {
+                topology.route(output, (version, part), &executor.sent_columns, parcels);
+                let leaving = parcels[routed..].iter().filter(|parcel| parcel.to != topology.rank);
+                let network_bytes = leaving.map(|parcel| parcel.data.bytes).sum();
+                executor.count_sent(edge, version, rows, network_bytes);
+                network_bytes
+            });
+        }
+        // Rows for a table of this worker are put to rest at once, as no credit holds their sender back.
+        for parcel in &mut parcels[first..] {
+            if let (Target::Table(table), Rows::Batch(batch), 0) =
+                (executor.plan.edges[parcel.edge].to, &parcel.data.rows, parcel.data.bytes)
+            {
+                let buffer = executor.memory.buffer(batch.clone(), executor.tables.keeping(table));
+                parcel.data.rows = Rows::Buffered(buffer);
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+"""A run that is cancelled while its workers are still planning it gives up their processors."""
+
+from harness import Cluster, wait_for
+
+from .case import load_hostile_cases
+from .test_hostile import BUDGET, MACHINE_BYTES, PROMISED_S, THREADS, WORKERS, is_idle
+from .watch import Watch
+
+# Planning ahead is given up after 2 s, and a worker asks each second whether its epoch goes on. A busy host does not
+# stretch processor time.
+MOST_PROCESSOR_S = 4 * WORKERS
+
+
+def test_planning_ends_with_a_cancel(claims, tmp_path):
+    case = next(case for case in load_hostile_cases() if case.name == "compiling/long_chain_of_scalar_subqueries")
+    workflow, data = case.write(tmp_path, claims)
+    cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS)
+    with cluster, Watch(cluster, MACHINE_BYTES) as watch:
+        cluster.submit(workflow, data, "--id", "bad")
+        cluster.wait_for_status("bad", "an epoch", lambda status: status["epoch"] > 0)
+        # A fast host may have finished the run by now.
+        cluster.command("cancel", "bad", check=False)
+        before = watch.processor_seconds()
+        wait_for("the workers to be idle", lambda: is_idle(watch), PROMISED_S)
+        assert watch.processor_seconds() - before < MOST_PROCESSOR_S
+        assert cluster.status("bad")["phase"] in ("cancelled", "finished")
