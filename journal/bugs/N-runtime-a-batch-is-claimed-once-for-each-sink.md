@@ -10,8 +10,8 @@ paused. No worker is harmed.
 `crates/operators/src/lane.rs`), also if its outputs share their columns and stay on this worker. And it pushes a batch
 to all its readers before any output can be put to rest.
 
-**Fix.** A lane hands each output to an `Outbox` as it is made. Once a step has sent 8 MiB, rows for this worker's own
-tables are put to rest at once (`crates/runtime/src/executor/outbox.rs`). There they are counted and can be spilled, so
+**Fix.** A lane hands each output to an `Outbox` as it is made. Once a step with several edges has sent 8 MiB,
+rows for this worker's own tables are put to rest at once (`crates/runtime/src/executor/outbox.rs`). There they are counted and can be spilled, so
 the lane does not claim them. The senders of a stage with over 16 edges also send sooner, as they share 64 MiB for rows
 that wait. Rows that leave the worker are claimed as before, as each edge encodes its own copy.
 
@@ -21,3 +21,6 @@ has its first input again.
 
 **Cost.** A batch that many tables share still counts once for each of them at rest, so it may be spilled needlessly.
 Smaller messages from stages with many edges. The time was not measured.
+
+**Attempts that failed.** Doing the same for a stage with one edge. `every_row_hits_every_rule.yaml` was then not paused
+within its minute. With several edges, such rows are now spilled until their table reaches its limit.

@@ -25,7 +25,9 @@ pub(super) struct StepOutbox<'a> {
 impl Outbox for StepOutbox<'_> {
     fn put(&mut self, output: Output) -> bool {
         let topology = &self.slot.opened.executor.topology;
-        if self.bytes >= OVERFLOW_BYTES && !std::mem::replace(&mut self.has_overflowed, true) {
+        // What one edge gets is not shared. If that explodes, the lane's claim pauses the run before it fills the disk.
+        let is_full = self.bytes >= OVERFLOW_BYTES && self.slot.edges.len() > 1;
+        if is_full && !std::mem::replace(&mut self.has_overflowed, true) {
             // The rows of an edge keep their order.
             let earlier = Vec::from_iter(self.waiting.extract_if(.., |output| topology.is_free(output.edge)));
             earlier.into_iter().for_each(|output| self.pack(output));
