@@ -103,7 +103,7 @@ impl Disk for LateDisk {
         unreachable!()
     }
 
-    fn spill(&self, _: Vec<u8>) -> io::Result<Box<dyn Spilled>> {
+    fn spill(&self, _: Bytes) -> io::Result<Box<dyn Spilled>> {
         unreachable!()
     }
 }
