@@ -17,6 +17,8 @@ since, and 13 new cases, on a host with two to seven times as many runnable thre
 | when a status tells of blocked TCP | 1 | [From 5.1 s on](O2-blocked-tcp-says-running.md). |
 
 The fixes' seven tests in Python fail on the earlier program. The tests and scenes that the fixes changed are as strict as before.
+With the fixes taken out, the stories `wrong_mtu` and `unreached_disks` fail in every seed. H7's story `unreached_copies` passed in all of 112, as its
+runs went on after losing some epochs. Its test now also demands that no file is reported out of reach, which happens 20 times without the relay.
 
 Three things are left.
 

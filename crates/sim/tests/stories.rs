@@ -26,7 +26,12 @@ fn a_machine_that_passes_only_small_packets_is_left_out() {
 
 #[test]
 fn the_coordinator_relays_the_files_that_a_worker_cannot_reach() {
-    check("unreached_copies", 12, ("runs that went on with a worker that reaches only its coordinator", 12));
+    let summary = sweep(first_seed_of("unreached_copies")..first_seed_of("unreached_copies") + 12, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    let count = |what| summary.counts.get(what).copied().unwrap_or(0);
+    assert_eq!(count("runs that went on with a worker that reaches only its coordinator"), 12, "{summary}");
+    // Without the relay these runs go on too, but only after some epochs have ended for want of a file.
+    assert_eq!(count("reports that every copy of a file is out of reach"), 0, "{summary}");
 }
 
 #[test]
