@@ -6,6 +6,9 @@ import signal
 import threading
 from pathlib import Path
 
+# The kernel's flag for a child that has yet to start its own program. Until then it shows its parent's memory.
+FORKED_ONLY = 0x40
+
 
 def stat(pid):
     """The fields of a process's `stat`, from its state on."""
@@ -19,6 +22,12 @@ def family(pid):
         with contextlib.suppress(OSError):
             stats += map(stat, children.read_text().split())
     return stats
+
+
+def resident_pages(pid):
+    """Of a process and its children together."""
+    own, *children = family(pid)
+    return int(own[21]) + sum(int(child[21]) for child in children if not int(child[6]) & FORKED_ONLY)
 
 
 class Watch:
@@ -53,7 +62,7 @@ class Watch:
         while not self._over.wait(0.05):
             for pid in self.pids:
                 with contextlib.suppress(OSError):
-                    size = sum(int(fields[21]) for fields in family(pid)) * os.sysconf("SC_PAGE_SIZE")
+                    size = resident_pages(pid) * os.sysconf("SC_PAGE_SIZE")
                     self.peak_bytes = max(self.peak_bytes, size)
                     if size > self.most_bytes:
                         os.kill(pid, signal.SIGKILL)
