@@ -9,6 +9,7 @@ import yaml
 
 import oracle
 from harness import ROOT, Cluster, wait_for
+from hostile.make.optimizing import write
 from hostile.watch import Watch
 
 BUDGET_MIB = 128
@@ -182,3 +183,13 @@ def test_a_run_that_grows_without_end_is_stopped_at_a_small_budget(tmp_path, bud
         run = cluster.submit(one_step(tmp_path, f"SELECT count(*) AS n FROM ({lists})"), "synthetic:claims=1000000")
         assert "too little room" in cluster.wait_for_phase(run, "paused")["reason"]
         assert max(sizes_mib(cluster, "VmHWM")) < budget_mib + 256
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-memory-wide-rows-of-a-window-pass-the-budget")
+def test_wide_rows_in_a_window_stay_within_the_budget(tmp_path):
+    write(tmp_path / "claims", {"id": range(40_000), "terms": ["a" * 10_000, "b" * 10_000] * 20_000}, files=40)
+    places = "SELECT row_number() OVER (PARTITION BY id % 5000 ORDER BY terms || id) AS place FROM claims"
+    with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB") as cluster, Watch(cluster, 1536 << 20):
+        run = cluster.submit(one_step(tmp_path, f"SELECT sum(place) AS n FROM ({places})"), tmp_path)
+        wait_for("the run to end or pause", lambda: cluster.status(run)["phase"] in ("paused", "finished"), timeout=30)
+        assert max(sizes_mib(cluster, "VmHWM")) <= 512 + 130

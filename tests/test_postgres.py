@@ -1,5 +1,6 @@
 """Sinks that go to PostgreSQL: each version in one transaction, exactly once and in order, whichever side dies."""
 
+import contextlib
 import dataclasses
 import datetime
 import decimal
@@ -217,7 +218,10 @@ def test_nor_on_the_word_of_a_sink_writer_that_has_restarted_without_its_connect
     wait_for_reason(cluster, run.id, "has restarted")
 
 
-def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, tmp_path):
+@contextlib.contextmanager
+def failed_over(database, folder):
+    """A run has been delivered to `database`, which lives on, read-only. Its successor has none of the rows."""
+
     def set_read_only(server, value):
         with server.connect("admin", "postgres") as admin:
             admin.execute(f"ALTER SYSTEM SET default_transaction_read_only = {value}")
@@ -227,13 +231,26 @@ def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, t
         standby.query(TABLES)
         set_read_only(standby, "on")
         url = database.url.replace("/claims", f",localhost:{standby.port}/claims?target_session_attrs=read-write")
-        with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS=url) as cluster:
-            run = fed_run(cluster, tmp_path)
+        with Cluster(folder / "cluster", 3, BATON_POSTGRES_CLAIMS=url) as cluster:
+            run = fed_run(cluster, folder)
             run.finish()
             wait_for_tables(database, cluster, run, run.last)
             set_read_only(database, "on")
             set_read_only(standby, "off")
-            wait_for_tables(standby, cluster, run, run.last)
+            yield standby, cluster, run
+
+
+def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, tmp_path):
+    with failed_over(database, tmp_path) as (standby, cluster, run):
+        wait_for_tables(standby, cluster, run, run.last)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-a-delete-just-after-a-failover")
+def test_a_run_is_not_deleted_on_the_word_of_the_old_primary(database, tmp_path):
+    with failed_over(database, tmp_path) as (standby, cluster, run):
+        uid = cluster.status(run.id)["uid"]
+        if cluster.command("delete", run.id, "--timeout", 3, check=False).returncode == 0:
+            assert check_tables(standby, uid, oracle.read_output(run.want)) == run.last, "its rows are lost"
 
 
 def test_a_sink_writer_that_cannot_reach_the_database_makes_way_for_one_that_can(database, tmp_path):

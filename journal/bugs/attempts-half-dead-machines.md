@@ -9,7 +9,7 @@ since, and 13 new cases, on a host with two to seven times as many runnable thre
 | the scenes `secured`, `spilling`, `replanning` and `s3` | 4 | No wrong row. In `s3`, [a command crashed as it ended](N-client-a-command-crashes-as-it-ends.md), and [a run gave no reason for 17 s](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md). Each was then shown by a new case. |
 | a link that sticks for a while, long after it has healed | 1 | [It was given up after 2 s](N-net-a-healed-link-keeps-its-short-limit.md). |
 | a worker that stands by to deliver, and is slow to log in | 1 | [It never took over](N-delivery-a-slow-trial-never-takes-the-lease.md). |
-| a wrong MTU on the scheduler, with a run submitted through it or through another | 2 | The run began after 21 s. For the last 13 s of those its reason was the half-cut worker's own view, `too few workers`. |
+| a wrong MTU on the scheduler, with a run submitted through it or through another | 2 | The run began after 21 s. For the last 13 s of those its reason was the half-cut worker's own view, [`too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md). |
 | a wrong MTU in one direction, in a grid with TLS | 2 | The reason named the machine, and the run went on without it within 25 s. A run of five workers does not regroup for a sixth, so it was not taken back. |
 | a follower that asks a half-cut worker | 2 | Its longest wait was 1.5 s. |
 | every node frozen for 1, 3 and 7 s | 1 | No epoch ended. |
@@ -22,7 +22,7 @@ runs went on after losing some epochs. Its test now also demands that no file is
 
 Three things are left.
 
-- In a storm of `spilling`, one follower waited 9.9 s for a version that others had seen. The cause was not found.
+- In a storm of `spilling`, [one follower waited 9.9 s](N-client-a-follower-stalled-in-a-storm.md) for a version that others had seen. The cause was not found.
 - New kinds of random faults have changed what the pinned seeds 303712 and 304175 do, and neither isolates a machine any more.
   The story `last_witness` stands in for the second.
 - Rows that take a busy writer over 5 s to read, and an idle worker under 3 s, might send the lease to and fro. That was read, and not run.

@@ -11,5 +11,6 @@ It read each fix for what it assumes, and ran 13 new cases. They found four bugs
 
 The tests that those fixes changed are as strict as before, or stricter.
 
-Two limits were seen in the code, and not run. A mount point that has a stray file in it still looks like a folder whose files were removed.
-And a `delete` in the few seconds before the sink writer notices a failover still goes by the old primary's word.
+Two more bugs were seen in the code, and later shown by tests. They are open.
+[A mount point that has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) still looks like a folder whose files were removed.
+And [a `delete` in the few seconds before the sink writer notices a failover](N-delivery-a-delete-just-after-a-failover.md) still goes by the old primary's word.

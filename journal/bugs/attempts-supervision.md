@@ -27,12 +27,12 @@ Neither 3 TB nor 400 workers was tried.
 
 **Seen, and left.**
 
-- On a cluster that is not secured, unread pages of a run still get its other readers 503 at that worker.
+- On a cluster that is not secured, [unread pages of a run still get its other readers 503](N-frontend-unread-pages-keep-out-other-readers.md) at that worker.
 - Of 30 `why` at once over wide rows, 10 got 503 after their wait for room.
 - Lists just within their limit are stopped for `too little room` if several are pinned at once: 16 inputs, 20
   submissions, or batches that are pinned ahead. No worker passed 821 MiB.
-- A chain of 900 windows was paused for a claim of 884 MiB, when no worker had taken over 278 MiB. The cause was not
-  looked for.
+- [A chain of 900 windows](N-memory-a-chain-of-windows-claims-too-much.md) was paused for a claim of 884 MiB, when no worker
+  had taken over 278 MiB.
 - A decoding sandbox that the common limit kills still counts as a failure of the machine. No case made a run retry.
 - All workers were on one machine, and no bucket was used.
 

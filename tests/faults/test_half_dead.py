@@ -32,6 +32,23 @@ def test_a_coordinator_whose_large_packets_vanish_is_replaced(endless, claims, n
         assert victim.name not in fleet.wait_for_version(run, status["saved_version"] + 20)["workers"]
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-scheduler-a-half-cut-one-gives-a-false-reason")
+def test_a_half_cut_scheduler_does_not_say_that_workers_are_lacking(endless, claims, namespaces, tmp_path):
+    with Fleet(tmp_path, 4, members=1, threads=1, network=namespaces) as fleet:
+        # The first worker is the scheduler.
+        scheduler, *healthy = fleet.workers
+        fleet.addresses = ",".join(worker.address for worker in healthy)
+        fleet.cut([scheduler], healthy, only=LARGE)
+        run = fleet.submit(endless, claims)
+
+        def has_begun():
+            status = fleet.status(run)
+            assert "too few workers" not in (status["reason"] or ""), status
+            return status["saved_version"]
+
+        wait_for("the run to begin", has_begun, timeout=30)
+
+
 @pytest.mark.parametrize("only", [TCP, LARGE], ids=["TCP", "large packets"])
 def test_a_run_says_so_while_its_connections_are_still_waited_for(only, endless, claims, namespaces, tmp_path):
     with Fleet(tmp_path, 3, members=1, threads=1, network=namespaces) as fleet:

@@ -139,6 +139,28 @@ def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_p
         run.finish()
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-stray-file-in-a-mount-point")
+def test_a_run_waits_too_if_the_mount_point_has_a_stray_file(tmp_path):
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE)
+        run.advance(3)
+        kill(fleet.workers)
+        (run.data / "amounts").rename(tmp_path / "unmounted")
+        (run.data / "amounts").mkdir()
+        (run.data / "amounts/NOT_MOUNTED").touch()
+        start(fleet.workers)
+
+        def verdict():
+            status = fleet.status(run.id)
+            return (status["phase"] == "failed" or "no worker sees" in (status["reason"] or "")) and status
+
+        status = wait_for("a verdict", verdict, timeout=30)
+        assert status["phase"] == "paused", status["reason"]
+        shutil.rmtree(run.data / "amounts")
+        (tmp_path / "unmounted").rename(run.data / "amounts")
+        run.finish()
+
+
 def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
     fleet = Fleet(tmp_path)
     (tmp_path / "empty").mkdir()

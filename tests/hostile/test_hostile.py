@@ -86,6 +86,16 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path, requ
         check_innocent("afterwards")
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-frontend-unread-pages-keep-out-other-readers")
+def test_pages_that_nobody_reads_keep_out_no_other_reader(claims, tmp_path):
+    (case,) = (case for case in load_hostile_cases() if case.name == "requests/pages_that_nobody_reads")
+    cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS)
+    with cluster, Watch(cluster, MACHINE_BYTES) as watch:
+        assert submit_and_settle(cluster, watch, *case.write(tmp_path, claims), SETTLED)[0] == "finished"
+        with flooded(cluster, watch, case.floods[0]["path"], 20):
+            cluster.command("results", "bad", "--out", tmp_path / "got", "--timeout", 10)
+
+
 def submit_and_settle(cluster, watch, workflow, data, phases):
     """Gives the outcome, and what the analyst is told of it."""
     deadline = time.monotonic() + PROMISED_S

@@ -14,7 +14,8 @@ from pathlib import Path
 import pytest
 
 HERE = Path(__file__).resolve().parent
-SCRIPTS = dict(line.split() for line in (HERE / "bugs.txt").read_text().splitlines() if not line.startswith("#"))
+LINES = (HERE / "bugs.txt").read_text().splitlines()
+SCRIPTS = dict(line.split() for line in LINES if line.strip() and not line.startswith("#"))
 # Each test process is first given two tests in a row, so a slow one is followed by a quick one.
 IN_TURNS = dict.fromkeys(bug for pair in zip(SCRIPTS, reversed(SCRIPTS), strict=True) for bug in pair)
 CHOSEN = os.environ.get("KNOWN_BUGS", "").split() or list(IN_TURNS)

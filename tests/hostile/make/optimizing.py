@@ -58,3 +58,7 @@ def one_file_of_notes(root):
 
 def coded_terms(root):
     write(root / "claims", {"claim_id": range(40_000), "terms": ["a" * 2500, "b" * 2500] * 20_000})
+
+
+def longer_coded_terms(root):
+    write(root / "claims", {"claim_id": range(40_000), "terms": ["a" * 10_000, "b" * 10_000] * 20_000})

@@ -1,0 +1,14 @@
+# The keys take 400 MB in all, and 10 kB in each partition. From 40 files the same rows finish.
+inputs: {claims: claims/}
+loop: {iterations: 1}
+steps:
+  s: |
+    SELECT sum(place) AS n
+    FROM (SELECT row_number() OVER (PARTITION BY claim_id ORDER BY terms || claim_id) AS place FROM claims)
+sinks:
+  o: {from: s}
+---
+make: optimizing.longer_coded_terms
+outcome: finished
+expect: {sinks/o: [[1, 40000]]}
+known_bug: N-memory-files-decide-whether-a-window-pauses
