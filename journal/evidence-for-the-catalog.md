@@ -49,6 +49,7 @@ Assume that, of the two machines that have a change, at least one keeps it, and 
 3. *A recovery knows every witness.* An enrolment is a change like any other. Take the earliest that the recovery does not know
    of. It is on two machines whose enrolments it does know of. If it takes one of them for retired, then whoever said so has also
    given it the members of that time, as standings never travel without them. Otherwise it hears them, by the next point.
+   A wiped worker whose name has enrolled before, on that machine and in that turn, adds no name, so one witness is enough for it.
 4. *A recovery finds every acknowledged change.* It hears both machines, and one has the change. Or it hears one that has caught
    up, and that one has it. A change that is under way is not acknowledged after a restart, because of the last read. So no
    acknowledgement rests on a promise on a disk, where an old disk could take it back.

@@ -186,6 +186,20 @@ def test_a_state_of_over_512_mib_is_sent_and_saved(claims, tmp_path):
         assert status["phase"] == "finished", status["reason"]
 
 
+@pytest.mark.alone
+def test_a_row_of_over_1_gib_names_the_limit_and_asks_for_no_memory(claims, tmp_path):
+    """A worker takes several GB."""
+    steps = {"total": "SELECT count(*) AS n FROM claims"}
+    for part in range(12):
+        notes = (f"repeat('x', 31000000 + n % 2 + {note}) AS note{note}" for note in range(3 * part, 3 * part + 3))
+        steps[f"part{part}"] = f"SELECT n, {', '.join(notes)} FROM total"
+    steps["notes"] = "SELECT * FROM total" + "".join(f" JOIN part{part} USING (n)" for part in range(12))
+    workflow = write(tmp_path, loop={"iterations": 1}, sinks={"out": {"from": "notes"}}, steps=steps)
+    with Cluster(tmp_path / "cluster", 2, "--memory", "12GiB") as cluster:
+        reason = cluster.wait_for_status(cluster.submit(workflow, claims), "its end", has_stopped)["reason"]
+        assert reason.startswith("halted") and "no more than 1024 MiB" in reason and "memory" not in reason, reason
+
+
 def test_a_rule_set_that_has_grown_goes_on_after_a_restart(tmp_path):
     """Each iteration adds rules that take about a twentieth of the time that one version's may take to compile."""
     more = """

@@ -12,6 +12,7 @@ had enrolled before.
 **Fix.** A name that has enrolled before, on the same machine and in the same turn, needs one witness and no more. Every recovery
 knows that name already. Had the worker kept its disk, it would have counted all along, with the same machines away.
 
-**Test.** The story `wiped_witness`, in which the catalog is then emptied and the absent machines return first.
+**Test.** The story `wiped_witness`, in which the catalog is then emptied and the absent machines return first. In
+`wiped_newcomer` only two machines had the name, and a second disk is lost too.
 
 **Cost.** None known.

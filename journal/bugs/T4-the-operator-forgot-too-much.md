@@ -21,6 +21,7 @@ A sweep counts each case. The first ones with this operator found that [a wiped 
 **What is left.** A machine that answers, but is cut off from the catalog or cannot write to its disk, still counts as absent. It
 has not been shown that no recovery could do with such a witness. In 1,200 seeds, three such workers were forgotten.
 
-**Test.** All random seeds. What is left has no test of its own, and shows in a sweep's counts.
+**Test.** All random seeds. The story `cut_off_from_the_catalog` is expected to fail: after a power cut, the recovery waits for a
+witness that answers but cannot reach the catalog.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -22,6 +23,14 @@ steps:
   summary: SELECT count(*) AS groups, max(n) AS most FROM counts
 sinks: {{summary: {{from: summary}}}}
 """
+# The same with a second sink, whose rows fit only if its filter is moved.
+FILTERED_LATE = PAIRS.replace(
+    "sinks: {{",
+    """  many: SELECT claim_id, unnest(range(2000 + day * 0)) AS v FROM claims
+  groups: SELECT claim_id, v, least(v, $iteration) AS w, count(*) AS n FROM many GROUP BY 1, 2, 3
+  few: SELECT max(n) AS most FROM groups WHERE claim_id < 10
+sinks: {{few: {{from: few}}, """,
+)
 TOTAL = """
 inputs: {{claims: claims/}}
 loop: {{iterations: {iterations}}}
@@ -104,6 +113,25 @@ def test_a_run_that_lacked_room_beside_others_goes_on_when_they_end(tmp_path):
         for other in set(runs) - {stopped["id"]}:
             fleet.command("cancel", other)
         fleet.wait_for_version(stopped["id"], fleet.status(stopped["id"])["saved_version"] + 1)
+
+
+def test_a_crowded_run_is_tried_again_though_its_plainest_plan_does_not_fit_alone(tmp_path):
+    with fleet_with("512MiB", tmp_path, 2) as fleet:
+        workflow = write(tmp_path, FILTERED_LATE, fan=100, iterations=10**8)
+        runs = [fleet.submit(workflow, CLAIMS) for _ in range(8)]
+
+        def plainest():
+            logs = "".join(log.read_text() for log in (fleet.folder / "logs").glob("*.log"))
+            lines = [line for line in logs.splitlines() if "NoRules" in line]
+            return next((run for run in runs if any(run in line for line in lines)), None)
+
+        run = wait_for("a run to come to its plainest plan", plainest)
+        with ThreadPoolExecutor(len(runs)) as pool:
+            list(pool.map(lambda other: fleet.command("cancel", other), set(runs) - {run}))
+        # The workers have forgotten the others by the time that plan runs out of room.
+        kill(fleet.workers)
+        start(fleet.workers)
+        fleet.wait_for_version(run, fleet.status(run)["saved_version"] + 1)
 
 
 def test_runs_that_have_not_begun_name_an_outage_and_not_the_queue(tmp_path):

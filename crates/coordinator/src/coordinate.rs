@@ -49,7 +49,7 @@ pub(crate) async fn coordinate(
     let mut retryable_failure = None;
     let mut accuser = None::<String>;
     let mut steps = 0;
-    let (mut awaited_epoch, mut holds_since) = (None, None);
+    let (mut awaited_epoch, mut holds_since, mut crowd) = (None, None, pauses::Crowd::default());
     let (mut reservation, mut placement) = (None, None);
     let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
     loop {
@@ -210,11 +210,14 @@ pub(crate) async fn coordinate(
             }
             cause => cause,
         };
+        if matches!(cause, RetryableFailure::NoRoom(_)) {
+            crowd.note(&lease, &worker_group[reporter]).await;
+        }
         let cause = fallback::try_plainer_plan(&lease, &submission, worker_group, cause).await;
         if let RetryableFailure::NoRoom(cause) = &cause
             && lease.record().replans.revision().is_none()
         {
-            pauses::lack_room(&lease, &submission, worker_group, &worker_group[reporter], cause, full_disks).await;
+            pauses::lack_room(&lease, &submission, worker_group, cause, full_disks, crowd).await;
             return Ok(());
         }
         if let RetryableFailure::Halted(cause) = &cause {

@@ -11,6 +11,7 @@ use baton_protocol::{
     copies::Member,
     pause::{Condition, Shortfall, lost_versions},
     record::RunRecord,
+    replans::Lack,
     view::Phase,
 };
 use baton_runtime::{Reply, Request};
@@ -34,28 +35,51 @@ const FIRST_WAIT: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 14;
 const ASKING_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Ends an epoch in which `reporter` had too little room.
+/// Whether other runs were in the way of any plan that has lacked room. That a [plainer one](crate::fallback) does not fit
+/// alone says nothing of an earlier one.
+#[derive(Default)]
+pub(crate) struct Crowd {
+    /// See [`Shortfall::crowded`].
+    crowded: Option<(String, u64)>,
+    has_asked: bool,
+}
+
+impl Crowd {
+    /// Notes an epoch in which `reporter` had too little room.
+    pub async fn note(&mut self, lease: &Lease, reporter: &Member) {
+        let record = lease.record();
+        // A fallback for lack of time says nothing of room, however long ago it began.
+        let fell_for_room = matches!(record.replans.lack_after(Lack::Room("".into()), 0), Lack::Room(_));
+        let has_missed_a_plan = !self.has_asked && record.replans.fallback().is_some() && fell_for_room;
+        let held = match ask(&lease.service, reporter, Request::HeldByOthers(record.tag())).await {
+            Some(Reply::Bytes(held)) if held > 0 || !has_missed_a_plan => held,
+            // Who cannot say that the run was alone must not keep it paused.
+            _ => u64::MAX,
+        };
+        self.has_asked = true;
+        if held > 0 {
+            self.crowded = Some((reporter.name.clone(), held));
+        }
+    }
+}
+
+/// Ends an epoch that had too little room.
 pub(crate) async fn lack_room(
     lease: &Lease,
     submission: &Submission,
     worker_group: &[Member],
-    reporter: &Member,
     cause: &str,
     full_disks: Vec<String>,
+    Crowd { crowded, .. }: Crowd,
 ) {
     let (service, record) = (&lease.service, lease.record());
-    let held = match ask(service, reporter, Request::HeldByOthers(record.tag())).await {
-        Some(Reply::Bytes(held)) => held,
-        // Who cannot say that the run was alone must not keep it paused.
-        _ => u64::MAX,
-    };
+    let was_misjudged = record.needed_bytes.is_none() && (crowded.is_some() || record.lean_width.is_some());
     let shortfall = Shortfall {
         table_bytes: worker_group.iter().map(|member| member.table_bytes).sum(),
         wanted_workers: submission.demand.workers.min(MAX_RUN_WORKERS),
         full_disks,
-        crowded: (held > 0).then(|| (reporter.name.clone(), held)),
+        crowded,
     };
-    let was_misjudged = record.needed_bytes.is_none() && (held > 0 || record.lean_width.is_some());
     let change = |record: &mut RunRecord| {
         record.lean_width = None;
         if was_misjudged {
@@ -114,8 +138,13 @@ pub(crate) async fn review(
         }
     }
     *holds_since = None;
+    let is_alone = !worker_group::reaches_second_machine(&service.fleet).await;
+    if has_copy && is_alone {
+        // Other machines may be up, and would only replay in vain again, as they cannot reach this copy.
+        return step_down(service, entry, record, Some(ONE_MACHINE.into())).await.map(|()| false);
+    }
     record.lift_pause();
-    if !worker_group::reaches_second_machine(&service.fleet).await {
+    if is_alone {
         record.report(Phase::Paused, Some(ONE_MACHINE.into()));
     }
     service.registry.swap(entry, record).await.map(|_| true)

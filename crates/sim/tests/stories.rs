@@ -50,6 +50,30 @@ fn a_recovery_gets_round_a_broken_path() {
 }
 
 #[test]
+fn a_wiped_worker_that_few_had_heard_of_loses_no_order() {
+    check("wiped_newcomer", 40, ("orders that a new worker has witnessed", 20));
+}
+
+#[test]
+fn a_copy_on_a_worker_that_is_cut_off_begins_no_replay() {
+    check("cut_off_copies", 8, ("runs that rested while their copies were cut off", 4));
+}
+
+/// An open bug: `journal/bugs/N-pauses-a-cut-off-worker-names-an-outage.md`.
+#[test]
+#[should_panic(expected = "it names an outage, though three machines are sound")]
+fn a_worker_that_is_cut_off_gives_queued_runs_no_false_reason() {
+    check("cut_off_beside_a_queue", 6, ("looks at a queued run beside a worker that is cut off", 50));
+}
+
+/// An open bug: `journal/bugs/T4-the-operator-forgot-too-much.md`.
+#[test]
+#[should_panic(expected = "the recovery waits for a witness that answers")]
+fn a_recovery_hears_a_witness_that_cannot_reach_the_catalog() {
+    check("cut_off_from_the_catalog", 3, ("recoveries with a witness that lacks the catalog", 3));
+}
+
+#[test]
 fn the_last_machine_of_a_large_fleet_soon_names_the_outage() {
     check("lone_bystander", 4, ("outages that a bystander named", 4));
 }

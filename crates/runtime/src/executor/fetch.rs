@@ -243,7 +243,8 @@ async fn answer_requests(executor: &Arc<Executor>, fetch: FetchId, holder: &Arc<
             for (asker, number, keys) in requests {
                 let Answer { counts, rows } = holder.answer(&Batch::decode(keys).map_err(Fault::garbled)?)?;
                 let (counts, rows) = (counts.encode_packed(), rows.encode_packed());
-                super::topology::check_sendable("the answer to a fetch", counts.len() + rows.len())?;
+                super::topology::check_sendable("the answer to a fetch", counts.len() + rows.len())
+                    .map_err(baton_plan::EvalError::NoRoom)?;
                 network_bytes += if asker == answering.topology.rank { 0 } else { counts.len() + rows.len() };
                 responses.push((asker, Fetching::Response(number, counts, rows)));
             }

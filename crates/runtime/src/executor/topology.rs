@@ -309,14 +309,17 @@ pub(super) fn slices(batch: Batch, max_bytes: usize) -> impl Iterator<Item = Bat
 }
 
 /// Refuses rows that no message can hold. Their link would be closed, and that be taken for the loss of a worker.
-pub(super) fn check_sendable(what: &str, bytes: usize) -> Result<(), EvalError> {
+pub(super) fn check_sendable(what: &str, bytes: usize) -> Result<(), String> {
     if bytes <= MOST_SENT_BYTES {
         return Ok(());
     }
     let (bytes, most) = (bytes >> 20, MOST_SENT_BYTES >> 20);
-    Err(EvalError::NoRoom(format!(
-        "{what} takes {bytes} MiB, and no more than {most} MiB can be sent or saved at once"
-    )))
+    Err(format!("{what} takes {bytes} MiB, and no more than {most} MiB can be sent or saved at once"))
+}
+
+/// The same for a sink. More memory would not help, so the run is not to wait for that.
+pub(super) fn check_savable(what: &str, bytes: usize) -> Result<(), EvalError> {
+    check_sendable(what, bytes).map_err(EvalError::Halted)
 }
 
 #[test]

@@ -72,7 +72,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the run, with its replicas back", run.follow()).await;
 }
 
-fn has_head(cluster: &Cluster, node: NodeId) -> bool {
+pub(super) fn has_head(cluster: &Cluster, node: NodeId) -> bool {
     let entry = cluster.world.catalog.lock().entries["runs/run"].value.clone();
     let record: RunRecord = serde_json::from_slice(&entry).expect("a run's entry holds its record");
     let head = record.saved.expect("versions are saved").head;

@@ -8,6 +8,7 @@ mod bad_disk;
 mod bad_mounts;
 mod blank_workers;
 mod congestion;
+mod cut_off_worker;
 mod drained_coordinator;
 mod failed_fsync;
 mod flaky_witnesses;
@@ -120,6 +121,10 @@ const STORIES: &[(&str, Story)] = &[
     ("broken_path", |cluster, seed| outages::broken_path(cluster, seed).boxed()),
     ("lone_bystander", |cluster, seed| outages::lone_bystander(cluster, seed).boxed()),
     ("unenrolled_coordinator", |cluster, seed| unenrolled_coordinator::story(cluster, seed).boxed()),
+    ("wiped_newcomer", |cluster, seed| unknown_witness::story_of_a_wiped_newcomer(cluster, seed).boxed()),
+    ("cut_off_copies", |cluster, seed| cut_off_worker::with_a_copy(cluster, seed).boxed()),
+    ("cut_off_beside_a_queue", |cluster, seed| cut_off_worker::beside_a_queue(cluster, seed).boxed()),
+    ("cut_off_from_the_catalog", |cluster, seed| cut_off_worker::from_the_catalog(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -63,3 +63,50 @@ async fn enact(cluster: Arc<Cluster>, seed: u64, machines: usize, has_old_name: 
     };
     in_time(&cluster, "an answer", join(come_back, run.status())).await;
 }
+
+/// The wiped worker had joined while two of four machines were down, so only two have its name. It counts again beside one
+/// of those, and either of the pair then loses the cancel.
+pub async fn story_of_a_wiped_newcomer(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 4).await;
+    world.catalog.lock().restart();
+    let stream = Arriving::new(seed).expect("/tmp can be written");
+    let run = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), None);
+    in_time(&cluster, "the submission", run.submit()).await;
+    sleep(Duration::from_secs(5)).await;
+    let backup = Backup::take(world);
+
+    let mut unaware = cluster.nodes();
+    let [last, sponsor] = [(); 2].map(|()| unaware.remove(chance.below(unaware.len())));
+    unaware.iter().for_each(|&node| cluster.cut_power(cluster.machine(node)));
+    let newcomer = cluster.add(cluster.new_machine());
+    sleep(chance.millis(0..=8000)).await;
+    [sponsor, newcomer].into_iter().for_each(|node| cluster.cut_power(cluster.machine(node)));
+    world.drives.lock()[newcomer].replace(Default::default());
+    cluster.start(newcomer);
+    if timeout(Duration::from_secs(30), run.control(Control::Cancel)).await.is_ok() {
+        world.count("orders that a new worker has witnessed");
+    }
+
+    [last, newcomer].into_iter().for_each(|node| cluster.cut_power(cluster.machine(node)));
+    if chance.one_in(2) {
+        lose_catalog(world)
+    } else {
+        backup.restore_catalog(world)
+    }
+    let (early, late) = if chance.one_in(2) {
+        backup.restore_disk(world, last);
+        (last, newcomer)
+    } else {
+        world.drives.lock()[newcomer].replace(Default::default());
+        (newcomer, last)
+    };
+    unaware.iter().chain([&early]).for_each(|&node| cluster.start(node));
+    let come_back = async {
+        for node in [sponsor, late] {
+            sleep(chance.millis(0..=20_000)).await;
+            cluster.start(node);
+        }
+    };
+    in_time(&cluster, "an answer", join(come_back, run.status())).await;
+}

@@ -6,7 +6,7 @@ use baton_columns::{Batch, Selection, hash_int};
 
 use super::{Buffers, ROW_BYTES, Sort, least_bytes, size_of_rows};
 use crate::{
-    executor::{Executor, allowance::Claim, topology::check_sendable},
+    executor::{Executor, allowance::Claim, topology::check_savable},
     message::{Fault, Offer, Offers, SinkStep},
 };
 
@@ -56,7 +56,7 @@ impl Sort {
             first = end;
         }
         let sample = Batch::concat(&pieces).encode();
-        check_sendable("a sample of a sink's rows", sample.len())?;
+        check_savable("a sample of a sink's rows", sample.len())?;
         Ok(Offer::Sample { sender: self.executor.topology.rank, rows, bytes, sample })
     }
 

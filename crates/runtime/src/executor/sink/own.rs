@@ -16,7 +16,7 @@ use super::{
     size_of_rows,
 };
 use crate::{
-    executor::{inlet::Rows, topology::check_sendable},
+    executor::{inlet::Rows, topology::check_savable},
     memory::Keeping,
     message::{Fault, Shipment, SinkStep, Sorted},
 };
@@ -106,7 +106,7 @@ impl Sort {
         for batch in even.flat_map(|batch| batch.cut(READING_FACTOR * file_bytes, Batch::arrow_bytes)) {
             result.hash_sum += hash_rows(batch.columns(), batch.rows()).into_iter().map(u128::from).sum::<u128>();
             let encoded = batch.scrubbed().encode_packed();
-            check_sendable("a row of a sink", encoded.len())?;
+            check_savable("a row of a sink", encoded.len())?;
             claim.grow(repeated_bytes(&batch, &encoded))?;
             result.batches.push(SinkBatch { offset: 0, rows: batch.rows() as u64, place: Place::Inline(encoded) });
         }

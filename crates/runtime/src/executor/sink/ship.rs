@@ -11,7 +11,7 @@ use super::{
 use crate::{
     executor::{
         inlet::Rows,
-        topology::{check_sendable, slices},
+        topology::{check_savable, slices},
     },
     message::{Fault, Shipment, SinkStep, Splitters},
 };
@@ -84,7 +84,7 @@ impl Sort {
                 let even = slices(rows, 2 * MESSAGE_BYTES);
                 for rows in even.flat_map(|rows| rows.cut(MOST_PIECE_BYTES, Batch::unshared_bytes)) {
                     let encoded = self.executor.topology.encode(&rows);
-                    check_sendable("a row of a sink", encoded.len())?;
+                    check_savable("a row of a sink", encoded.len())?;
                     claim.grow(repeated_bytes(&rows, &encoded))?;
                     pieces.push((range, Rows::Encoded(encoded)));
                 }
