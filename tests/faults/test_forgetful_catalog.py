@@ -404,32 +404,130 @@ sinks: {out: {from: copy}}
 """
 
 
-class VersionsLost(Exception):
-    pass
+def copy_many_rows(fleet, folder):
+    """Submits a run whose output is so large that its files are spread over the fleet."""
+    fleet.width = len(fleet.workers)
+    (data := folder / "data").mkdir()
+    pyarrow.parquet.write_table(pyarrow.table({"n": range(600_000)}), data / "rows.parquet", row_group_size=10_000)
+    (workflow := folder / "copy.yaml").write_text(COPY)
+    return fleet.submit(workflow, data, "--id", "twice")
 
 
-@pytest.mark.xfail(raises=VersionsLost, strict=False, reason="N-catalog-a-recovered-run-lacks-files")
-def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses(tmp_path):
+def files_of(worker, id, names="*"):
+    return list(worker.dir.glob(f"**/checkpoints*/{id}@*/{names}"))
+
+
+@pytest.mark.parametrize("witnesses", ["at once", "last"])
+def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses(witnesses, tmp_path):
     with Fleet(tmp_path, 1, spares=11, members=1, threads=1) as fleet:
         first, *joined = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
         back_up_running([*fleet.members, first])
         start(joined)
         fleet.wait_for_workers()
-        fleet.width = len(fleet.workers)
-        (data := tmp_path / "data").mkdir()
-        pyarrow.parquet.write_table(pyarrow.table({"n": range(600_000)}), data / "rows.parquet", row_group_size=10_000)
-        (workflow := tmp_path / "copy.yaml").write_text(COPY)
-        uid = fleet.wait_for_phase(fleet.submit(workflow, data, "--id", "twice"), "finished")["uid"]
+        uid = fleet.wait_for_phase(copy_many_rows(fleet, tmp_path), "finished")["uid"]
         restore_without_the_second_machine(fleet)
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", "twice").stderr)
         FedRun(fleet, tmp_path / "new", "--id", "twice")
-        data.rename(tmp_path / "away")
-        start(joined)
+        (tmp_path / "data").rename(tmp_path / "away")
+        late = [it for it in joined if witnesses == "last" and files_of(it, "twice", "0-*")]
+        start([it for it in joined if it not in late])
+        if late:
+            # A few rounds of repair, in which files could be removed.
+            time.sleep(5)
+            start(late)
         [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
-        done = fleet.command("results", recovered, "--out", tmp_path / "out", check=False)
-        if done.returncode:
+        # A machine that has the only copy of a file may still be starting.
+        results = ["results", recovered, "--out", tmp_path / "out"]
+        wait_for("its rows", lambda: fleet.command(*results, check=False).returncode == 0)
+        assert sum(pyarrow.parquet.read_metadata(it).num_rows for it in tmp_path.glob("out/**/*.parquet")) == 600_000
+
+
+def test_files_that_were_kept_for_a_run_that_no_one_remembers_are_removed(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        holder, away, _ = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        [spare] = wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
+        away.pause()
+        (folder := spare.parent.with_name("lost-recovered-0123abcd@1")).mkdir()
+        (made := tmp_path / "file").write_bytes(spare.read_bytes())
+        kept = made.rename(folder / f"1{spare.name[1:]}")
+        # A few rounds of repair, while a member that may remember the run is silent.
+        time.sleep(4)
+        assert kept.exists()
+        away.wake()
+        wait_for("its removal", lambda: not kept.exists())
+
+
+def resumed_epoch(fleet, id):
+    for order in ("pause", "resume"):
+        ask(fleet, fleet.workers[:1], order, id)
+    time.sleep(0.5)
+    return fleet.status(id)["epoch"]
+
+
+class VersionsLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=VersionsLost, strict=False, reason="a known issue: N-catalog-a-recovered-run-lacks-files")
+def test_a_run_that_was_cancelled_meanwhile_gets_back_the_files_of_machines_that_return_before_its_witnesses(tmp_path):
+    with Fleet(tmp_path, 1, spares=12, members=1, threads=1) as fleet:
+        first, *joined, new = fleet.workers
+        id = copy_many_rows(fleet, tmp_path)
+        fleet.command("pause", id)
+        back_up_running([*fleet.members, first])
+        start(joined)
+        wait_for("twelve witnesses", lambda: len(enrolled(fleet)) == 12)
+        fleet.command("resume", id)
+        epoch = fleet.wait_for_phase(id, "finished")["epoch"]
+        (tmp_path / "data").rename(tmp_path / "away")
+        restore_without_the_second_machine(fleet)
+        new.start()
+        # The files of a later epoch than the record's are kept in any case.
+        wait_for("as high an epoch", lambda: resumed_epoch(fleet, id) >= epoch)
+        wait_for("the cancel", lambda: ask(fleet, [first], "cancel", id).returncode == 0)
+        witnesses = [it for it in joined if files_of(it, id, "0-*")]
+        start([it for it in joined if it not in witnesses])
+        time.sleep(5)
+        start(witnesses)
+        wait_for("the version", lambda: fleet.status(id)["saved_version"] == 1)
+        if (done := fleet.command("results", id, "--out", tmp_path / "out", check=False)).returncode:
             raise VersionsLost(done.stderr)
+
+
+class DeleteUndone(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=DeleteUndone, reason="a known issue: N-catalog-a-deleted-run-returns-under-a-recovered-id")
+def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_taken_its_successor(tmp_path):
+    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+        first, unaware, aware = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        unaware.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        uid = old.advance(2)["uid"]
+        aware.start()
+        fleet.wait_for_workers()
+        wait_for("three witnesses", lambda: len(enrolled(fleet)) == 3)
+        unaware.kill()
+        fleet.command("delete", old.id)
+        successor = FedRun(fleet, tmp_path / "successor", "--id", "twice").advance(2)["uid"]
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        FedRun(fleet, tmp_path / "new", "--id", "twice")
+        unaware.start()
+        wait_for("the old run", lambda: ids_of(fleet, uid))
+        aware.start()
+        wait_for("its successor", lambda: ids_of(fleet, successor))
+        deadline = time.time() + LATE_S
+        while (ids := ids_of(fleet, uid)) != []:
+            if time.time() > deadline:
+                raise DeleteUndone(ids)
+            time.sleep(0.5)
 
 
 def ids_of(fleet, uid):

@@ -7,7 +7,10 @@ use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_host::Shared;
-use baton_protocol::{checkpoint::RunKey, record::RunRecord};
+use baton_protocol::{
+    checkpoint::{FileName, RunKey},
+    record::RunRecord,
+};
 use baton_store::{Reply, Request};
 use tokio::time::sleep;
 
@@ -23,7 +26,7 @@ impl LateRecords {
     /// Notes the older of two records of one id, if it is such.
     pub fn compare(&self, one: &RunRecord, other: &RunRecord) {
         let (older, newer) = if one.age() < other.age() { (one, other) } else { (other, one) };
-        if newer.with_missed(older).is_some() || newer.has_displaced(older) {
+        if newer.with_missed(older).is_some() || newer.may_have_displaced(older) {
             self.0.update(|noted| {
                 noted.retain(|late| late != older);
                 noted.push(older.clone());
@@ -33,6 +36,10 @@ impl LateRecords {
 
     pub fn has(&self, id: &str) -> bool {
         self.0.peek(|noted| noted.iter().any(|late| late.run.id == id))
+    }
+
+    pub fn may_return_as(&self, id: &str) -> bool {
+        self.0.peek(|noted| noted.iter().any(|late| late.recovered_id() == id))
     }
 
     pub async fn until_without(&self, id: &str) {
@@ -68,10 +75,14 @@ async fn rescue(cluster: &Cluster, late: &RunRecord) -> Result<(), Unavailable> 
             Some(record) if record.has_displaced(&late) => {
                 let aside = late.set_aside();
                 if !late.is_deleted() {
-                    copy_files(cluster, &late.run, &aside.run).await?;
+                    copy_files(cluster, &late.run, &aside.run, |_| true).await?;
                 }
                 late = aside;
                 continue;
+            }
+            // Whether the run returns is for its witnesses to say, and they have its group 0.
+            Some(record) if record.may_have_displaced(&late) => {
+                return copy_files(cluster, &late.run, &late.set_aside().run, |file| file.group > 0).await;
             }
             Some(record) => match record.with_missed(&late) {
                 Some(merged) => merged,
@@ -88,11 +99,16 @@ async fn rescue(cluster: &Cluster, late: &RunRecord) -> Result<(), Unavailable> 
 }
 
 /// Those on this worker's disk. Repair spreads them, and removes the ones that are not needed.
-async fn copy_files(cluster: &Cluster, from: &RunKey, to: &RunKey) -> Result<(), Unavailable> {
+async fn copy_files(
+    cluster: &Cluster,
+    from: &RunKey,
+    to: &RunKey,
+    is_wanted: fn(&FileName) -> bool,
+) -> Result<(), Unavailable> {
     let store = &cluster.local_store;
     store.discover().await.map_err(|error| Unavailable(error.to_string()))?;
     let files = store.inventory().into_iter().filter(|(run, _)| run == from).flat_map(|(_, files)| files);
-    for file in files.filter(|file| !store.lists(to, file)) {
+    for file in files.filter(|file| is_wanted(file) && !store.lists(to, file)) {
         let outcome = match store.handle(Request::Get(from.clone(), file)).await {
             Reply::Contents(bytes) => store.handle(Request::Put(to.clone(), file, bytes)).await,
             other => other,

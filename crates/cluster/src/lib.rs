@@ -15,13 +15,14 @@
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `catch_up` | when a worker of a large fleet reads every record |
 //! | `watermarks` | how far readers may see each run |
-//! | `recovery`, `late_records` | bringing a restarted catalog up to date from the witnesses |
+//! | `recovery`, `late_records`, `displaced_files` | bringing a restarted catalog up to date from the witnesses |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
 mod attest;
 mod catch_up;
 mod crash_log;
+mod displaced_files;
 mod drains;
 mod enrolled;
 mod enrolment;

@@ -14,7 +14,7 @@ use baton_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, partial_partitions, revocations, rpc::Rpc, standings};
+use crate::{Cluster, displaced_files, partial_partitions, revocations, rpc::Rpc, standings};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
@@ -61,6 +61,8 @@ pub enum Request {
     Watch(String, u64),
     /// About the worker's checkpoint files. Gets [`Reply::LocalStore`].
     LocalStore(baton_store::Request),
+    /// Whether the worker knows of a run that has this recovered id, or may get it: [`Reply::Yes`] or [`Reply::No`].
+    Remembers(String),
 }
 
 /// The answer to a [`Request`].
@@ -192,12 +194,16 @@ impl Cluster {
                 promised: witness.state.promised(),
             },
             Request::Recall(id) => Reply::Record(witness.recall(&id).await.map(Box::new)),
+            Request::Remembers(id) => yes_or_no(witness.remembers(&id).await),
             Request::Watch(id, sequence) => yes_or_no(timeout(WATCH_TIME, witness.watch(&id, sequence)).await.is_ok()),
             // Nor may others count on the copies that it has, or two that drain could each leave a file to the other.
             Request::LocalStore(request)
                 if fleet.is_draining() && !matches!(request, baton_store::Request::Get(..)) =>
             {
                 Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
+            }
+            Request::LocalStore(baton_store::Request::Put(run, file, contents)) => {
+                Reply::LocalStore(displaced_files::put(self, run, file, contents).await)
             }
             Request::LocalStore(request) => Reply::LocalStore(local_store.handle(request).await),
         }

@@ -20,7 +20,7 @@ use baton_store::{LocalStores, Purpose, Request};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Cluster, retirement};
+use crate::{Cluster, displaced_files, retirement};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
@@ -103,7 +103,10 @@ async fn look_after(
     if has_quorum.load(Relaxed) {
         has_quorum.fetch_and(restore_submission(cluster, &run, &files, &mut known).await.is_ok(), Relaxed);
     }
-    let files = remove_garbage(cluster, &run, files, &mut known.head).await;
+    let files = match cluster.registry.witness.recall(&run.id).await {
+        Some(_) => remove_garbage(cluster, &run, files, &mut known.head).await,
+        None => displaced_files::remove_unclaimed(cluster, &run, files).await,
+    };
     repair(cluster, &run, &files).await;
     (run, known)
 }

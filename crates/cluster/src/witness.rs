@@ -298,6 +298,28 @@ impl Witness {
         self.write(record, true).await;
     }
 
+    /// Tries to have some record of this run on disk, however old.
+    pub(crate) async fn keep_any_of(&self, run: &RunKey) {
+        let record = match self.recall(&run.id).await.filter(|record| record.run >= *run) {
+            None => self.consult(&run.id).await,
+            known => known,
+        };
+        if let Some(record) = record.filter(|record| record.run == *run)
+            && !self.kept.has_run_of(&record).await
+        {
+            self.keep(record).await;
+        }
+    }
+
+    /// Whether this worker knows of a run that has this recovered id, or may get it. A record passes from those that were
+    /// seen to the late ones, and back under that id, so they are looked at in this order.
+    pub(crate) async fn remembers(&self, id: &str) -> bool {
+        self.until_read().await;
+        self.seen.peek(|seen| seen.values().any(|record| record.recovered_id() == id))
+            || self.late_records.may_return_as(id)
+            || self.seen.peek(|seen| seen.contains_key(id))
+    }
+
     /// See [`KeptRecords::scrub`].
     pub async fn scrub(&self, position: &mut usize) {
         self.kept.scrub(position).await;

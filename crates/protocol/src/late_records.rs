@@ -17,6 +17,12 @@ use crate::{
 /// So much of an id leaves room for what [`RunRecord::set_aside`] adds.
 const KEPT_ID_BYTES: usize = 100;
 pub(crate) const KEPT_PREDECESSORS: usize = 8;
+const RECOVERED: &str = "-recovered-";
+
+/// Whether this has the form of a [`RunRecord::recovered_id`].
+pub fn is_recovered_id(id: &str) -> bool {
+    id.rsplit_once(RECOVERED).is_some_and(|(_, uid)| uid.len() == 8 && uid.bytes().all(|it| it.is_ascii_hexdigit()))
+}
 
 impl RunRecord {
     /// This record with what it has missed of a superseded one, if it has missed anything.
@@ -39,19 +45,26 @@ impl RunRecord {
     }
 
     /// Whether this run took the id while the catalog had forgotten the other, which has saved versions or is deleted.
-    /// Not if this one has followed the other's delete, nor if the other has followed a delete that this one has missed.
     pub fn has_displaced(&self, late: &Self) -> bool {
-        late.facts.submission != self.facts.submission
-            && !self.follows(late)
-            && self.with_order_of(late).is_none()
-            && (late.acknowledged > 0 || late.is_deleted())
+        self.may_have_displaced(late) && (late.acknowledged > 0 || late.is_deleted())
+    }
+
+    /// As much of that as a worker can tell that was not the other's witness. Not if this one has followed the other's
+    /// delete, nor if the other has followed a delete that this one has missed.
+    pub fn may_have_displaced(&self, late: &Self) -> bool {
+        late.facts.submission != self.facts.submission && !self.follows(late) && self.with_order_of(late).is_none()
+    }
+
+    /// The id under which this run returns if it is displaced.
+    pub fn recovered_id(&self) -> String {
+        let (id, uid) = (&self.run.id, self.facts.submission.to_string());
+        format!("{id:.KEPT_ID_BYTES$}{RECOVERED}{uid:.8}")
     }
 
     /// A displaced run under an id of its own, on which all workers agree. It does not go on by itself, as the run that has
     /// its id is mostly doing the same work.
     pub fn set_aside(&self) -> Self {
-        let (id, uid) = (&self.run.id, self.facts.submission.to_string());
-        let run = RunKey { id: format!("{id:.KEPT_ID_BYTES$}-recovered-{uid:.8}"), ..self.run };
+        let (id, run) = (&self.run.id, RunKey { id: self.recovered_id(), ..self.run });
         let mut record = Self { run, coordinator: None, ..self.clone() };
         if !record.is_stopped() && record.control(Control::Pause).is_ok() {
             let cause = format!("the catalog had lost this run, and another has taken its id {id}");
