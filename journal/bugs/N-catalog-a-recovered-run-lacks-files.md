@@ -30,6 +30,8 @@ to the new id. The others went by the record that had superseded theirs, and rem
 **Test.** In `tests/faults/test_forgetful_catalog.py`, `test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses`
 and `test_files_that_were_kept_for_a_run_that_no_one_remembers_are_removed`. What is left is shown by
 `test_a_run_that_was_cancelled_meanwhile_gets_back_the_files_of_machines_that_return_before_its_witnesses`, which is expected to fail.
+The simulator's story `late_witnesses` took every disk with a record for a witness's, and often no machine was left to start early. It now holds back
+only those that have the order, with the same seeds and limits.
 
 **Cost.** A worker's first file of a run waits for one more durable write, and perhaps for a question to the witnesses, which takes half a second
 if one is silent. Not measured. Workers have one more request, `Remembers`. Unclaimed copies stay while any member is away.

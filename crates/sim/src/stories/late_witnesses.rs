@@ -3,7 +3,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::view::{Control, Refusal};
+use baton_protocol::{
+    codec,
+    record::RunRecord,
+    view::{Control, Refusal},
+};
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -88,6 +92,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the output", run.unless_gone(run.follow())).await;
 }
 
+/// Whether its disk has the order. Those that only hold the run's files have an earlier record, and start early with that.
 fn is_witness(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.world.drives.lock()[node].paths().any(|path| path.starts_with("records-4/"))
+    let drive = &cluster.world.drives.lock()[node];
+    let records = drive.files().iter().filter(|(path, _)| path.starts_with("records-4/"));
+    records.filter_map(|(_, bytes)| codec::unseal::<RunRecord>(bytes)).any(|record| record.orders > record.first_order)
 }

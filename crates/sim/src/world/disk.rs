@@ -61,11 +61,6 @@ impl Drive {
         &self.files
     }
 
-    /// Those of its files, and of those that a power cut could bring back.
-    pub fn paths(&self) -> impl Iterator<Item = &String> {
-        self.files.keys().chain(self.before.keys())
-    }
-
     /// A file's contents, if they would survive a power cut.
     pub fn durable(&self, path: &str) -> Option<&Bytes> {
         self.files.get(path).filter(|_| self.fsynced.contains(path))
