@@ -50,7 +50,11 @@ steps of windows, joins, aggregates and sorts, and the highest peak among them w
 
 ## What it costs
 
-Not measured. Each block that holds the start of a page costs an entry of the table when it is allocated and when it is freed, and
+`calibrate` on 20 million claims and 4 workers took 657 ms (647 to 723) with commit 5f6bb90, against 653 ms (646 to 696) with its parent,
+and 4% more processor time. Both differences are within the parent's range. These are medians of seven turns, each the mean of five whole
+commands, on 32 cores. Later commits added more checks, which were not timed apart.
+
+Each block that holds the start of a page costs an entry of the table when it is allocated and when it is freed, and
 a thread that has grown by 2 MiB makes one system call.
 
 ## What is left

@@ -105,7 +105,8 @@ Of 50,028 seeds from 600000, only **642006** fails. The coordinator's machine lo
 status still says `running`. The log shows the survivor writing the run's record every second or two, with the dead coordinator still
 named in it. `vacancy` in `coordinator/takeover.rs` looks only at the record's sequence number, so it would take any such write for the
 coordinator's renewal of its lease. We have not found what makes those writes; a client that repeats an order is our guess, and the catalog
-does not restart. It has not been mended. Nothing was saved or lost.
+does not restart. Nothing was saved or lost. The guess was right, and it has since been mended as
+[H9](bugs/H9-a-repeated-order-keeps-a-dead-coordinator.md).
 
 ## The checks can fail
 

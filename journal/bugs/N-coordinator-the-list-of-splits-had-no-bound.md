@@ -1,4 +1,4 @@
-# The coordinator's list of splits had no bound
+# N: The coordinator's list of splits had no bound
 
 **State:** fixed. **Against:** P75, P77, P96.
 

@@ -1,4 +1,4 @@
-# A halt outlives the plan that overcame it
+# N: A halt outlives the plan that overcame it
 
 **State:** fixed. **Against:** P7, P45.
 

@@ -1,4 +1,4 @@
-# A wide table is broadcast, and pauses a run that fits
+# N: A wide table is broadcast, and pauses a run that fits
 
 **State:** fixed. **Against:** P5, P48.
 

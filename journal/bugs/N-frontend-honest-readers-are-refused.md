@@ -1,4 +1,4 @@
-# Honest readers were refused for lack of room
+# N: Honest readers were refused for lack of room
 
 **State:** fixed. **Against:** P77.
 

@@ -1,4 +1,4 @@
-# An enormous folder, or many streams over a large one, kills a worker
+# N: An enormous folder, or many streams over a large one, kills a worker
 
 **State:** fixed. **Against:** P75, P77, P96.
 

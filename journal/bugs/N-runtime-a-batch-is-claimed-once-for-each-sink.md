@@ -1,4 +1,4 @@
-# A batch that goes to many sinks is claimed once for each
+# N: A batch that goes to many sinks is claimed once for each
 
 **State:** fixed. **Against:** P45, P48.
 

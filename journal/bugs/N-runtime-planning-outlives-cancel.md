@@ -1,4 +1,4 @@
-# Planning could take minutes, and went on after `cancel`
+# N: Planning could take minutes, and went on after `cancel`
 
 **State:** fixed. **Against:** P77, P96.
 

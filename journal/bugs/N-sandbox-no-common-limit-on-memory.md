@@ -1,4 +1,4 @@
-# Sandboxes had no common limit on memory
+# N: Sandboxes had no common limit on memory
 
 **State:** fixed. **Against:** P75, P77.
 

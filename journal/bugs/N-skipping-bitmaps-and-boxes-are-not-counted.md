@@ -1,4 +1,4 @@
-# A proof does not count its bitmaps for each rule, or its boxes
+# N: A proof does not count its bitmaps for each rule, or its boxes
 
 **State:** fixed. **Against:** P7, P75, P77.
 

@@ -2,9 +2,26 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 209, 157 are fixed, 52 are open.
+Of these 263, 245 are fixed and 18 are open.
 
-Independent checks tried to break the fixes: [catalog storage](attempts-catalog-storage.md), [copies](attempts-copies.md), [errors and functions](attempts-errors-and-functions.md), [evidence](attempts-evidence.md), [inputs](attempts-inputs.md), [last](attempts-last.md), [names](attempts-names.md), [readers](attempts-readers.md), [security](attempts-security.md).
+Independent checks tried to break the fixes:
+[catalog storage](attempts-catalog-storage.md),
+[copies](attempts-copies.md),
+[errors and functions](attempts-errors-and-functions.md),
+[evidence](attempts-evidence.md),
+[fallback](attempts-fallback.md),
+[half dead machines](attempts-half-dead-machines.md),
+[inputs](attempts-inputs.md),
+[last](attempts-last.md),
+[memory](attempts-memory.md),
+[names](attempts-names.md),
+[notes tokens failover](attempts-notes-tokens-failover.md),
+[pauses](attempts-pauses.md),
+[readers](attempts-readers.md),
+[returning witnesses](attempts-returning-witnesses.md),
+[security](attempts-security.md),
+[stalled disks](attempts-stalled-disks.md),
+[supervision](attempts-supervision.md).
 
 ## Lost data
 
@@ -109,43 +126,43 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | | what happened | state |
 | --- | --- | --- |
 | C1 | [A new name at an old address made healthy workers abort](C1-a-new-name-at-an-old-address.md) | fixed |
-| C2 | [An accepted chain of 1,400 steps overflows a worker's stack](C2-a-long-chain-of-steps-overflows-a-workers-stack.md) | **open** |
-| C3 | [A query crashes once another run has cached one of its wide columns](C3-cached-wide-column-crashes-a-later-run.md) | **open** |
-| C4 | [Memory is not counted for the groups of settled rows](C4-settled-groups-kill-the-workers.md) | **open** |
-| C5 | [Memory is not counted for a proof over many steps](C5-a-proof-over-many-steps-kills-a-worker.md) | **open** |
-| C6 | [Memory is not counted for groups that are numbered once](C6-numbered-groups-kill-the-workers.md) | **open** |
-| C7 | [Memory is not counted for columns from the cache on disk](C7-columns-from-the-disk-cache-pass-the-budget.md) | **open** |
-| C8 | [Memory is not counted for the indexes of joins](C8-indexes-of-joins-are-not-claimed.md) | **open** |
-| C9 | [Memory is not counted for grouped sums of floats of very different sizes](C9-float-sums-kill-workers.md) | **open** |
-| C10 | [Memory is not counted for `max` of a shared text in many groups](C10-max-of-a-shared-text-in-many-groups-fills-a-worker.md) | **open** |
-| C11 | [Memory is not counted for a compiled rule set](C11-a-compiled-rule-set-is-not-claimed.md) | **open** |
-| C12 | [Memory is not counted for the query in `until`, which has no limit of time either](C12-until-runs-with-no-limit-on-memory-or-time.md) | **open** |
+| C2 | [An accepted chain of 1,400 steps overflows a worker's stack](C2-a-long-chain-of-steps-overflows-a-workers-stack.md) | fixed |
+| C3 | [A query crashes once another run has cached one of its wide columns](C3-cached-wide-column-crashes-a-later-run.md) | fixed |
+| C4 | [Memory is not counted for the groups of settled rows](C4-settled-groups-kill-the-workers.md) | fixed |
+| C5 | [Memory is not counted for a proof over many steps](C5-a-proof-over-many-steps-kills-a-worker.md) | fixed |
+| C6 | [Memory is not counted for groups that are numbered once](C6-numbered-groups-kill-the-workers.md) | fixed |
+| C7 | [Memory is not counted for columns from the cache on disk](C7-columns-from-the-disk-cache-pass-the-budget.md) | fixed |
+| C8 | [Memory is not counted for the indexes of joins](C8-indexes-of-joins-are-not-claimed.md) | fixed |
+| C9 | [Memory is not counted for grouped sums of floats of very different sizes](C9-float-sums-kill-workers.md) | fixed |
+| C10 | [Memory is not counted for `max` of a shared text in many groups](C10-max-of-a-shared-text-in-many-groups-fills-a-worker.md) | fixed |
+| C11 | [Memory is not counted for a compiled rule set](C11-a-compiled-rule-set-is-not-claimed.md) | fixed |
+| C12 | [Memory is not counted for the query in `until`, which has no limit of time either](C12-until-runs-with-no-limit-on-memory-or-time.md) | fixed |
 | C13 | [Memory is not counted for a state table with a repeated text](C13-a-state-table-with-a-repeated-text-fills-a-worker.md) | fixed |
-| C14 | [Memory is not counted for the argument of a window](C14-a-windows-argument-is-evaluated-for-the-whole-partition.md) | **open** |
-| C15 | [Memory is not counted for a join with a wide table of numbers](C15-a-join-with-a-wide-table-of-numbers-fills-a-worker.md) | **open** |
-| C16 | [Memory is not counted for nested `unnest` steps](C16-nested-unnests-hold-their-lists-unclaimed.md) | **open** |
-| C17 | [Memory is not counted for many small sinks](C17-many-small-sinks-fill-the-coordinator.md) | **open** |
-| C18 | [Memory is not counted for one folder that is named as many inputs](C18-many-inputs-over-one-folder-fill-a-worker.md) | **open** |
-| C19 | [Memory is not counted for one `why` over wide rows](C19-one-why-request-fills-a-worker.md) | **open** |
-| C20 | [Memory is not counted for pages of results that are not read](C20-unread-pages-kill-a-worker.md) | **open** |
-| C21 | [Memory is not counted for writes that wait for a stalled disk](C21-stalled-disk-passes-memory-budget.md) | **open** |
+| C14 | [Memory is not counted for the argument of a window](C14-a-windows-argument-is-evaluated-for-the-whole-partition.md) | fixed |
+| C15 | [Memory is not counted for a join with a wide table of numbers](C15-a-join-with-a-wide-table-of-numbers-fills-a-worker.md) | fixed |
+| C16 | [Memory is not counted for nested `unnest` steps](C16-nested-unnests-hold-their-lists-unclaimed.md) | fixed |
+| C17 | [Memory is not counted for many small sinks](C17-many-small-sinks-fill-the-coordinator.md) | fixed |
+| C18 | [Memory is not counted for one folder that is named as many inputs](C18-many-inputs-over-one-folder-fill-a-worker.md) | fixed |
+| C19 | [Memory is not counted for one `why` over wide rows](C19-one-why-request-fills-a-worker.md) | fixed |
+| C20 | [Memory is not counted for pages of results that are not read](C20-unread-pages-kill-a-worker.md) | fixed |
+| C21 | [Writes that waited for a stalled disk passed the memory budget](C21-stalled-disk-passes-memory-budget.md) | fixed |
 
 ## Hangs
 
 | | what happened | state |
 | --- | --- | --- |
-| H1 | [One stalled disk hangs the next epoch](H1-a-stalled-disk-hangs-the-next-epoch.md) | **open** |
-| H2 | [A warm run waits for the cache on a stalled disk](H2-hung-cache-holds-run.md) | **open** |
-| H3 | [A stalled disk keeps lost results from being computed again](H3-hung-disk-blocks-recomputing.md) | **open** |
-| H4 | [With all disks but one stalled, a run gives no reason](H4-a-run-whose-disks-stall-never-says-why.md) | **open** |
-| H5 | [A sink writer that cannot work keeps its lease](H5-a-sink-writer-that-cannot-work-keeps-its-lease.md) | **open** |
-| H6 | [A coordinator whose large packets vanish keeps its run](H6-half-cut-coordinator-holds-run.md) | **open** |
-| H7 | [A worker that cannot reach a file is given it in every epoch](H7-a-worker-that-cannot-reach-a-file-is-given-it-for-ever.md) | **open** |
+| H1 | [One stalled disk hung the next epoch](H1-a-stalled-disk-hangs-the-next-epoch.md) | fixed |
+| H2 | [A warm run waited for the cache on a stalled disk](H2-hung-cache-holds-run.md) | fixed |
+| H3 | [A stalled disk kept lost results from being computed again](H3-hung-disk-blocks-recomputing.md) | fixed |
+| H4 | [With all disks but one stalled, a run gave no reason](H4-a-run-whose-disks-stall-never-says-why.md) | fixed |
+| H5 | [A sink writer that could not work kept its lease](H5-a-sink-writer-that-cannot-work-keeps-its-lease.md) | fixed |
+| H6 | [A coordinator whose large packets vanished kept its run](H6-half-cut-coordinator-holds-run.md) | fixed |
+| H7 | [A worker that could not reach a file was given it in every epoch](H7-a-worker-that-cannot-reach-a-file-is-given-it-for-ever.md) | fixed |
 | H8 | [One unreadable file on the first worker stopped all answers](H8-one-unreadable-file-stops-the-fleet.md) | fixed |
 | H9 | [A repeated `resume` keeps a dead coordinator in office](H9-a-repeated-order-keeps-a-dead-coordinator.md) | fixed |
-| H10 | [A run that lacked room stays paused when its workers return](H10-a-run-paused-for-room-ignores-returning-workers.md) | **open** |
-| H11 | [Runs that each fit alone stay paused on an idle cluster](H11-run-stays-paused-after-its-neighbours-end.md) | **open** |
-| H12 | [A waiting stream keeps its memory after a restart](H12-a-waiting-stream-never-gives-up-its-memory.md) | **open** |
+| H10 | [A run that lacked room stays paused when its workers return](H10-a-run-paused-for-room-ignores-returning-workers.md) | fixed |
+| H11 | [Runs that each fit alone stay paused on an idle cluster](H11-run-stays-paused-after-its-neighbours-end.md) | fixed |
+| H12 | [A waiting stream keeps its memory after a restart](H12-a-waiting-stream-never-gives-up-its-memory.md) | fixed |
 | H13 | [Two machines that were long dead held up the catalog's next start](H13-long-dead-machines-hold-up-a-recovery.md) | fixed |
 | H14 | [One full disk kept two healthy machines from running anything](H14-a-full-disk-keeps-new-machines-out.md) | fixed |
 | H15 | [A restored catalog undid `drain` and `forget`](H15-a-restore-undoes-drain-and-forget.md) | fixed |
@@ -154,27 +171,27 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | H18 | [States of over 512 MiB can never be sent or saved](H18-a-wide-back-edge-can-never-be-saved.md) | fixed |
 | H19 | [A commit of over a minute was aborted by its own writer, for ever](H19-a-long-commit-is-aborted.md) | fixed |
 | H20 | [`drain` waited for ever if its worker restarted](H20-drain-never-returns-after-a-restart.md) | fixed |
-| H21 | [Compiling a large rule set blocks every thread](H21-compiling-a-rule-set-stops-the-whole-cluster.md) | **open** |
-| H22 | [Asking for a run's tables blocks all submissions](H22-reading-a-runs-tables-stops-the-workers.md) | **open** |
+| H21 | [Compiling a large rule set blocks every thread](H21-compiling-a-rule-set-stops-the-whole-cluster.md) | fixed |
+| H22 | [Asking for a run's tables blocks all submissions](H22-reading-a-runs-tables-stops-the-workers.md) | fixed |
 | H23 | [A run whose only input was deleted said `running` for ever](H23-removed-input-never-ends-the-run.md) | fixed |
 | H24 | [A changed input never failed a run once most machines were drained](H24-changed-input-never-fails-a-shrunken-fleet.md) | fixed |
 | H25 | [An S3 key with two slashes was taken for an outage](H25-s3-key-with-two-slashes-retries-for-ever.md) | fixed |
 | H26 | [A file name that is not UTF-8 was taken for an outage](H26-batch-with-a-latin-1-file-name-retries-for-ever.md) | fixed |
-| H27 | [A finished run that is lost for good never says so](H27-a-finished-run-that-is-lost-never-says-so.md) | **open** |
-| H28 | [A replay that needs a removed batch never says so](H28-a-replay-that-cannot-be-done-never-says-so.md) | **open** |
-| H29 | [Skipping pauses a run that fits without it](H29-skipping-pauses-a-run-that-fits.md) | **open** |
-| H30 | [A proof ignores the `CASE` that guards a slow function](H30-a-proof-ignores-the-guard-of-a-slow-function.md) | **open** |
-| H31 | [A join that is moved out of the loop pauses a small run](H31-hoisted-join-pauses-a-small-run.md) | **open** |
-| H32 | [A fixed limit for one batch pauses a run, by how its files are split](H32-file-split-decides-whether-a-run-ends.md) | **open** |
+| H27 | [A finished run that is lost for good never says so](H27-a-finished-run-that-is-lost-never-says-so.md) | fixed |
+| H28 | [A replay that needs a removed batch never says so](H28-a-replay-that-cannot-be-done-never-says-so.md) | fixed |
+| H29 | [Skipping pauses a run that fits without it](H29-skipping-pauses-a-run-that-fits.md) | fixed |
+| H30 | [A proof ignores the `CASE` that guards a slow function](H30-a-proof-ignores-the-guard-of-a-slow-function.md) | fixed |
+| H31 | [A join that is moved out of the loop pauses a small run](H31-hoisted-join-pauses-a-small-run.md) | fixed |
+| H32 | [A fixed limit for one batch pauses a run, by how its files are split](H32-file-split-decides-whether-a-run-ends.md) | fixed |
 
 ## Other broken promises
 
 | | what happened | state |
 | --- | --- | --- |
-| O1 | [In an outage, runs that have not begun blame the queue](O1-waiting-runs-give-false-reasons-in-an-outage.md) | **open** |
-| O2 | [With only TCP blocked, a run says `running` for 40 s](O2-blocked-tcp-says-running.md) | **open** |
-| O3 | [Each large run keeps 4 MB in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
-| O4 | [A full etcd cannot be read after an election](O4-a-full-etcd-is-unreadable-after-an-election.md) | **open** |
+| O1 | [In an outage, runs that have not begun blame the queue](O1-waiting-runs-give-false-reasons-in-an-outage.md) | fixed |
+| O2 | [With only TCP blocked, a run said `running` for 40 s](O2-blocked-tcp-says-running.md) | fixed |
+| O3 | [Each large run over other files keeps 4 MB in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
+| O4 | [A full etcd could not be read after an election](O4-a-full-etcd-is-unreadable-after-an-election.md) | fixed |
 | O5 | [A lock on the progress table used up the database's connections](O5-a-locked-progress-table-uses-up-connections.md) | fixed |
 | O6 | [A sink that no table can take was accepted](O6-a-sink-that-no-table-can-take.md) | fixed |
 | O7 | [An untyped field in a list or struct did not take the other files' type](O7-untyped-field-inside-a-list-or-struct.md) | fixed |
@@ -185,40 +202,65 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | | what happened | state |
 | --- | --- | --- |
 | T1 | [Two tests failed by chance, or by how they were started](T1-a-frozen-worker-was-called-gone.md) | fixed |
+| T3 | [In an outage any reason passed, and the long scenes did not time their followers](T3-any-reason-passed.md) | fixed |
+| T4 | [The simulated operator gave `baton forget` more freely than was needed](T4-the-operator-forgot-too-much.md) | **open** |
 
 ## Found since
 
 | | what happened | state |
 | --- | --- | --- |
-| api | [Without a catalog quorum, a revoked token can still read a run's status](N-api-a-revoked-token-reads-without-a-quorum.md) | **open** |
+| api | [Without a catalog quorum, a revoked token can still read a run's status](N-api-a-revoked-token-reads-without-a-quorum.md) | fixed |
 | api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | **open** |
+| api | [Without a quorum, a worker with an old disk vouched for a revoked token](N-api-an-old-disk-vouches-for-a-revoked-token.md) | fixed |
 | api | [Any change whose path ended in `/forget` did without a fresh list of revocations](N-api-any-path-ending-in-forget.md) | fixed |
 | api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
-| catalog | [A backup from when the cluster had one machine is believed without the machines that joined it](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
+| catalog | [A backup from when the cluster had one machine is believed while the machines that joined it are away](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
+| catalog | [One broken path held up the catalog's recovery](N-catalog-a-broken-path-held-up-a-recovery.md) | fixed |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
+| catalog | [In a fleet of over 64 workers, one dead machine and a restart of the catalog stopped every run](N-catalog-a-large-fleet-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
 | catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
+| catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | **open** |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
+| catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
 | catalog | [A stray record of a forgotten term took a finished run back to version 2](N-catalog-a-stray-record-of-a-forgotten-term.md) | fixed |
+| catalog | [The catalog could lack pieces of a large submission for good](N-catalog-a-submission-with-pieces-missing.md) | fixed |
+| catalog | [A wiped worker did not count while two other machines were down](N-catalog-a-wiped-worker-waited-for-an-operator.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
-| catalog | [A member can serve an old value after damage that has vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | **open** |
+| catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
+| catalog | [Saved versions were lost for good if a user acted while an old backup was believed](N-catalog-saved-versions-lost-after-a-backup.md) | fixed |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
-| catalog | [A web page can write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | **open** |
+| catalog | [A web page could write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | fixed |
 | client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
+| client | [A command could crash as it ended](N-client-a-command-crashes-as-it-ends.md) | fixed |
+| client | [In a storm of faults, a follower waited 9.9 s for a version that others had seen](N-client-a-follower-stalled-in-a-storm.md) | **open** |
 | client | [A follower believed a worker of another cluster](N-client-believes-another-cluster.md) | fixed |
+| client | [One worker's wrong clock ended followers and commands](N-client-one-workers-clock-ends-a-command.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
+| coordinator | [A coordinator that could not enrol kept a run paused](N-coordinator-one-that-cannot-enrol-keeps-its-run.md) | fixed |
+| coordinator | [The coordinator's list of splits had no bound](N-coordinator-the-list-of-splits-had-no-bound.md) | fixed |
+| delivery | [A `delete` just after a failover goes by the old primary's word](N-delivery-a-delete-just-after-a-failover.md) | **open** |
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
+| delivery | [After a failover, the sink writer went on asking the old primary](N-delivery-a-session-stays-with-the-old-primary.md) | fixed |
+| delivery | [A worker whose trial took over a second never got the lease](N-delivery-a-slow-trial-never-takes-the-lease.md) | fixed |
 | delivery | [The index of a new table hid another run's table](N-delivery-an-index-hides-a-table.md) | fixed |
+| delivery | [A run was deleted on the word of a database that had since lost its rows](N-delivery-an-old-report-is-believed.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
+| delivery | [A run was deleted on the word of a sink writer that had restarted without its connection](N-delivery-the-report-of-an-earlier-process-is-believed.md) | fixed |
+| drain | [A worker that renewed its entry could write over a request to drain it](N-drain-a-request-is-written-over.md) | fixed |
 | drain | [A `drain` that died halfway kept other drains refused](N-drain-an-abandoned-request-refuses-others.md) | fixed |
 | drain | [`drain` could leave one machine, or count on a damaged copy](N-drain-leaves-one-machine.md) | fixed |
 | errors | [An equality in a later `ON` became a key of an earlier join](N-errors-key-from-a-later-on.md) | fixed |
+| fallback | [A halt outlives the plan that overcame it](N-fallback-a-halt-outlives-its-plan.md) | fixed |
+| fallback | [A wide table is broadcast, and pauses a run that fits](N-fallback-a-wrong-broadcast-pauses-a-run.md) | fixed |
+| frontend | [Honest readers were refused for lack of room](N-frontend-honest-readers-are-refused.md) | fixed |
+| frontend | [On a cluster that is not secured, unread pages keep out a run's other readers](N-frontend-unread-pages-keep-out-other-readers.md) | **open** |
 | functions | [A cast to `FLOAT` made an infinity of a large number](N-functions-a-float-became-infinite.md) | fixed |
 | functions | [9999-12-31 still failed a run in subqueries and lists](N-functions-far-dates-in-subqueries-and-lists.md) | fixed |
 | functions | [Three more overflows gave a made-up value, and zeros ordered lists](N-functions-more-made-up-values.md) | fixed |
@@ -226,23 +268,50 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | functions | [`floor`, `ceil` and `trunc` changed a large integer](N-functions-rounding-changed-an-integer.md) | fixed |
 | functions | [`array_position` of a struct passed `check`, and could never run](N-functions-search-for-a-struct.md) | fixed |
 | functions | [Timestamps in lists, and `AT TIME ZONE`, did not go by the clock](N-functions-zones-in-lists.md) | fixed |
-| host | [A worker that dies of a folder's failed fsync leaves a file that its successor believes](N-host-a-death-hides-a-folders-error.md) | **open** |
+| host | [A worker that dies of a folder's failed fsync leaves a file that its successor believes](N-host-a-death-hides-a-folders-error.md) | fixed |
 | host | [A folder's fsync could count while another thread held its error](N-host-a-folders-error-is-overtaken.md) | fixed |
+| host | [After a disk had crashed under a running kernel, a worker removed files that it had acknowledged](N-host-a-note-comes-back-after-a-disk-crash.md) | fixed |
+| host | [A stalled disk held a run that spilled](N-host-a-stalled-disk-held-spilling.md) | fixed |
+| host | [A worker that could not read its records was listed without a reason](N-host-unreadable-records-had-no-reason.md) | fixed |
+| host | [Spilled rows whose reads hung ended one epoch after another](N-host-unreadable-spills-ended-every-epoch.md) | fixed |
 | http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
 | inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | **open** |
-| inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | **open** |
+| inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
+| inputs | [A run that waited to be planned behind a silent bucket gave no reason](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md) | fixed |
 | inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | **open** |
+| inputs | [A worker that was cut off from the store held a run up for 45 s](N-inputs-a-silent-bucket-holds-a-run.md) | fixed |
+| inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | **open** |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
+| inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
 | inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
 | inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
 | inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
 | inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
+| memory | [A long chain of windows is paused for memory that it does not need](N-memory-a-chain-of-windows-claims-too-much.md) | **open** |
+| memory | [A small budget counted as 512 MiB](N-memory-a-small-budget-is-not-kept.md) | **open** |
+| memory | [A part that had gone to disk was loaded whole, without a check of memory](N-memory-a-spilled-part-is-loaded-unchecked.md) | fixed |
+| memory | [Twenty `stddev` calls over extreme values filled a worker](N-memory-deviations-of-extreme-values.md) | fixed |
+| memory | [A window with wide sort keys pauses a run, by how its files are split](N-memory-files-decide-whether-a-window-pauses.md) | **open** |
+| memory | [A worker that spills kept 20 MiB more than before](N-memory-spills-go-through-idle-threads.md) | fixed |
+| memory | [Wide rows in a window take a worker past its budget before the run is paused](N-memory-wide-rows-of-a-window-pass-the-budget.md) | **open** |
+| net | [A link that had healed kept its short time limit](N-net-a-healed-link-keeps-its-short-limit.md) | fixed |
 | optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | fixed |
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
 | orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
-| runtime | [A large state holds up heartbeats, and so ends epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | **open** |
+| pauses | [A crowded run was judged by its plainest plan](N-pauses-a-crowded-run-was-judged-by-its-plainest-plan.md) | fixed |
+| pauses | [A copy on a worker that was cut off began replays for ever](N-pauses-a-cut-off-copy-began-replays-for-ever.md) | fixed |
+| pauses | [A worker that is cut off gives waiting runs a false reason](N-pauses-a-cut-off-worker-names-an-outage.md) | **open** |
+| pauses | [A replay that ran out of memory was tried again for ever](N-pauses-a-replay-without-room-retried-for-ever.md) | fixed |
+| runtime | [A batch that goes to many sinks is claimed once for each](N-runtime-a-batch-is-claimed-once-for-each-sink.md) | fixed |
+| runtime | [A large state held up heartbeats, and so ended epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | fixed |
+| runtime | [A sink's row of over 1 GiB asked for more memory](N-runtime-a-row-of-over-1-gib-asked-for-memory.md) | fixed |
+| runtime | [Planning could take minutes, and went on after `cancel`](N-runtime-planning-outlives-cancel.md) | fixed |
+| runtime | [The rows that may wait at a worker grew with the number of senders](N-runtime-rows-in-motion-grew-with-the-senders.md) | fixed |
+| sandbox | [Sandboxes had no common limit on memory](N-sandbox-no-common-limit-on-memory.md) | fixed |
+| scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | **open** |
+| skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A struct's field and a table's column were taken for one sort key](N-sql-field-and-column-taken-for-one-sort-key.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
 | sql | [A key of a map was taken for a column of an outer table](N-sql-key-of-a-map-taken-for-an-outer-column.md) | fixed |
@@ -252,5 +321,7 @@ Independent checks tried to break the fixes: [catalog storage](attempts-catalog-
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
+| store | [On a slow disk, one late answer had every file read again](N-store-a-late-answer-put-all-files-in-doubt.md) | fixed |
+| streams | [Slow writes of its record kept a run on streams far below its `in_flight`](N-streams-three-versions-for-each-write.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
 | why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |

@@ -18,5 +18,6 @@ published answers of BLAKE3, the framing, and that only listed files use a weak 
 list of an input's blocks is twice as long up to 16 GiB. The names of saved files and cache entries, and the places of
 copies, have changed, so the format on disk and the protocol have.
 
-The hash was not timed by itself. [With all other fixes](../../docs/performance.md#what-the-fixes-since-ae3bbdf-cost), `calibrate` on 20 million
-claims takes 0.66 s against 0.62 s, and TPC queries take 15% more processor time, which bounds what it costs there.
+The hash was not timed by itself. At commit c3446c1, which had it and many other fixes, `calibrate` on 20 million claims took
+0.66 s against 0.62 s, and TPC queries took 15% more processor time, which bounds what it costs there.
+[Later fixes cost more](../../docs/performance.md#what-the-fixes-since-ae3bbdf-cost).

@@ -52,7 +52,8 @@ pub fn claim_folder(root: &Path) -> io::Result<File> {
     for parent in root.ancestors().skip(1).take(missing) {
         File::open(parent)?.sync_all()?;
     }
-    let lock = File::create(root.join(LOCK))?;
+    // A folder that is then refused must be left as it was.
+    let lock = File::options().create(true).truncate(false).write(true).open(root.join(LOCK))?;
     // A process that has just been killed holds on to its locks while its memory is freed.
     for _ in 0..200 {
         match lock.try_lock() {
