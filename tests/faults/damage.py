@@ -4,7 +4,11 @@
 def damage(files, random):
     """Flips bits in, cuts short or overwrites part of every file."""
     for file in files:
-        content = bytearray(file.read_bytes())
+        try:
+            content = bytearray(file.read_bytes())
+        except FileNotFoundError:
+            # A node that is frozen still ends the calls that it has begun, such as a removal.
+            continue
         # etcd's files end in zeros that it has not used yet.
         if not (used := len(content.rstrip(b"\0"))):
             continue

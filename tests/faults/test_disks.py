@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness import wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, full, kill, stallable_disks, start
@@ -222,6 +223,8 @@ def test_a_run_that_has_paused_for_full_disks_goes_on_when_those_workers_die(nam
     with fleet:
         # The run wants no more than three, so it gains no memory when the others return.
         fleet.width = 3
+        # Workers are listed before the catalog's first recovery, which would wait for those that are killed.
+        wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
         kill(new)
         for disk in disks:
             with (disk / "ballast").open("wb") as ballast:
