@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 263, 245 are fixed and 18 are open.
+Of these 265, 245 are fixed and 20 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
@@ -217,6 +217,7 @@ Independent checks tried to break the fixes:
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
 | catalog | [A backup from when the cluster had one machine is believed while the machines that joined it are away](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
 | catalog | [One broken path held up the catalog's recovery](N-catalog-a-broken-path-held-up-a-recovery.md) | fixed |
+| catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | **open** |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
@@ -320,6 +321,7 @@ Independent checks tried to break the fixes:
 | sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
+| status | [In the first seconds of a disk's stall, a run may blame too few workers](N-status-a-stall-first-blames-too-few-workers.md) | **open** |
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
 | store | [On a slow disk, one late answer had every file read again](N-store-a-late-answer-put-all-files-in-doubt.md) | fixed |
 | streams | [Slow writes of its record kept a run on streams far below its `in_flight`](N-streams-three-versions-for-each-write.md) | fixed |
