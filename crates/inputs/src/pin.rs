@@ -131,12 +131,29 @@ pub(crate) async fn pin_batch(
         let (own, fleet) = (list(root, &source).await, root.inputs.fleet.known());
         let asks = !is_bucket && (asking == Asking::Always || own != Ok(None));
         let voters = if asks { voters(root, &[worker_group, &fleet]) } else { Vec::new() };
-        match pin(root, &source, own, &voters).await? {
+        let may_arrive = asks && own == Ok(None);
+        let pinned = tokio::select! {
+            biased;
+            pinned = pin(root, &source, own, &voters) => pinned?,
+            // Few have been asked, and one may be silent. That must not hold up a batch that has arrived meanwhile.
+            () = await_arrival(root, &source), if may_arrive => continue,
+        };
+        match pinned {
             Some(Pinned::Batch(files)) => return Ok(files),
             Some(Pinned::Input(_)) => {
                 return Err(InputError::unsettled(path, "another worker gave a senseless answer"));
             }
             None => sleep(RETRY_GAP).await,
+        }
+    }
+}
+
+/// Waits until this worker sees the batch.
+async fn await_arrival(root: DataRoot<'_>, source: &Source) {
+    loop {
+        sleep(baton_connectors::poll_gap(root.name)).await;
+        if let Ok(Some(_)) = list(root, source).await {
+            return;
         }
     }
 }

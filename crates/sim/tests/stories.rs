@@ -45,6 +45,11 @@ fn a_run_that_waits_for_its_stream_starves_no_other() {
 }
 
 #[test]
+fn a_question_to_a_frozen_worker_holds_up_no_batch() {
+    check("frozen_voter", 10, ("batches that were pinned beside a frozen worker", 10));
+}
+
+#[test]
 fn a_recovery_gets_round_a_broken_path() {
     check("broken_path", 8, ("recoveries beside a broken path", 8));
 }

@@ -14,6 +14,7 @@ mod failed_fsync;
 mod flaky_witnesses;
 mod forgotten_term;
 mod forgotten_witness;
+mod frozen_voter;
 mod full_witness;
 mod half_cut_off;
 mod hasty_takeover;
@@ -125,6 +126,7 @@ const STORIES: &[(&str, Story)] = &[
     ("cut_off_copies", |cluster, seed| cut_off_worker::with_a_copy(cluster, seed).boxed()),
     ("cut_off_beside_a_queue", |cluster, seed| cut_off_worker::beside_a_queue(cluster, seed).boxed()),
     ("cut_off_from_the_catalog", |cluster, seed| cut_off_worker::from_the_catalog(cluster, seed).boxed()),
+    ("frozen_voter", |cluster, seed| frozen_voter::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
