@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 265, 245 are fixed and 20 are open.
+Of these 266, 246 are fixed and 20 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
@@ -277,6 +277,7 @@ Independent checks tried to break the fixes:
 | host | [Spilled rows whose reads hung ended one epoch after another](N-host-unreadable-spills-ended-every-epoch.md) | fixed |
 | http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
 | inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | **open** |
+| inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
 | inputs | [A run that waited to be planned behind a silent bucket gave no reason](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md) | fixed |
 | inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | **open** |
