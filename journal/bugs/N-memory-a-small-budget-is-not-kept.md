@@ -11,6 +11,7 @@ peaked at 236 to 265 MiB.
 
 **What is left.** A budget under 64 MiB still counts as 512 MiB. An idle worker takes 46 MiB, and tests use such budgets to send
 every row to disk. Also, a run that is being stopped can pass the promised 130 MiB by a few: two of the eight did, by 5 and 7.
+That is not confined to small budgets: `max` of a shared text took a worker with 512 MiB to 646, which is 4 too many.
 
 **Test.** `test_a_run_that_grows_without_end_is_stopped_at_a_small_budget` in `tests/test_memory.py`. Its case with 16 MiB is expected to fail.
 
