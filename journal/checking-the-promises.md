@@ -5,7 +5,33 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit eb8067a, the last that was checked
+## Commit 7fea1af, the last that was checked
+
+Each scene ran once, to its end, with 120 s of faults, on a host that other work loaded. None showed a breach, nor did the seventeen
+staged histories, with the seed 275606.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 275101 | 12 | 149 | 16,847 | no breach |
+| `tiny` | 275202 | 9 | 115 | 15,315 | no breach |
+| `fetching` | 275303 | 5 | 43 | 10,945 | no breach |
+| `secured` | 275404 | 10 | 144 | 16,930 | no breach |
+| `wide` | 275505 | 11 | 44 | 11,617 | no breach |
+
+The scripts that had first shown the bugs were run once each at 85745df, nine commits earlier.
+
+- All 74 for crashes, hangs and other broken promises passed. Some ask less than the promise does, such as only that no worker dies.
+  **One of them passed with a breach of P75:** `max` of a shared text took a worker with a budget of 512 MiB to 646 MiB, which is 4 more than is
+  allowed. [That bug is open](bugs/N-memory-a-small-budget-is-not-kept.md). So is [O3](bugs/O3-every-run-keeps-megabytes-in-etcd.md), though its script passed.
+- Of the 87 for lost data, wrong answers and security, 86 passed. That of W36 cannot reach its situation, as the switch is gone.
+- The histories that showed the four new bugs of the check below now pass too.
+
+**Not covered.** The scenes and the staged histories judge 69 of the 99 promises by number, and each answer is compared with DuckDB's (P5). They did not aim
+at the bugs that are open. No scene had S3, moved clocks, five members of etcd, or a restore or failover of PostgreSQL, and the only stall of a disk lasted 0.6 s.
+The promises that had been tried one by one were not tried again, nor were the simulator's seeds for L16 and H9. No write that was not synced was ever dropped.
+[The fix for a frozen worker that delays a batch](bugs/N-inputs-a-frozen-worker-delays-a-batch.md) is later than this commit.
+
+## Commit eb8067a
 
 Each scene ran once, to its end, on a host that other work loaded heavily. The six usual ones showed no breach: five had 120 s of faults,
 and the seventeen staged histories had the seed 273606. The others, of 120 to 180 s, went where no check had been.
