@@ -5,7 +5,26 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit 7fea1af, the last that was checked
+## Commit b9d8254, the last that was checked
+
+Each scene ran once, to its end, with 120 s of faults, on a host that other work loaded. No record showed lost data or a wrong answer.
+The seventeen staged histories, with the seed 276606, showed no breach.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 276101 | 6 | 71 | 11,057 | no breach |
+| `tiny` | 276202 | 9 | 93 | 13,656 | no breach |
+| `fetching` | 276303 | 15 | 83 | 12,494 | the checker failed it for P45 |
+| `secured` | 276404 | 8 | 79 | 10,807 | no breach |
+| `wide` | 276505 | 7 | 27 | 9,409 | no breach |
+
+**P45.** While a machine's disk stalled for 25 s, 25 statuses gave a reason such as `worker-0 and 1 more are left out, as their disks do not answer`,
+which the checker's list lacks. That list is older than this reason. [operations.md](../docs/operations.md#why-a-run-is-not-moving) has it, though only
+in its wording for one worker, and the stalled machine had two.
+
+The scripts of the bugs were not run again. What the check of 7fea1af did not cover was not covered here either, but for that stall.
+
+## Commit 7fea1af
 
 Each scene ran once, to its end, with 120 s of faults, on a host that other work loaded. None showed a breach, nor did the seventeen
 staged histories, with the seed 275606.
