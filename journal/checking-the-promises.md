@@ -19,8 +19,8 @@ The seventeen staged histories, with the seed 276606, showed no breach.
 | `wide` | 276505 | 7 | 27 | 9,409 | no breach |
 
 **P45.** While a machine's disk stalled for 25 s, 25 statuses gave a reason such as `worker-0 and 1 more are left out, as their disks do not answer`,
-which the checker's list lacks. That list is older than this reason. [operations.md](../docs/operations.md#why-a-run-is-not-moving) has it, though only
-in its wording for one worker, and the stalled machine had two.
+which the checker's list lacks. That list is older than this reason. [operations.md](../docs/operations.md#why-a-run-is-not-moving) had it, though only
+in its wording for one worker, and the stalled machine had two. The reason was true, and the handbook now has both wordings.
 
 The scripts of the bugs were not run again. What the check of 7fea1af did not cover was not covered here either, but for that stall.
 
