@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import datetime
 import decimal
+import http.client
 import json
 import math
 import os
@@ -218,39 +219,83 @@ def test_nor_on_the_word_of_a_sink_writer_that_has_restarted_without_its_connect
     wait_for_reason(cluster, run.id, "has restarted")
 
 
+def configure(server, setting, value):
+    with server.connect("admin", "postgres") as admin:
+        admin.execute(f"ALTER SYSTEM SET {setting} = '{value}'")
+        admin.execute("SELECT pg_reload_conf()")
+
+    def is_in_force():
+        with server.connect("admin", "postgres") as admin:
+            return admin.execute(f"SHOW {setting}").fetchone() == (value,)
+
+    wait_for("the setting", is_in_force)
+
+
+def wait_for_new_session(database):
+    """Then the sink writer has a session that it would keep for seconds."""
+    sessions = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SET LOCAL%' OR query LIKE 'SELECT ''...%'"
+    before = set(database.query(sessions))
+    wait_for("a new session", lambda: set(database.query(sessions)) - before)
+
+
 @contextlib.contextmanager
 def failed_over(database, folder):
     """A run has been delivered to `database`, which lives on, read-only. Its successor has none of the rows."""
-
-    def set_read_only(server, value):
-        with server.connect("admin", "postgres") as admin:
-            admin.execute(f"ALTER SYSTEM SET default_transaction_read_only = {value}")
-            admin.execute("SELECT pg_reload_conf()")
-
     with Postgres() as standby:
         standby.query(TABLES)
-        set_read_only(standby, "on")
+        configure(standby, "default_transaction_read_only", "on")
         url = database.url.replace("/claims", f",localhost:{standby.port}/claims?target_session_attrs=read-write")
         with Cluster(folder / "cluster", 3, BATON_POSTGRES_CLAIMS=url) as cluster:
             run = fed_run(cluster, folder)
             run.finish()
             wait_for_tables(database, cluster, run, run.last)
-            set_read_only(database, "on")
-            set_read_only(standby, "off")
+            wait_for_new_session(database)
+            configure(database, "default_transaction_read_only", "on")
             yield standby, cluster, run
+
+
+def promote(standby, gate=False):
+    """With `gate`, it takes no rows until that is opened."""
+    if gate:
+        standby.query(f"BEGIN READ WRITE; {GATE.format('')}; INSERT INTO gate VALUES (true); COMMIT")
+    configure(standby, "default_transaction_read_only", "off")
 
 
 def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, tmp_path):
     with failed_over(database, tmp_path) as (standby, cluster, run):
+        promote(standby)
         wait_for_tables(standby, cluster, run, run.last)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-a-delete-just-after-a-failover")
 def test_a_run_is_not_deleted_on_the_word_of_the_old_primary(database, tmp_path):
     with failed_over(database, tmp_path) as (standby, cluster, run):
-        uid = cluster.status(run.id)["uid"]
-        if cluster.command("delete", run.id, "--timeout", 3, check=False).returncode == 0:
-            assert check_tables(standby, uid, oracle.read_output(run.want)) == run.last, "its rows are lost"
+        promote(standby, gate=True)
+        # The command would ask for the status first, and so have the session renewed.
+        address = cluster.nodes("worker")[0]["address"]
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as worker:
+            worker.request("DELETE", f"/v1/runs/{run.id}")
+            answer = worker.getresponse()
+            assert answer.status in (400, 503) and b"--force" in answer.read()
+        standby.query("DELETE FROM gate")
+        wait_for_tables(standby, cluster, run, run.last)
+        cluster.command("status", run.id, "--follow")
+        cluster.command("delete", run.id)
+
+
+def test_nor_does_a_follower_return_on_it(database, tmp_path):
+    with failed_over(database, tmp_path) as (standby, cluster, run):
+        promote(standby)
+        uid = json.loads(cluster.command("status", run.id, "--follow", "--json").stdout.splitlines()[-1])["uid"]
+        assert check_tables(standby, uid, oracle.read_output(run.want)) == run.last
+
+
+def test_nor_on_that_of_a_read_only_server_which_the_url_still_means(database, cluster, tmp_path):
+    run = fed_run(cluster, tmp_path)
+    run.finish()
+    wait_for_tables(database, cluster, run, run.last)
+    configure(database, "default_transaction_read_only", "on")
+    refused = cluster.command("delete", run.id, check=False)
+    assert refused.returncode != 0 and "does not allow writes" in refused.stderr
 
 
 def test_a_sink_writer_that_cannot_reach_the_database_makes_way_for_one_that_can(database, tmp_path):

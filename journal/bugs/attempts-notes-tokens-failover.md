@@ -13,4 +13,4 @@ The tests that those fixes changed are as strict as before, or stricter.
 
 Two more bugs were seen in the code, and later shown by tests. They are open.
 [A mount point that has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) still looks like a folder whose files were removed.
-And [a `delete` in the few seconds before the sink writer notices a failover](N-delivery-a-delete-just-after-a-failover.md) still goes by the old primary's word.
+And [a `delete` in the few seconds before the sink writer notices a failover](N-delivery-a-delete-just-after-a-failover.md) went by the old primary's word, until it was fixed.

@@ -19,7 +19,7 @@ impl Client {
     /// rows. It waits through an outage of any length, which shows as the last status, unconfirmed and with a reason.
     pub async fn watch(&self, mut status: RunStatus, mut each: impl FnMut(&RunStatus)) -> Result<RunStatus, Error> {
         let (began, mut learner) = (Instant::now(), JoinSet::new());
-        while !is_settled(&status) {
+        while !status.is_settled() {
             if learner.is_empty() {
                 learner.spawn(self.clone().learn_addresses());
             }
@@ -43,8 +43,4 @@ impl Client {
         }
         Ok(status)
     }
-}
-
-fn is_settled(run: &RunStatus) -> bool {
-    run.phase.has_ended() && run.deliveries.iter().all(|delivery| delivery.backlog(run.saved_version).is_none())
 }

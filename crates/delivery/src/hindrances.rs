@@ -34,7 +34,7 @@ impl SinkWriter {
         let unread = runs.iter().filter_map(|run| Some(self.can_read(run, report.unread.get(&run.uid)?)));
         let can_read_any = FuturesUnordered::from_iter(unread).any(std::future::ready);
         (report.retry_status.is_some() || timeout(TRIAL_TIME, can_read_any).await == Ok(true))
-            && self.progress(&[]).await.is_ok()
+            && self.progress(&[], None).await.is_ok()
     }
 
     async fn can_read(&self, run: &RunStatus, wanted: &Wanted) -> bool {

@@ -75,6 +75,7 @@ impl Lease {
         let mine =
             Report { sink_writer: self.name.clone(), life: self.worker.life(), unread: Default::default(), ..found };
         let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
+        self.worker.sink_writers().add(&self.connection.name, &sink_writer);
         let expected = entry.map(|entry| entry.revision);
         let Some(revision) = self.catalog.swap(&self.key, expected, codec::encode(&mine)).await? else { return Ok(()) };
         tracing::info!(connection = self.connection.name, "this worker delivers");

@@ -14,8 +14,8 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 /// At most so many sessions, handed out in the order of asking.
 pub struct Pool {
     permits: Semaphore,
-    /// Each with when it was opened.
-    idle: Mutex<Vec<(Box<dyn Session>, Instant)>>,
+    /// Each with when its opening began.
+    idle: Mutex<Vec<(Instant, Box<dyn Session>)>>,
 }
 
 impl Pool {
@@ -23,21 +23,27 @@ impl Pool {
         Self { permits: Semaphore::new(size), idle: Mutex::default() }
     }
 
-    /// Lends a session. It is used again only if `work` hands it back, as it may else be in mid-transaction.
-    pub async fn lend<T, F>(&self, sink: &dyn Sink, work: impl FnOnce(Box<dyn Session>) -> F) -> Result<T>
+    /// Lends a session, whose opening began `after` a moment if one is given. It is used again only if `work` hands it
+    /// back, as it may else be in mid-transaction.
+    pub async fn lend<T, F>(
+        &self,
+        sink: &dyn Sink,
+        after: Option<Instant>,
+        work: impl FnOnce(Box<dyn Session>) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<(Box<dyn Session>, T)>>,
     {
         let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
-        let idle =
-            self.idle.lock().pop().filter(|(session, opened)| !session.is_closed() && opened.elapsed() < MAX_AGE);
-        let (session, opened) = match idle {
+        let is_recent = |opened: Instant| opened.elapsed() < MAX_AGE && after.is_none_or(|after| opened > after);
+        let idle = self.idle.lock().pop().filter(|(opened, session)| !session.is_closed() && is_recent(*opened));
+        let (opened, session) = match idle {
             Some(idle) => idle,
-            None => (sink.connect().await?, Instant::now()),
+            None => (Instant::now(), sink.connect().await?),
         };
         // What broke one session has most likely broken the others.
         let (session, outcome) = work(session).await.inspect_err(|_| self.idle.lock().clear())?;
-        self.idle.lock().push((session, opened));
+        self.idle.lock().push((opened, session));
         Ok(outcome)
     }
 }

@@ -2,17 +2,19 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_frontend::Worker;
+use baton_digest::Digest;
+use baton_frontend::{Database, Worker};
 use baton_protocol::{
     bounds::MAX_REPORTED_RUNS,
     delivery::{Report, Wanted},
     view::{Refusal, RunStatus},
 };
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     task::{AbortHandle, JoinSet},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -33,6 +35,8 @@ const LAST_RETRY: Duration = Duration::from_secs(5);
 /// A failure that is repeated after this long is no passing one.
 const LASTING: Duration = Duration::from_secs(2);
 const ECHO_GAP: Duration = Duration::from_secs(2);
+/// For a client's question, with its wait for the session. The client itself waits for longer.
+const QUESTION_TIME: Duration = Duration::from_secs(20);
 
 pub struct SinkWriter {
     pub worker: Worker,
@@ -86,8 +90,8 @@ impl SinkWriter {
         }
     }
 
-    /// It also fails if rows would not get to the database.
-    pub async fn progress(&self, uids: &[&str]) -> Result<BTreeMap<String, u64>> {
+    /// It also fails if rows would not get to the database. For `after`, see [`Pool::lend`].
+    pub async fn progress(&self, uids: &[&str], after: Option<Instant>) -> Result<BTreeMap<String, u64>> {
         let ask = |session: Box<dyn Session>| async move {
             let progress = session.progress(&self.connection.name, uids).await?;
             if self.echoed_at.lock().is_none_or(|at| at.elapsed() >= ECHO_GAP) {
@@ -96,13 +100,13 @@ impl SinkWriter {
             }
             Ok((session, progress))
         };
-        self.monitor.lend(&*self.connection.sink, ask).await
+        self.monitor.lend(&*self.connection.sink, after, ask).await
     }
 
     /// Asks the database, and reports what it says.
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
-        let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids).await };
+        let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids, None).await };
         let Ok(mut delivered) = found.map_err(|failure| self.note_retry_status(failure.to_string())) else {
             return Vec::new();
         };
@@ -144,7 +148,7 @@ impl SinkWriter {
                 let sent = self.worker.on_behalf_of(&run.id, &run.uid, self.send_page(session, &run, was_locked)).await;
                 sent.map_err(RetryableFailure::Other)?
             };
-            let outcome = self.writers.lend(&*self.connection.sink, send).await;
+            let outcome = self.writers.lend(&*self.connection.sink, None, send).await;
             was_locked = matches!(outcome, Err(RetryableFailure::Locked));
             self.note_failure(&run, outcome.as_ref().err(), first_failure.is_some_and(|at| at.elapsed() >= LASTING));
             match outcome {
@@ -180,5 +184,18 @@ impl SinkWriter {
         };
         transaction::write(self, &*session, run, delivered, &page).await?;
         Ok((session, page.versions.last().is_some_and(|last| last.version < page.status.saved_version)))
+    }
+}
+
+/// Questions that come while a session is being opened all share the next one.
+impl Database for SinkWriter {
+    fn current_progress(&self, uid: Digest) -> BoxFuture<'_, Result<u64, String>> {
+        let (uid, asked_at) = (uid.to_string(), Instant::now());
+        let ask = async move {
+            let found = timeout(QUESTION_TIME, self.progress(&[&uid], Some(asked_at))).await;
+            let mut found = found.unwrap_or(Err(RetryableFailure::Timeout)).map_err(|failure| failure.to_string())?;
+            Ok(found.remove(&uid).unwrap_or(0))
+        };
+        ask.boxed()
     }
 }

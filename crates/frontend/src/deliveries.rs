@@ -1,10 +1,14 @@
 //! What every worker knows of sinks that go to a database: which connections exist, and what their sink writers report.
 //! The sink writers themselves are in `baton-delivery`, and read a run as any client does.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Reply, Request};
+use baton_digest::Digest;
 use baton_protocol::{
     codec,
     copies::Member,
@@ -12,9 +16,10 @@ use baton_protocol::{
     record::RunRecord,
     view::{Diagnostic, Refusal, RunStatus},
 };
+use futures::future::try_join_all;
 use tokio::time::timeout;
 
-use crate::{Parts, unavailable};
+use crate::{Parts, ProgressReply, ProgressRequest, unavailable};
 
 const SINK_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -47,21 +52,52 @@ pub(crate) async fn describe(parts: &Parts, runs: &mut [RunStatus]) {
     }
 }
 
-/// The reports on the connections that a run's sinks go to. That of a silent sink writer may be of any age, so the client
-/// is told to ask again.
-pub(crate) async fn reports(parts: &Parts, record: &RunRecord) -> Result<BTreeMap<String, Report>, Unavailable> {
-    let mut reports = BTreeMap::new();
-    for Destination { connection, .. } in &record.facts.destinations {
-        let Some(report) = report(parts, connection).await? else { continue };
-        parts.fleet.refresh().await?;
-        if report.delivered.contains_key(&record.facts.submission.to_string())
-            && let Some(silence) = silence(parts, &report).await
-        {
-            return Err(Unavailable(format!("{silence}; `baton delete --force` does not wait for that")));
-        }
-        reports.insert(connection.clone(), report);
+/// The same for one run. "It has ended, and all is delivered" ends a follower's wait, so that is confirmed first.
+pub(crate) async fn describe_one(parts: &Parts, record: &RunRecord, run: &mut RunStatus) {
+    describe(parts, std::slice::from_mut(run)).await;
+    if !run.is_settled() {
+        return;
     }
-    Ok(reports)
+    match confirmed_reports(parts, record).await {
+        Ok(reports) => reports.iter().for_each(|(connection, report)| report.describe(connection, run)),
+        Err(reason) => run.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(reason.to_string())),
+    }
+}
+
+/// The reports on the connections that a run's sinks go to. Any progress that they show of it, with no reason, is what the
+/// database has said to a session that was opened after this call. It fails if a sink writer cannot be asked.
+pub(crate) async fn confirmed_reports(
+    parts: &Parts,
+    record: &RunRecord,
+) -> Result<BTreeMap<String, Report>, Unavailable> {
+    if record.saved_version() == 0 {
+        return Ok(BTreeMap::new());
+    }
+    let connections = BTreeSet::from_iter(record.facts.destinations.iter().map(|it| it.connection.clone()));
+    let confirm = async |connection: String| {
+        let report = confirmed_report(parts, &connection, record.facts.submission).await?;
+        Ok((connection, report))
+    };
+    try_join_all(connections.into_iter().map(confirm)).await.map(BTreeMap::from_iter)
+}
+
+async fn confirmed_report(parts: &Parts, connection: &str, uid: Digest) -> Result<Report, Unavailable> {
+    let mut report = report(parts, connection).await?.unwrap_or_default();
+    let sink_writer = match live_writer(parts, &report).await {
+        Ok(sink_writer) if report.retry_status.is_none() => sink_writer,
+        Err(silence) if report.delivered.contains_key(&uid.to_string()) => return Err(Unavailable(silence)),
+        // It claims nothing that would need to be confirmed.
+        _ => return Ok(report),
+    };
+    let reply = parts.fleet.call(&sink_writer, &ProgressRequest { connection: connection.into(), uid }).await;
+    match reply.unwrap_or_else(|error| ProgressReply::Unasked(error.to_string())) {
+        ProgressReply::Asked(Ok(version)) => _ = report.delivered.insert(uid.to_string(), version),
+        ProgressReply::Asked(Err(reason)) => report.retry_status = Some(reason.into()),
+        ProgressReply::Unasked(cause) => {
+            return Err(Unavailable(format!("{} has not asked the database: {cause}", sink_writer.name)));
+        }
+    }
+    Ok(report)
 }
 
 /// Refuses to give up a run that has released rows which its tables are not known to have.
@@ -83,25 +119,25 @@ async fn current_report(parts: &Parts, connection: &str) -> Report {
         Ok(None) => return failing("no worker with this connection has come forward yet".into(), Report::default()),
         Err(no_quorum) => return failing(no_quorum.to_string(), Report::default()),
     };
-    match silence(parts, &report).await {
-        Some(silence) => failing(silence, report),
-        None => report,
+    match live_writer(parts, &report).await {
+        Ok(_) => report,
+        Err(silence) => failing(silence, report),
     }
 }
 
 /// A dead sink writer cannot say that it is, so it is called. One that has been started again may have no connection.
-async fn silence(parts: &Parts, report: &Report) -> Option<String> {
+async fn live_writer(parts: &Parts, report: &Report) -> Result<Member, String> {
     let mut members = parts.fleet.known();
     let has_written = |member: &&Member| member.name == report.sink_writer && member.life == report.life;
     if !members.iter().any(|member| has_written(&member)) {
         members = parts.fleet.refresh().await.unwrap_or(members);
     }
     let Some(sink_writer) = members.iter().find(has_written) else {
-        return Some(format!("{} has restarted; any worker with the connection takes over", report.sink_writer));
+        return Err(format!("{} has restarted; any worker with the connection takes over", report.sink_writer));
     };
     match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(sink_writer, &Request::Ping)).await {
-        Ok(Ok(Reply::Alive { .. })) => None,
-        _ => Some(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),
+        Ok(Ok(Reply::Alive { .. })) => Ok(sink_writer.clone()),
+        _ => Err(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),
     }
 }
 

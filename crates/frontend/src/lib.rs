@@ -10,7 +10,7 @@
 //! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
 //! | `request`, `room` | the threads and the memory that one request may take |
-//! | `deliveries` | how far sinks have been delivered to a database |
+//! | `deliveries`, `sink_writers` | how far sinks have been delivered to a database; having it asked anew |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
 
@@ -24,6 +24,7 @@ mod revocations;
 mod room;
 mod runs;
 mod sink_rows;
+mod sink_writers;
 mod submit;
 mod workers;
 
@@ -45,7 +46,12 @@ pub use baton_columns::ipc::{
     arrow_bytes, decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
 };
 
-pub use crate::{metrics::WorkerMetrics, room::Reservation, runs::Terms};
+pub use crate::{
+    metrics::WorkerMetrics,
+    room::Reservation,
+    runs::Terms,
+    sink_writers::{Database, ProgressReply, ProgressRequest, SinkWriters},
+};
 
 /// A running worker, as one client sees it.
 #[derive(Clone)]
@@ -89,6 +95,8 @@ pub struct Parts {
     pub coordinator: Arc<CoordinatorService>,
     /// The names of the database connections that this worker has been given.
     pub connections: Vec<String>,
+    /// Those of them that it delivers to at the moment.
+    pub sink_writers: Arc<SinkWriters>,
 }
 
 impl Worker {
@@ -122,6 +130,11 @@ impl Worker {
     /// See [`CoordinatorService::on_behalf_of`].
     pub async fn on_behalf_of<T>(&self, id: &str, uid: &str, work: impl Future<Output = T>) -> Result<T, String> {
         self.parts.coordinator.on_behalf_of(id, uid, work).await
+    }
+
+    /// Where this worker's sink writers make themselves known.
+    pub fn sink_writers(&self) -> &SinkWriters {
+        &self.parts.sink_writers
     }
 
     /// The same worker, showing only the runs that `clearance` lets a client read, and accepting only such runs.

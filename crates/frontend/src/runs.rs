@@ -36,7 +36,7 @@ impl Worker {
                     run_errors::status_with_data(&self.parts.store, &self.parts.registry.with_refusal(&entry, record))
                         .await
                         .up_to(visible);
-                deliveries::describe(&self.parts, std::slice::from_mut(&mut status)).await;
+                deliveries::describe_one(&self.parts, record, &mut status).await;
                 baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
                 if status.phase == Phase::Queued {
@@ -158,7 +158,9 @@ impl Worker {
         let record = self.meant(&entry, id, &mut terms.uid).await?;
         let reports = match force {
             true => Default::default(),
-            false => deliveries::reports(&self.parts, record).await.map_err(unavailable)?,
+            false => deliveries::confirmed_reports(&self.parts, record).await.map_err(|reason| {
+                Refusal::Unavailable(format!("{reason}; `baton delete --force` does not wait for that"))
+            })?,
         };
         let delete = |record: &mut RunRecord| {
             // Judged on the very record that is swapped, as a version may be saved at any moment.

@@ -8,6 +8,7 @@ use baton_cluster::{
     rpc::{Rpc, refuse, serve},
 };
 use baton_coordinator::CoordinatorService;
+use baton_frontend::{ProgressRequest, SinkWriters};
 use baton_inputs::Inputs;
 use baton_net::Service;
 use baton_protocol::codec;
@@ -26,6 +27,7 @@ pub(crate) struct Services {
     pub queue: Arc<AdmissionQueue>,
     pub executors: Arc<Executors>,
     pub coordinator: Arc<CoordinatorService>,
+    pub sink_writers: Arc<SinkWriters>,
 }
 
 #[async_trait]
@@ -42,7 +44,7 @@ impl Service for Dispatcher {
     }
 
     async fn request(&self, bytes: Bytes) -> Bytes {
-        let Some(Services { cluster, inputs, queue, executors, coordinator }) = self.0.get() else {
+        let Some(Services { cluster, inputs, queue, executors, coordinator, sink_writers }) = self.0.get() else {
             return refuse("the worker is not running");
         };
         let health = || Health { is_working: executors.count() > 0, outages: inputs.outages() };
@@ -52,6 +54,7 @@ impl Service for Dispatcher {
             Some(baton_scheduler::Request::SERVICE) => serve(&bytes, |it| queue.answer(it)).await,
             Some(baton_runtime::Request::SERVICE) => serve(&bytes, |it| executors.answer(it)).await,
             Some(baton_coordinator::Request::SERVICE) => serve(&bytes, |it| coordinator.answer(it)).await,
+            Some(ProgressRequest::SERVICE) => serve(&bytes, |it| sink_writers.answer(it)).await,
             _ => refuse("there is no such service"),
         }
     }
@@ -74,6 +77,7 @@ mod tests {
         decode_as_call::<baton_scheduler::Request>(bytes);
         decode_as_call::<baton_runtime::Request>(bytes);
         decode_as_call::<baton_coordinator::Request>(bytes);
+        decode_as_call::<baton_frontend::ProgressRequest>(bytes);
         let _ = decode::<baton_runtime::Message>(bytes);
     }
 

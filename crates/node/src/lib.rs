@@ -12,7 +12,7 @@ use std::sync::Arc;
 use baton_catalog::Catalog;
 use baton_cluster::Cluster;
 use baton_coordinator::{CoordinatorService, CoordinatorTasks, Readings, UnreportedCrash};
-use baton_frontend::{Parts, Worker};
+use baton_frontend::{Parts, SinkWriters, Worker};
 use baton_host::Host;
 use baton_inputs::Inputs;
 use baton_net::{Peers, peer_id};
@@ -98,12 +98,14 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         unreported_crash: UnreportedCrash::new(config.last_crash),
         tasks: CoordinatorTasks::default(),
     });
+    let sink_writers = Arc::<SinkWriters>::default();
     let services = Services {
         cluster: cluster.clone(),
         inputs: inputs.clone(),
         queue: queue.clone(),
         executors: executors.clone(),
         coordinator: coordinator.clone(),
+        sink_writers: sink_writers.clone(),
     };
     dispatcher.0.get_or_init(|| services);
 
@@ -127,5 +129,6 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         executors,
         coordinator,
         connections,
+        sink_writers,
     })
 }

@@ -102,6 +102,13 @@ impl Delivery {
     }
 }
 
+impl RunStatus {
+    /// Whether the run has ended, and its databases have all its rows.
+    pub fn is_settled(&self) -> bool {
+        self.phase.has_ended() && self.deliveries.iter().all(|delivery| delivery.backlog(self.saved_version).is_none())
+    }
+}
+
 impl Report {
     /// Fills in a run's deliveries on the connection that this report is of.
     pub fn describe(&self, connection: &str, run: &mut RunStatus) {

@@ -5,7 +5,10 @@ use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, pem::PemObject},
 };
-use tokio_postgres::{Config, config::SslMode};
+use tokio_postgres::{
+    Config,
+    config::{SslMode, TargetSessionAttrs},
+};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{KIND, Postgres};
@@ -30,6 +33,8 @@ pub(super) fn parse(url: &str) -> Result<Postgres, String> {
         _ => return Err("sslmode is `disable` or `verify-full`; there is no falling back to plain text".into()),
     };
     config.ssl_mode(if roots.is_empty() { SslMode::Disable } else { SslMode::Require }).application_name("baton");
+    // A server that is read-only may be an old primary, and what it has then says nothing of its successor.
+    config.target_session_attrs(TargetSessionAttrs::ReadWrite);
     #[allow(deprecated, reason = "ring lacks only the post-quantum algorithms")]
     let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
         .with_safe_default_protocol_versions()

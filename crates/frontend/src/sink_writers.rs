@@ -1,0 +1,68 @@
+//! The call by which any worker has a sink writer ask its database about one run, there and then.
+//!
+//! A report will not do for what cannot be taken back. It is of any age, and so is the session that it came from, which
+//! after a failover may still be with the old primary.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use baton_cluster::rpc::Rpc;
+use baton_digest::Digest;
+use baton_protocol::Version;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// A sink writer's way to its database.
+pub trait Database: Send + Sync {
+    /// The newest version of the run that it has, as told by a session that is opened after this call. Or else why that
+    /// is not known.
+    fn current_progress(&self, uid: Digest) -> BoxFuture<'_, Result<Version, String>>;
+}
+
+/// Asks for [`Database::current_progress`].
+#[derive(Serialize, Deserialize)]
+pub struct ProgressRequest {
+    pub(crate) connection: String,
+    pub(crate) uid: Digest,
+}
+
+/// What a [`ProgressRequest`] gets.
+#[derive(Serialize, Deserialize)]
+pub enum ProgressReply {
+    /// What the database has said, or why it cannot be asked.
+    Asked(Result<Version, String>),
+    /// The worker is not the sink writer, or does not serve.
+    Unasked(String),
+}
+
+impl Rpc for ProgressRequest {
+    const SERVICE: u8 = 5;
+    type Reply = ProgressReply;
+
+    fn failed(cause: String) -> ProgressReply {
+        ProgressReply::Unasked(cause)
+    }
+}
+
+/// The sink writers that this worker is at the moment, by connection.
+#[derive(Default)]
+pub struct SinkWriters(Mutex<BTreeMap<String, Weak<dyn Database>>>);
+
+impl SinkWriters {
+    /// It is asked until it is dropped.
+    pub fn add(&self, connection: &str, sink_writer: &Arc<impl Database + 'static>) {
+        self.0.lock().insert(connection.into(), Arc::downgrade(sink_writer) as _);
+    }
+
+    /// Answers another worker's call.
+    pub async fn answer(&self, ProgressRequest { connection, uid }: ProgressRequest) -> ProgressReply {
+        let sink_writer = self.0.lock().get(&connection).and_then(Weak::upgrade);
+        match sink_writer {
+            Some(sink_writer) => ProgressReply::Asked(sink_writer.current_progress(uid).await),
+            None => ProgressReply::Unasked("it has just lost its lease".into()),
+        }
+    }
+}
