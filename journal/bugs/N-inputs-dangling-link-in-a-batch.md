@@ -7,7 +7,7 @@ trouble.
 
 **Cause.** A link's missing target was not told from a missing mount.
 
-**Fix.** If the folder that the link leads into has other entries, the batch is refused, as most machines see it.
+**Fix.** If the link leads into [its own folder](N-inputs-a-stray-file-in-a-mount-point.md), the batch is refused, as most machines see it.
 Otherwise that folder may be a mount, and the run is paused as in [H23](H23-removed-input-never-ends-the-run.md) while
 no machine sees it.
 

@@ -139,7 +139,6 @@ def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_p
         run.finish()
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-stray-file-in-a-mount-point")
 def test_a_run_waits_too_if_the_mount_point_has_a_stray_file(tmp_path):
     with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE)
@@ -159,6 +158,27 @@ def test_a_run_waits_too_if_the_mount_point_has_a_stray_file(tmp_path):
         shutil.rmtree(run.data / "amounts")
         (tmp_path / "unmounted").rename(run.data / "amounts")
         run.finish()
+
+
+@pytest.mark.parametrize("removed", ["ids.parquet", "days/1/0.csv"])
+def test_the_removal_of_an_inputs_only_file_is_an_error_if_its_folder_is_surely_there(removed, tmp_path):
+    """The stream shows that for the data root, and `_SUCCESS` for the batch. Iteration 1 never ends in time."""
+    workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
+    workflow.write_text(
+        'inputs: {today: "days/{iteration}/", ids: ids.parquet}\nloop: {iterations: 1}\nsinks: {total: {from: total}}\n'
+        "steps:\n  few: SELECT id FROM ids, today WHERE id < width\n"
+        "  total: SELECT sum(sin(a.id * b.id)) AS total FROM few a, few b\n"
+    )
+    (data / "days/1").mkdir(parents=True)
+    (data / "days/1/0.csv").write_text("width\n200000\n")
+    (data / "days/1/_SUCCESS").touch()
+    pq.write_table(pa.table({"id": range(200_000)}), data / "ids.parquet")
+    with Fleet(tmp_path, 2, members=1, threads=1, BATON_CACHE_DISK="0") as fleet:
+        run = fleet.submit(workflow, data)
+        kill(fleet.workers)
+        (data / removed).unlink()
+        start(fleet.workers)
+        assert f"`{removed}` has changed" in fleet.wait_for_phase(run, "failed")["reason"]
 
 
 def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):

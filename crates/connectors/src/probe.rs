@@ -1,14 +1,21 @@
 //! Lets one machine repeat a read that has failed on another, to learn whether the fault lies with the data.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{File, InputError, Split, root::inside, source, store::OpenFile};
+
+/// A probe goes to every worker, so it names only a sample of a large folder.
+const MOST_NEIGHBOURS: usize = 256;
 
 /// A place in a pinned file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     file: File,
     offset: u64,
+    /// Files that are known to belong in or below its folder.
+    neighbours: Vec<String>,
 }
 
 impl Probe {
@@ -27,7 +34,18 @@ impl Probe {
         let mut files = split.pieces.iter().map(|piece| &piece.file);
         // An error about the data root names none of the files.
         let file = files.clone().find(|file| file.path == *path).or(files.next())?;
-        (!(file.is_object() && error.is_local())).then(|| Self { file: file.clone(), offset })
+        (!(file.is_object() && error.is_local())).then(|| Self { file: file.clone(), offset, neighbours: Vec::new() })
+    }
+
+    /// Notes the paths of the files that the run has seen. Only if one of those is still there can this one count as
+    /// removed. Otherwise its folder may be a mount point with nothing mounted on it.
+    pub fn among<'a>(mut self, known: impl IntoIterator<Item = &'a str>) -> Self {
+        let folder = Path::new(&self.file.path).parent().unwrap_or(Path::new(""));
+        let paths = known.into_iter().filter_map(|path| inside(path).ok());
+        let near = Vec::from_iter(paths.filter(|path| *path != self.file.path && Path::new(path).starts_with(folder)));
+        let step = near.len().div_ceil(MOST_NEIGHBOURS).max(1);
+        self.neighbours = near.into_iter().step_by(step).collect();
+        self
     }
 
     /// The file's path in the data root.
@@ -37,10 +55,16 @@ impl Probe {
 
     /// Succeeds if this machine has the pinned bytes at that place.
     pub fn check(&self, root: &str) -> Result<(), InputError> {
-        inside(&self.file.path)?;
+        let path = &self.file.path;
+        self.neighbours.iter().chain([path]).try_for_each(|path| inside(path).map(drop))?;
         let source = source::open(root)?;
         let Some(store) = source.store() else { return Ok(()) };
         let offset = self.offset.min(self.file.bytes);
-        OpenFile::open(store, &self.file)?.read(offset, 1.min(self.file.bytes - offset)).map(drop)
+        match OpenFile::open(store, &self.file) {
+            Err(InputError::Missing { .. }) if store.is_removed(path, &self.neighbours)? => {
+                Err(InputError::changed(path, 0, format!("it is no longer in {root}")))
+            }
+            opened => opened?.read(offset, 1.min(self.file.bytes - offset)).map(drop),
+        }
     }
 }

@@ -115,7 +115,7 @@ impl LoopEnd {
         };
         join3(
             self.open_versions(executor, lease, submission, stop_after),
-            self.settle_doubts(executor, lease),
+            self.settle_doubts(executor, lease, submission),
             log_batches,
         )
         .await
@@ -123,13 +123,14 @@ impl LoopEnd {
     }
 
     /// Turns each failed read into the run's error or a retryable failure, as the other workers' tries at it show.
-    async fn settle_doubts(&self, executor: &Executor, lease: &Lease) -> Infallible {
+    async fn settle_doubts(&self, executor: &Executor, lease: &Lease, submission: &Submission) -> Infallible {
         loop {
             let first = |doubts: &mut BTreeMap<Version, (Rank, Doubt)>| {
                 doubts.first_key_value().map(|(v, it)| (*v, it.clone()))
             };
             let (version, (reporter, Doubt { input, error, probe })) = self.doubts.wait(first).await;
             let scope = executor.start.definition.outage_scope();
+            let probe = unreadable::among_known_files(probe, submission, version);
             let verdict = inquire(executor.data_root(), &executor.start.worker_group, &probe, scope).await;
             unreadable::note_lack(lease, matches!(verdict, Verdict::OutOfSight)).await;
             let fault = match verdict {

@@ -62,7 +62,12 @@ fn a_removed_file_is_told_from_a_missing_mount_and_another_machine_can_repeat_th
     fs::create_dir(other.0.path().join("t")).unwrap();
     assert_error("is it mounted?", true);
     other.write("t/b.csv", "a\n");
-    assert_error("no longer", false);
+    assert_error("is it mounted?", true);
+    let probe = Probe::of(&split(&snapshot.files, 1 << 20)[0], &InputError::unsettled("t/a.csv", "")).unwrap();
+    other.write("beside.csv", "a\n");
+    assert!(probe.clone().among(["t/a.csv", "t/c.csv", "beside.csv"]).check(other.root()).unwrap_err().is_local());
+    let removal = probe.among(["t/a.csv", "t/b.csv", "t/c.csv"]).check(other.root()).unwrap_err();
+    assert!(removal.to_string().contains("no longer") && !removal.is_local(), "{removal}");
     other.write("t/a.csv", "a\n1\n");
     assert_error("now has 4", false);
     flip(&other.write("t/a.csv", &contents), 150_000);

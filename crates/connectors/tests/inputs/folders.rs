@@ -132,7 +132,8 @@ fn a_name_that_can_never_be_read_is_the_inputs_fault() {
     let data = Data::new();
     let folder = data.write("s/1/_SUCCESS", "").with_file_name("");
     let error = || pin_batch(data.root(), "s/{iteration}", 1).unwrap_err();
-    for (target, is_certain) in [("gone.csv", true), ("../not-mounted/a.csv", false)] {
+    data.write("s/mount-point/NOT_MOUNTED", "");
+    for (target, is_certain) in [("gone.csv", true), ("../not-mounted/a.csv", false), ("../mount-point/a.csv", false)] {
         std::os::unix::fs::symlink(target, folder.join("link.csv")).unwrap();
         assert_eq!(error().is_local(), !is_certain, "{}", error());
         fs::remove_file(folder.join("link.csv")).unwrap();

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Digests, absence, mount};
+use super::{Digests, mount};
 use crate::{File, InputError, confine, error::Result, file::Revision, store::Handle};
 
 /// A large row group is read a page at a time, at one place for each column.
@@ -39,7 +39,10 @@ impl LocalFile {
         };
         let (handle, bytes) = mount::call(root, path, 0, |root, path| {
             let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
-                ErrorKind::NotFound => absence(root, path),
+                // Only a `Probe` knows enough to tell whether it has been removed.
+                ErrorKind::NotFound => {
+                    InputError::missing(path, format!("is not in {}; is it mounted?", root.display()))
+                }
                 _ => InputError::io(path, error),
             })?;
             let bytes = handle.metadata().map_err(|error| InputError::io(path, error))?.len();

@@ -1,5 +1,6 @@
 //! Files in a folder that every worker sees at the same path. They are pinned by digests of their contents.
 
+mod absence;
 mod digests;
 mod listed_file;
 mod local_file;
@@ -27,8 +28,6 @@ use crate::{
 
 /// So many files are looked at in one call to the mount.
 const FILES_PER_CALL: usize = 32;
-/// The kernel follows no longer chain of links.
-const MAX_LINKS: usize = 41;
 
 pub(crate) struct Folder(PathBuf);
 
@@ -71,6 +70,13 @@ impl Store for Folder {
             Ok(_) => Ok(true),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
             Err(error) => Err(InputError::io(path, error)),
+        })
+    }
+
+    fn is_removed(&self, path: &str, neighbours: &[String]) -> Result<bool> {
+        let neighbours = neighbours.to_vec();
+        mount::call(&self.0, path, 0, move |root, path| {
+            Ok(absence::is_removed(&root.join(path), neighbours.iter().map(|neighbour| root.join(neighbour))))
         })
     }
 
@@ -134,26 +140,6 @@ pub(crate) fn on_one_helper<T: Send + 'static>(
     mount::call(Path::new(root), path, 0, move |_, path| work(&name, path))
 }
 
-/// The error for a pinned file that is not there. A mount point with nothing mounted on it is empty or absent, so the
-/// file counts as removed only if its own folder has other things in it. For a link, that is the folder it leads into.
-fn absence(root: &Path, path: &str) -> InputError {
-    let file = root.join(path);
-    if is_removed(&file) {
-        InputError::changed(path, 0, format!("it is no longer in {}", root.display()))
-    } else {
-        let root = root.display();
-        InputError::missing(path, format!("is not in {root}, nor is anything else of its folder; is it mounted?"))
-    }
-}
-
-/// Of a file that cannot be found.
-fn is_removed(file: &Path) -> bool {
-    let beside = |name: &Path, target| Some(name.parent()?.join::<PathBuf>(target));
-    let links = std::iter::successors(Some(file.to_owned()), |name| beside(name, fs::read_link(name).ok()?));
-    let folder = links.take(MAX_LINKS).last().and_then(|end| Some(end.parent()?.to_owned()));
-    folder.is_some_and(|folder| confine::with(folder, has_entries).unwrap_or(false))
-}
-
 /// The outer error is that of a mount that hangs.
 fn entries(root: &Path, path: &str) -> Result<io::Result<Vec<Entry>>> {
     mount::call(root, path, 0, |root, path| Ok(confine::with(root.join(path), entries_in)))
@@ -167,7 +153,7 @@ fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
         let is_folder = kind.is_dir() || (kind.is_symlink() && entry.path().is_dir());
         let flaw = match entry.file_name().to_str() {
             None => Some("has a name that is not UTF-8; rename it"),
-            Some(_) if kind.is_symlink() && is_dangling(&entry.path()) => {
+            Some(_) if kind.is_symlink() && absence::is_dangling(&entry.path()) => {
                 Some("is a link to a file that does not exist")
             }
             Some(_) => None,
@@ -181,16 +167,6 @@ fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
         !listing::is_too_large(before)
     };
     fs::read_dir(folder)?.map(entry).take_while(is_needed).collect()
-}
-
-/// Whether a link certainly leads to nothing. If the folder that it leads into is empty or absent, that may be a mount
-/// which only this machine lacks.
-fn is_dangling(link: &Path) -> bool {
-    fs::metadata(link).is_err_and(|error| error.kind() == ErrorKind::NotFound) && is_removed(link)
-}
-
-fn has_entries(folder: PathBuf) -> io::Result<bool> {
-    Ok(fs::read_dir(folder)?.next().is_some())
 }
 
 fn stat(root: &Path, path: &str) -> Result<Stat> {
