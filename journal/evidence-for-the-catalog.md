@@ -60,6 +60,12 @@ Assume that, of the two machines that have a change, at least one keeps it, and 
    drawn. Serials are ordered by term and then by the counter, which only rises within a term. So whoever has one as high has read
    every record later than that, from a catalog that was believed, and the highest gives them all back. A worker that caught up while
    the fleet was small has no serial, and always gives back everything.
+7. *A witness may be heard through the worker that calls it* (`cluster/src/evidence.rs`), if it cannot reach the catalog. Points 4 to 6 ask
+   three things of a witness that is heard. It has promised the term before it looked at its records. What it says of having caught up
+   was true before it looked. And the catalog, in this incarnation, has each of those records or a later one. None of that depends on who
+   writes. The witness does the first two, and hands over the very records and revocations that it would have written, all from one
+   process. The caller writes them by the same compare-and-swap, and only then counts the witness. If the catalog restarts meanwhile, the
+   term is never marked as recovered. The witness has read nothing from the catalog, so it has not caught up by this.
 
 ## What cannot be had
 
@@ -74,6 +80,10 @@ that it has lost should be replaced or forgotten.
 **A new name cannot join the lone survivor of two by itself.** Only the survivor's disk would have it. If that disk and the catalog
 went back, and the dead machine returned, the recovery would not know whom to wait for. So the dead one must
 [return or be forgotten](bugs/N-catalog-a-newcomer-known-to-one-disk.md) first.
+
+**A disk that takes no write cannot vouch for a new name.** Its worker is heard in a recovery, as it still has what it acknowledged. But
+it loses a new name with its process, and so for a newcomer it is the dead machine of the last paragraph. A worker that cannot even read
+its disk when it starts has nothing to tell.
 
 **A cluster of one machine must believe itself.** So a backup from that time
 [hides the machines that have joined since](bugs/N-catalog-a-backup-of-a-cluster-of-one-machine.md).
@@ -116,7 +126,7 @@ These stories are in `crates/sim/tests/stories.rs`. We ran ten seeds of each wit
 | `leaping_clock` | months pass while a run's witnesses are away | 10 of 10 |
 | `old_records` | an old disk or an old catalog, months after a delete | 6 of 10 |
 
-The story `large_fleet` is for point 6. The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
+The story `large_fleet` is for point 6, and `impaired_witness` for point 7. The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
 (`late_witnesses`, `lone_reader` and `lone_submission`), and so did `test_a_saved_version_outlives_any_one_machine` and
 `test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it`. An operator now forgets that machine in them, so their recoveries hear
 just the machines that they heard before, and all their checks are the same.

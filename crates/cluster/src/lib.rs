@@ -15,7 +15,7 @@
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `catch_up` | when a worker of a large fleet reads every record |
 //! | `watermarks` | how far readers may see each run |
-//! | `recovery`, `late_records`, `displaced_files` | bringing a restarted catalog up to date from the witnesses |
+//! | `recovery`, `evidence`, `late_records`, `displaced_files` | bringing a restarted catalog up to date from the witnesses |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
@@ -27,6 +27,7 @@ mod drains;
 mod enrolled;
 mod enrolment;
 mod event_log;
+mod evidence;
 mod fleet;
 mod identity;
 mod kept;
@@ -59,6 +60,7 @@ use baton_store::{LocalStore, Store};
 
 pub use crate::{
     crash_log::report_crash,
+    evidence::Evidence,
     fleet::{Fleet, machines},
     message::{Health, Reply, Request},
     recovery::Recovery,

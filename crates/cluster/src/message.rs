@@ -14,7 +14,7 @@ use baton_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, displaced_files, partial_partitions, revocations, rpc::Rpc, standings};
+use crate::{Cluster, Evidence, displaced_files, evidence, partial_partitions, revocations, rpc::Rpc, standings};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
@@ -63,6 +63,9 @@ pub enum Request {
     LocalStore(baton_store::Request),
     /// Whether the worker knows of a run that has this recovered id, or may get it: [`Reply::Yes`] or [`Reply::No`].
     Remembers(String),
+    /// For a witness whose [`Request::Promise`] has failed: refuse earlier terms, and give the records after this id to the
+    /// caller instead. Gets [`Reply::Evidence`].
+    HandOver(Box<Term>, Serial, String),
 }
 
 /// The answer to a [`Request`].
@@ -124,6 +127,8 @@ pub enum Reply {
     LocalStore(baton_store::Reply),
     /// Why there is no other answer.
     Failed(String),
+    /// What a witness would have written to the catalog.
+    Evidence(Box<Evidence>),
 }
 
 impl Rpc for Request {
@@ -138,7 +143,7 @@ impl Rpc for Request {
         match self {
             // A commit waits for this, so it should not queue behind files.
             Self::LocalStore(baton_store::Request::Lacks(_, names)) if names.len() <= FEW_NAMES => Traffic::Control,
-            Self::LocalStore(_) => Traffic::Bulk,
+            Self::LocalStore(_) | Self::HandOver(..) => Traffic::Bulk,
             _ => Traffic::Control,
         }
     }
@@ -187,6 +192,7 @@ impl Cluster {
                 Ok(progress) => Reply::Promised { name: name(), progress },
                 Err(error) => Reply::Failed(error.to_string()),
             },
+            Request::HandOver(term, cutoff, after) => evidence::give(registry, &term, cutoff, &after).await,
             Request::Canvass(_, members) if !witness.has_seen_all() || fleet.known().len() > members => Reply::No,
             Request::Canvass(id, _) => Reply::Canvassed {
                 record: witness.recall(&id).await.map(Box::new),

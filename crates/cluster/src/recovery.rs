@@ -2,16 +2,18 @@
 //!
 //! Whoever finds that the catalog's term is not current begins a new one. One worker then calls the witnesses in two
 //! rounds. The first finds out who they are, and which terms they have seen. In the second each promises to refuse
-//! earlier terms, and writes to the catalog whatever it lacks. Timers only decide when a call is made again.
+//! earlier terms, and writes to the catalog whatever it lacks, or [has the caller do that](crate::evidence). Timers only
+//! decide when a call is made again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::{Host, Shared};
+use baton_net::NetError;
 use baton_protocol::{copies::Member, quorum::Quorum, recovery::Term};
 use baton_store::LocalStores;
 use futures::{
@@ -19,9 +21,12 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout, timeout_at},
+};
 
-use crate::{Fleet, Reply, Request, Witness, registry::parse, standings};
+use crate::{Fleet, Registry, Reply, Request, Witness, evidence, registry::parse, standings};
 
 const KEY: &str = "term";
 /// How often those that have not answered are called again.
@@ -37,6 +42,8 @@ const DELEGATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// If the first worker has to wait, one on each of so many machines makes the calls too. It may be only the path between
 /// two machines that is broken, and a third then hears everyone.
 const CALLING_MACHINES: usize = 3;
+/// Promises also fail if the catalog is overloaded, and each relay reads all its records.
+const RELAYS_AT_ONCE: usize = 4;
 const LISTED_AT_ONCE: usize = 16;
 const NAMES_SHOWN: usize = 20;
 
@@ -46,6 +53,8 @@ pub struct Recovery {
     catalog: Arc<dyn Catalog>,
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
+    registry: Weak<Registry>,
+    relays: Semaphore,
     /// The term that was last found recovered, and the era in which it was read.
     trusted: Mutex<Option<Trust>>,
     /// Set while this worker calls the witnesses: what it is waiting for, once it has had to wait.
@@ -60,8 +69,15 @@ pub(crate) struct Trust {
 }
 
 impl Recovery {
-    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>, witness: Arc<Witness>) -> Arc<Self> {
-        Arc::new(Self { host, catalog, fleet, witness, trusted: Mutex::default(), awaited: Shared::default() })
+    pub(crate) fn new(
+        host: Host,
+        catalog: Arc<dyn Catalog>,
+        fleet: Arc<Fleet>,
+        witness: Arc<Witness>,
+        registry: Weak<Registry>,
+    ) -> Arc<Self> {
+        let (relays, (trusted, awaited)) = (Semaphore::new(RELAYS_AT_ONCE), Default::default());
+        Arc::new(Self { host, catalog, fleet, witness, registry, relays, trusted, awaited })
     }
 
     /// Has the catalog recovered, if it needs to be. Otherwise this asks no one.
@@ -186,7 +202,7 @@ impl Recovery {
 
     /// Makes a request of every witness until enough have answered. Gives `false` if the term needs that no more.
     async fn round(&self, term: &mut Term, quorum: &mut Quorum, request: Request) -> Result<bool, Unavailable> {
-        let call = async |member: Member| (self.fleet.call(&member, &request).await, member.name);
+        let call = async |member: Member| (self.ask(&member, &request).await, member.name);
         let (mut calls, mut called, mut failed) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
         let (began, mut warn_after) = (Instant::now(), FIRST_WARNING);
         loop {
@@ -229,6 +245,18 @@ impl Recovery {
             }
             self.awaited.update(|awaited| *awaited = Some(reason));
         }
+    }
+
+    /// Calls a witness, and writes its records for it if it could not.
+    async fn ask(&self, member: &Member, request: &Request) -> Result<Reply, NetError> {
+        let reply = self.fleet.call(member, request).await?;
+        if let (Request::Promise(term, cutoff), Reply::Failed(_)) = (request, &reply)
+            && let (Some(registry), Ok(_turn)) = (self.registry.upgrade(), self.relays.try_acquire())
+            && let Ok(progress) = evidence::relay(&registry, member, term, *cutoff).await
+        {
+            return Ok(Reply::Promised { name: member.name.clone(), progress });
+        }
+        Ok(reply)
     }
 
     /// Reads the term, and begins another if it is not current.

@@ -76,16 +76,15 @@ pub struct Registry {
 impl Registry {
     pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>) -> Arc<Self> {
         let witness = Arc::new(Witness::new(host.clone(), fleet.clone(), catalog.clone()));
-        let recovery = Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone());
         let (event_log, refusals) = Default::default();
         Arc::new_cyclic(|this| Self {
             event_log,
             this: this.clone(),
+            recovery: Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone(), this.clone()),
             host,
             catalog,
             fleet,
             witness,
-            recovery,
             refusals,
         })
     }
@@ -94,7 +93,7 @@ impl Registry {
     pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
         loop {
             let trust = self.recovery.trust().await?;
-            let entry = self.restore(id, &trust.term).await?;
+            let entry = self.restore(id, None, &trust.term).await?;
             if self.catalog.era() != trust.era {
                 continue;
             }
@@ -153,6 +152,19 @@ impl Registry {
     /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
     /// lacks. In a large fleet most write only what they have on disk.
     pub(crate) async fn promise(&self, term: &Term, cutoff: Serial) -> Result<Progress, Unavailable> {
+        let (progress, state) = (self.refuse_earlier(term).await?, &self.witness.state);
+        let gives_all = self.gives_all(progress, cutoff);
+        if state.peek(|state| !state.revoked.is_empty()).await {
+            crate::revocations::exchange(&*self.catalog, state).await?;
+        }
+        let ids = if gives_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
+        let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, None, term)));
+        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
+        Ok(progress)
+    }
+
+    /// The promise itself, which needs no catalog. Gives what this worker can vouch for.
+    pub(crate) async fn refuse_earlier(&self, term: &Term) -> Result<Progress, Unavailable> {
         let state = &self.witness.state;
         if state.peek(|state| state.promised).await > term.number {
             return Err(restarted());
@@ -161,23 +173,29 @@ impl Registry {
         // Or else a later recovery could take a lower number, and a stray record of this term would supersede all of its
         // work. A full disk must not stop the fleet, so the others' disks then have to do.
         let _ = state.update(|_| {}).await;
-        let progress = self.witness.progress();
-        let lists_all = self.lists_all_records() || progress.gives_all(cutoff);
-        if state.peek(|state| !state.revoked.is_empty()).await {
-            crate::revocations::exchange(&*self.catalog, state).await?;
-        }
-        let ids = if lists_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
-        let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
-        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
-        Ok(progress)
+        Ok(self.witness.progress())
     }
 
-    /// Reads a record, having first put this worker's in its place if that supersedes it.
-    async fn restore(&self, id: &str, term: &Term) -> Result<Entry, Unavailable> {
+    /// Whether a recovery gets every record that this worker has seen, and not only those on its disk.
+    pub(crate) fn gives_all(&self, progress: Progress, cutoff: Serial) -> bool {
+        self.lists_all_records() || progress.gives_all(cutoff)
+    }
+
+    /// Writes to the catalog whatever it lacks of another witness's records.
+    pub(crate) async fn restore_for_another(&self, theirs: Vec<RunRecord>, term: &Term) -> Result<(), Unavailable> {
+        let listed = self.listed().await?;
+        let missed = theirs.iter().filter(|record| record.supersedes(listed.get(&record.run.id)));
+        let restores = Vec::from_iter(missed.map(|record| self.restore(&record.run.id, Some(record), term)));
+        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await
+    }
+
+    /// Reads a record, having first put a witness's in its place if that supersedes it: `theirs`, or else this worker's.
+    async fn restore(&self, id: &str, theirs: Option<&RunRecord>, term: &Term) -> Result<Entry, Unavailable> {
         let key = format!("{PREFIX}{id}");
         loop {
             // Only what was seen before the read began proves anything about the catalog.
-            let (seen, era) = (self.witness.recall(id).await, self.catalog.era());
+            let seen = if theirs.is_some() { theirs.cloned() } else { self.witness.recall(id).await };
+            let era = self.catalog.era();
             let found = self.catalog.get(&key).await?;
             let record = found.as_ref().map(parse).transpose()?;
             let entry = Entry { record, revision: found.map(|found| found.revision), term: term.number };
@@ -216,8 +234,7 @@ impl Registry {
     /// The catalog's records, and the ids of which this worker has seen something that supersedes them.
     async fn compare(&self) -> Result<(BTreeMap<String, RunRecord>, Vec<String>), Unavailable> {
         let mut seen = self.witness.recall_all().await;
-        let found = self.catalog.list(PREFIX).await?;
-        let records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
+        let records = self.listed().await?;
         seen.retain(|id, seen| seen.supersedes(records.get(id)));
         let mut behind = Vec::from_iter(seen.into_keys());
         // After a loss of the catalog every worker is here. Each begins elsewhere, so that they share the writes.
@@ -226,6 +243,10 @@ impl Registry {
             behind.rotate_left(first);
         }
         Ok((records, behind))
+    }
+
+    async fn listed(&self) -> Result<BTreeMap<String, RunRecord>, Unavailable> {
+        Ok(self.catalog.list(PREFIX).await?.iter().filter_map(|found| parse(found).ok()).map(by_id).collect())
     }
 
     /// Replaces what `entry` holds, unless someone else has written since it was read.

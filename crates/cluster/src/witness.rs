@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Bound,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -114,6 +115,20 @@ impl Witness {
     pub async fn recall_all(&self) -> BTreeMap<String, RunRecord> {
         self.until_read().await;
         self.seen.peek(Clone::clone)
+    }
+
+    /// The same, of the next few ids `after` this one that are wanted.
+    pub(crate) async fn recall_page(
+        &self,
+        after: &str,
+        most: usize,
+        is_wanted: impl Fn(&String) -> bool,
+    ) -> Vec<RunRecord> {
+        self.until_read().await;
+        self.seen.peek(|seen| {
+            let later = seen.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
+            later.filter(|(id, _)| is_wanted(id)).take(most).map(|(_, record)| record.clone()).collect()
+        })
     }
 
     /// Waits until this worker has seen a later write than the one with this sequence number.
@@ -268,6 +283,11 @@ impl Witness {
     pub(crate) fn fsynced(&self) -> Option<Reply> {
         let enrolled_as = self.state.try_peek(|state| state.is_enrolled.then_some(state.enrolled_as))?;
         Some(Reply::Fsynced(self.fleet.me.machine.clone(), enrolled_as))
+    }
+
+    /// Whether this worker has recalled what an earlier process kept.
+    pub fn has_read_disk(&self) -> bool {
+        self.has_read_disk.peek(|has| *has)
     }
 
     /// Waits until this worker has recalled what an earlier process kept.

@@ -127,6 +127,11 @@ impl Worker {
         self.parts.registry.witness.has_caught_up()
     }
 
+    /// Whether it has anything to tell a recovery of the catalog.
+    pub fn has_read_disk(&self) -> bool {
+        self.parts.registry.witness.has_read_disk()
+    }
+
     /// See [`CoordinatorService::on_behalf_of`].
     pub async fn on_behalf_of<T>(&self, id: &str, uid: &str, work: impl Future<Output = T>) -> Result<T, String> {
         self.parts.coordinator.on_behalf_of(id, uid, work).await

@@ -197,6 +197,11 @@ impl Cluster {
         self.machines_of(|node| self.nodes.lock()[node].worker.as_ref().is_some_and(|worker| !worker.has_caught_up()))
     }
 
+    /// Whether the node has a worker that has read its disk since it started.
+    pub fn has_read_disk(&self, node: NodeId) -> bool {
+        self.nodes.lock()[node].worker.as_ref().is_some_and(Worker::has_read_disk)
+    }
+
     pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|&node| self.machine(node) == machine).collect()
     }

@@ -28,7 +28,7 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
         let gone = Vec::from_iter((0..count).filter(|&node| cluster.role(node) == Role::Gone));
         // One that was drained, retired or forgotten is never forgotten again, not even after a restore.
         struck_off.extend(gone.iter().copied().filter(|&node| !standings.is_needed(&name(node))));
-        if is_recovered(&cluster) && cluster.machines_with_new_disks().is_empty() {
+        if is_recovered(&cluster) && !has_applicant(&cluster) {
             waiting_since = world.now();
         } else if world.now() > waiting_since + DELAY {
             let lost = gone.into_iter().filter(|node| !struck_off.contains(node));
@@ -68,13 +68,25 @@ fn necessity(cluster: &Cluster, machine: MachineId, absent: &[NodeId]) -> Option
     }
 }
 
-/// The nodes that cannot take part in a recovery for as long as the runs last.
+/// The nodes that cannot do what is waited for, for as long as the runs last.
 fn cut_off(cluster: &Cluster) -> Vec<NodeId> {
-    match *cluster.lasting_fault.lock() {
-        // A third machine reaches both ends of a broken path, and a slow disk answers in the end.
-        None | Some((Fault::BrokenPath | Fault::SlowDisk, _)) => Vec::new(),
-        Some((_, machine)) => cluster.nodes_on(machine),
-    }
+    let Some((fault, machine)) = *cluster.lasting_fault.lock() else { return Vec::new() };
+    let is_unable = |node: &NodeId| match fault {
+        // A third machine reaches both ends of a broken path, a slow disk answers in the end, and a peer writes to the catalog.
+        Fault::BrokenPath | Fault::SlowDisk | Fault::CatalogOutOfReach => false,
+        // A recovery needs only what the disk had. A new worker needs its name written there.
+        Fault::FullDisk => is_recovered(cluster),
+        Fault::StalledDisk => is_recovered(cluster) || !cluster.has_read_disk(*node),
+        _ => true,
+    };
+    cluster.nodes_on(machine).into_iter().filter(is_unable).collect()
+}
+
+/// Whether some worker is not a witness yet, and not through a fault of its own machine.
+fn has_applicant(cluster: &Cluster) -> bool {
+    let lasting =
+        cluster.lasting_fault.lock().filter(|(fault, _)| !matches!(fault, Fault::BrokenPath | Fault::SlowDisk));
+    cluster.machines_with_new_disks().into_iter().any(|new| lasting.is_none_or(|(_, machine)| machine != new))
 }
 
 fn is_recovered(cluster: &Cluster) -> bool {

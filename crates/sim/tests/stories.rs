@@ -71,11 +71,14 @@ fn a_worker_that_is_cut_off_gives_queued_runs_no_false_reason() {
     check("cut_off_beside_a_queue", 6, ("looks at a queued run beside a worker that is cut off", 50));
 }
 
-/// An open bug: `journal/bugs/T4-the-operator-forgot-too-much.md`.
 #[test]
-#[should_panic(expected = "the recovery waits for a witness that answers")]
 fn a_recovery_hears_a_witness_that_cannot_reach_the_catalog() {
     check("cut_off_from_the_catalog", 3, ("recoveries with a witness that lacks the catalog", 3));
+}
+
+#[test]
+fn orders_come_back_from_a_witness_that_cannot_reach_the_catalog_or_write_to_its_disk() {
+    check("impaired_witness", 30, ("orders that only an impaired witness had", 30));
 }
 
 #[test]

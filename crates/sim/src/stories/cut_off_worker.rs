@@ -82,7 +82,7 @@ pub async fn beside_a_queue(cluster: Arc<Cluster>, seed: u64) {
     }
 }
 
-/// After a power cut one machine answers the others, but cannot reach the catalog. They could write its records for it.
+/// After a power cut one machine answers the others, but cannot reach the catalog. They must write its records for it.
 pub async fn from_the_catalog(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
     start_machines(&cluster, 3).await;

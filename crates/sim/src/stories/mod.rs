@@ -19,6 +19,7 @@ mod full_witness;
 mod half_cut_off;
 mod hasty_takeover;
 mod idle_stream;
+mod impaired_witness;
 mod inherited_files;
 mod kept_work;
 mod lagging_copies;
@@ -127,6 +128,7 @@ const STORIES: &[(&str, Story)] = &[
     ("cut_off_beside_a_queue", |cluster, seed| cut_off_worker::beside_a_queue(cluster, seed).boxed()),
     ("cut_off_from_the_catalog", |cluster, seed| cut_off_worker::from_the_catalog(cluster, seed).boxed()),
     ("frozen_voter", |cluster, seed| frozen_voter::story(cluster, seed).boxed()),
+    ("impaired_witness", |cluster, seed| impaired_witness::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

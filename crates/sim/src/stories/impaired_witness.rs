@@ -1,0 +1,75 @@
+//! Only two machines have an order. The catalog and one of them go back to a backup from before it. The other answers its
+//! peers, but cannot reach the catalog, or write to its disk, or both. The order must hold, and no operator helps.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::view::{Control, Phase};
+use tokio::time::sleep;
+
+use super::start_machines;
+use crate::{
+    backup::Backup,
+    checks::orders,
+    clients::insist,
+    cluster::Cluster,
+    data::Arriving,
+    faults::{Fault::*, Saboteur},
+    run::Run,
+    scenario::in_time,
+    workflows,
+};
+
+pub async fn story(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, chance.pick(&[3, 3, 5])).await;
+    let stream = Arriving::new(seed).expect("/tmp can be written");
+    let prepare = |id: &str| Run::new(&cluster, id.into(), workflows::named("history"), stream.root(), None);
+    let (cancelled, deleted) = (prepare("cancelled"), prepare("deleted"));
+    in_time(&cluster, "the submissions", futures::future::join(cancelled.submit(), deleted.submit())).await;
+    sleep(chance.millis(2000..=5000)).await;
+    let backup = Backup::take(world);
+
+    let mut others = cluster.nodes();
+    let [old, impaired] = [(); 2].map(|()| others.remove(chance.below(others.len())));
+    others.iter().for_each(|&node| cluster.kill(node));
+    in_time(&cluster, "the orders", async {
+        insist(&cluster, async |worker| worker.revoke("eve", 1).await).await.expect("two machines are up");
+        cancelled.control(Control::Cancel).await;
+        deleted.delete().await;
+    })
+    .await;
+
+    cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+    backup.restore_catalog(world);
+    backup.restore_disk(world, old);
+    let mut saboteur = Saboteur::new(cluster.clone());
+    if !chance.one_in(4) {
+        drop(saboteur.strike(CatalogOutOfReach, impaired));
+    }
+    cluster.start(impaired);
+    while !cluster.has_read_disk(impaired) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    if let Some(fault) = chance.pick(&[None, Some(FullDisk), Some(StalledDisk)]) {
+        drop(saboteur.strike(fault, impaired));
+    }
+    others.iter().chain([&old]).for_each(|&node| cluster.start(node));
+    in_time(&cluster, "the recovery", async {
+        while world.catalog.lock().recovered_term().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    })
+    .await;
+
+    // From here on only the catalog can have the orders.
+    cluster.kill(impaired);
+    if in_time(&cluster, "a status", cancelled.status()).await.phase != Phase::Cancelled {
+        world.violate(orders::RULE, "a cancel was lost");
+    }
+    in_time(&cluster, "a status", deleted.check_is_gone()).await;
+    let revoked = insist(&cluster, async |it| Ok((it.refresh_revocations().await?, it.known_revocations().await).1));
+    if !in_time(&cluster, "the revocations", revoked).await.is_ok_and(|revoked| revoked.contains_key("eve")) {
+        world.violate(orders::RULE, "a revocation was lost");
+    }
+    world.count("orders that only an impaired witness had");
+}
