@@ -54,6 +54,16 @@ def test_state_follow_gives_every_version_from_one(cluster, tmp_path):
     assert list(map(json.loads, lines)) == [{"version": row.pop("_version"), "tables": {"knob": [row]}} for row in want]
 
 
+def test_a_command_that_fails_does_not_exit_with_0_because_its_reader_has_gone(cluster, tmp_path):
+    cluster.command("cancel", (run := FedRun(cluster, tmp_path)).id)
+    (refused := tmp_path / "refused.yaml").write_text("steps: {s: SELEKT 1}")
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as closed:
+        for command in (["status", run.id, "--follow"], ["run", refused, "--data", run.data, "--out", tmp_path / "out"]):
+            assert subprocess.run([BATON, *command, "--json", "--cluster", cluster.file], stdout=closed).returncode == 141
+
+
 def test_pause_holds_a_run_and_resume_lets_it_finish(cluster, tmp_path):
     run = FedRun(cluster, tmp_path / "paused")
     run.advance(4)

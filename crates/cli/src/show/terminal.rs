@@ -38,8 +38,8 @@ fn safe_lines(text: impl Display) -> String {
 fn write_to_stdout(lines: &str) {
     match io::stdout().write_all(lines.as_bytes()) {
         Ok(()) => {}
-        // The reader has had enough, as `head` does.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        // The reader has had enough, as `head` does. That needs no message, but the command may have been about to fail.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(128 + libc::SIGPIPE),
         Err(error) => {
             note(format_args!("error: cannot write to stdout: {error}"));
             std::process::exit(1);
