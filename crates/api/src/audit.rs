@@ -1,6 +1,6 @@
 //! The audit log: who asked for what, and from where.
 //!
-//! Its lines go to the node's log under [`AUDIT_TARGET`], each by a write that returns before the request goes on. They
+//! Its lines go to the node's log under [`AUDIT_TARGET`], and a request with a token goes on only after that. They
 //! hold no body and no `why` key, which may be claim data. A flood must neither fill the disk nor hide anything, so each
 //! caller has an allowance of lines for a period. Reads that repeat an earlier one are counted when it runs low. When it
 //! is used up, the holder of a token is refused until the next period, and the requests of others are only counted.
@@ -105,6 +105,15 @@ impl Audit {
             event.write(None);
         }
         Ok(has_line)
+    }
+
+    /// The same, and nothing is served to a token until the log has taken its line.
+    pub async fn record_before_serving(&self, event: &Event) -> Result<bool, Refusal> {
+        if event.by.is_none() {
+            return self.record(event);
+        }
+        let stalled = "this worker's log is stalled, so it cannot audit requests; see to whatever takes its stderr";
+        baton_host::log::confirmed(|| self.record(event)).await.ok_or_else(|| Refusal::Unavailable(stalled.into()))?
     }
 
     fn charge(&self, Event { kind, by, from, path, .. }: &Event) -> Result<bool, Refusal> {

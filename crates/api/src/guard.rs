@@ -197,7 +197,7 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     drop(slot);
     let body = to_bytes(body, usize::MAX).await.expect("the server has read all of it");
     describe::add_body(&mut event.details, &head, &body);
-    let has_line = gate.audit.record(&event)?;
+    let has_line = gate.audit.record_before_serving(&event).await?;
 
     let route = Arc::from(describe::route(&head));
     let has_gone = head.extensions.remove().expect("the router adds it");

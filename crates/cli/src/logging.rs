@@ -71,7 +71,7 @@ struct SafeLine(LogFormat);
 impl Write for SafeLine {
     /// The subscriber gives a whole event at a time.
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
-        io::stderr().write_all(safe_line(self.0, String::from_utf8_lossy(event).trim_end()).as_bytes())?;
+        baton_host::log::write(&safe_line(self.0, String::from_utf8_lossy(event).trim_end()));
         Ok(event.len())
     }
 

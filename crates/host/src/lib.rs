@@ -9,6 +9,7 @@ mod build_id;
 pub mod crash;
 mod disk;
 mod idle;
+pub mod log;
 mod naming;
 mod pending_name;
 mod pool;
