@@ -10,8 +10,7 @@ way to another run keeps its memory. So their sum grew with the number of runs a
 **Fix.** While several have jobs, the thread that starts them reads their sizes every 20 ms
 (`crates/sandbox/src/total.rs`). If together they pass half of the worker's budget, or 512 MiB if that is more, the
 youngest large ones are killed. The oldest large one is spared, so some job always ends. A killed call waits for room
-and is tried twice more. After that, or if it was decoding a file, it counts as a failure of the machine: the run tries
-again, and a request gets 503.
+and [is tried again](N-sandbox-the-common-limit-blames-the-machine.md).
 
 **Test.** `the_younger_of_two_that_do_not_fit_together_is_killed` in `crates/sandbox/tests/sandbox.rs`.
 

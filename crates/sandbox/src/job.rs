@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    Limits, Stop, Supervisor, Task, catch_panic, frame, is_available,
+    Limits, Retries, Stop, Supervisor, Task, catch_panic, frame, is_available,
     meter::OUT_OF_MEMORY,
     pool::{self, Process},
     total::{self, Counted},
@@ -15,8 +15,6 @@ use crate::{
 
 /// A sandbox whose job took more is not used again, so that the memory goes back to the system at once.
 const MOST_KEPT_BYTES: u64 = 64 << 20;
-/// How often [`call`] tries, if something else kills its sandbox.
-const TRIES: usize = 3;
 
 /// What a job gave.
 #[derive(Debug)]
@@ -53,13 +51,12 @@ pub fn call_with_progress(
         let bytes = catch_panic(|| (task.run)(request.to_vec())).map_err(Stop::Crash)?;
         return Ok(Reply { bytes, processor_time: Duration::ZERO });
     }
-    let mut tries = 1..TRIES;
+    let mut retries = Retries::default();
     loop {
-        match Job::start(task, limits, request).and_then(|mut job| job.wait_with_progress(progress)) {
+        match retries.start(task, limits, request).and_then(|mut job| job.wait_with_progress(progress)) {
             Ok(Event::Done(reply)) => return Ok(reply),
             Ok(Event::Question(_)) => panic!("the task `{}` needs a `Job`", task.name),
-            Err(Stop::Unavailable(_)) if tries.next().is_some() => total::wait_for_room(limits.may_yield),
-            Err(stop) => return Err(stop),
+            Err(stop) => retries.wait_after(stop, limits.may_yield)?,
         }
     }
 }
@@ -75,11 +72,16 @@ pub struct Job {
 impl Job {
     /// Begins the task.
     pub fn start(task: Task, limits: Limits, request: &[u8]) -> Result<Self, Stop> {
+        Self::start_ranked(task, limits, request, false)
+    }
+
+    /// The same. One that `goes_first` is spared by the common limit.
+    pub(crate) fn start_ranked(task: Task, limits: Limits, request: &[u8], goes_first: bool) -> Result<Self, Stop> {
         if !is_available() {
             return Err(Stop::Unavailable("this program starts none".into()));
         }
         let process = pool::take().map_err(|error| Stop::Unavailable(error.to_string()))?;
-        let mut job = Self { counted: Some(Counted::new(process.child.id())), process: Some(process), limits };
+        let mut job = Self { counted: Some(Counted::new(process.child.id(), goes_first)), process: Some(process), limits };
         if total::is_shared() {
             pool::wake_launcher();
         }
@@ -144,7 +146,7 @@ impl Job {
                     Some(libc::SIGABRT | libc::SIGSEGV | libc::SIGILL | libc::SIGFPE | libc::SIGTRAP) => {
                         Stop::Crash(format!("a stack overflow or a like fault, {end}"))
                     }
-                    _ => Stop::Unavailable(crowding.unwrap_or_else(|| format!("it ended with {end}"))),
+                    _ => crowding.unwrap_or_else(|| Stop::Unavailable(format!("it ended with {end}"))),
                 },
                 Err(error) => Stop::Unavailable(error.to_string()),
             }

@@ -21,6 +21,7 @@ mod job;
 mod meter;
 mod pages;
 mod pool;
+mod retries;
 mod supervisor;
 mod total;
 
@@ -35,6 +36,7 @@ pub use guard::{Guarded, start_guard};
 pub use job::{Event, Job, Reply, call, call_with_progress};
 pub use meter::{Metered, thread_bytes};
 pub use pages::Charging;
+pub use retries::Retries;
 pub use supervisor::{CancelOnDrop, Supervisor};
 pub use total::limit_total;
 
@@ -74,6 +76,9 @@ pub enum Stop {
     /// Its [`Supervisor`] was cancelled.
     #[error("was cancelled")]
     Cancelled,
+    /// It was killed, as all sandboxes together had passed this limit. [`call`] and [`Retries`] never give this.
+    #[error("had to give way, as the worker's child processes need over {} MiB in all", .0 >> 20)]
+    Crowded(u64),
     /// The machine could not start a sandbox, or something else killed it. That says nothing about the work.
     #[error("could not be done in a child process: {0}")]
     Unavailable(String),

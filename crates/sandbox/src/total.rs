@@ -1,28 +1,26 @@
 //! Limits what all sandboxes take together. Each has a limit of its own, but jobs that give way to others pile up.
 //!
 //! Most jobs take a fraction of their limit, so nothing is set aside for them. If their real sizes pass the common limit,
-//! a large one is killed, and its caller tries again. The oldest is spared, so some job always comes to its end.
+//! a large one is killed, and its caller [tries again](crate::Retries). The first in line, mostly the oldest, is spared.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
 
-use crate::{Supervisor, pool::POLL_GAP};
+use crate::{Stop, Supervisor, pool::POLL_GAP};
 
 /// The limit is this part of a worker's budget, or else so many bytes.
 const BUDGET_DIVISOR: u64 = 2;
 const LEAST_BYTES: u64 = 512 << 20;
 /// Killing a smaller sandbox would gain little.
 const SMALL_BYTES: u64 = 32 << 20;
-/// How long a job that was killed waits for the others, before it tries again all the same.
-const MAX_WAIT: Duration = Duration::from_secs(10);
 
 static LIMIT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
-/// The sandboxes that have a job, the oldest job first. None has been waited for, so each id is still its own.
+/// The sandboxes that have a job, the first in line first. None has been waited for, so each id is still its own.
 static AT_WORK: Mutex<Vec<Entry>> = Mutex::new(Vec::new());
 
 struct Entry {
@@ -39,16 +37,17 @@ pub fn limit_total(budget_bytes: u64) {
 pub(crate) struct Counted(u32);
 
 impl Counted {
-    pub fn new(process_id: u32) -> Self {
-        AT_WORK.lock().push(Entry { process_id, is_killed: false });
+    pub fn new(process_id: u32, goes_first: bool) -> Self {
+        let mut line = AT_WORK.lock();
+        let place = if goes_first { 0 } else { line.len() };
+        line.insert(place, Entry { process_id, is_killed: false });
         Self(process_id)
     }
 
     /// Why it has been killed for the others' sake, if it has.
-    pub fn cause_of_death(self) -> Option<String> {
+    pub fn cause_of_death(self) -> Option<Stop> {
         let is_killed = AT_WORK.lock().iter().any(|entry| entry.process_id == self.0 && entry.is_killed);
-        is_killed
-            .then(|| format!("the worker's child processes need over {} MiB in all", LIMIT_BYTES.load(Relaxed) >> 20))
+        is_killed.then(|| Stop::Crowded(LIMIT_BYTES.load(Relaxed)))
     }
 }
 
@@ -63,7 +62,7 @@ pub(crate) fn is_shared() -> bool {
     AT_WORK.lock().len() > 1
 }
 
-/// Kills the youngest large sandboxes until the rest fit.
+/// Kills the last large sandboxes in line until the rest fit.
 pub(crate) fn enforce() {
     let sizes = sizes();
     let mut total: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
@@ -80,10 +79,9 @@ pub(crate) fn enforce() {
 }
 
 /// Comes before a job is tried again.
-pub(crate) fn wait_for_room(may_yield: bool) {
-    let began = Instant::now();
+pub(crate) fn wait_for_room(deadline: Instant, may_yield: bool) {
     let is_crowded = || sizes().iter().map(|(_, bytes)| bytes).sum::<u64>() > LIMIT_BYTES.load(Relaxed) / 2;
-    while is_crowded() && began.elapsed() < MAX_WAIT && !Supervisor::is_cancelled() {
+    while is_crowded() && Instant::now() < deadline && !Supervisor::is_cancelled() {
         thread::sleep(POLL_GAP);
         if may_yield {
             Supervisor::yield_thread();

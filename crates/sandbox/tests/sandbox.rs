@@ -13,7 +13,19 @@ const ID: Task = Task { name: "id", run: |_| std::process::id().to_le_bytes().in
 const HOARD: Task =
     Task { name: "hoard", run: |_| black_box(Vec::from_iter((0..999).map(|_| vec![1; 1 << 20]))).concat() };
 /// Fills 300 MiB, and keeps them until it has its answer.
-const HOLD: Task = Task { name: "hold", run: |_| (black_box(vec![1u8; 300 << 20]), ask(&[])).1 };
+const HOLD: Task = Task { name: "hold", run: |_| (black_box(vec![1u8; 300 << 20]), ask(&std::process::id().to_le_bytes())).1 };
+/// Fills 300 MiB, and ends once it has outlived the process whose id it is given.
+const OUTLIVE: Task = Task {
+    name: "outlive",
+    run: |id| {
+        let _held = black_box(vec![1u8; 300 << 20]);
+        let stat = format!("/proc/{}/stat", u32::from_le_bytes(id.try_into().unwrap()));
+        while !std::fs::read_to_string(&stat).unwrap().contains(") Z ") {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Vec::new()
+    },
+};
 const SPIN: Task = Task { name: "spin", run: |_| vec![u8::from((0..u128::MAX).all(|_| black_box(true)))] };
 const RECURSE: Task = Task { name: "recurse", run: |_| vec![depth(0) as u8] };
 const PANIC: Task = Task { name: "panic", run: |_| panic!("on purpose") };
@@ -29,7 +41,7 @@ fn depth(so_far: u64) -> u64 {
 }
 
 fn main() {
-    baton_sandbox::init(&[ECHO, ASK, ID, HOARD, HOLD, SPIN, RECURSE, PANIC, KILL]);
+    baton_sandbox::init(&[ECHO, ASK, ID, HOARD, HOLD, OUTLIVE, SPIN, RECURSE, PANIC, KILL]);
     let run = |task| call(task, LIMITS, &[]).map(|reply| reply.bytes);
 
     let large = vec![7; 8 << 20];
@@ -60,7 +72,10 @@ fn main() {
     assert_eq!(run(ECHO), Ok(vec![]));
 
     #[cfg(target_os = "linux")]
-    the_younger_of_two_that_do_not_fit_together_is_killed();
+    {
+        the_younger_of_two_that_do_not_fit_together_is_killed();
+        an_idle_job_does_not_keep_a_call_out_for_ever();
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -72,7 +87,16 @@ fn the_younger_of_two_that_do_not_fit_together_is_killed() {
     let mut younger = start();
     // It may get as far as its question. As that has no answer, only its death ends the second wait.
     let end = younger.wait().and_then(|_| younger.wait());
-    assert!(matches!(end, Err(Stop::Unavailable(cause)) if cause.contains("512 MiB in all")));
+    assert!(matches!(end, Err(Stop::Crowded(limit)) if limit == 512 << 20));
     older.answer(b"spared").unwrap();
     assert!(matches!(older.wait(), Ok(Event::Done(reply)) if reply.bytes == b"spared"));
+}
+
+#[cfg(target_os = "linux")]
+fn an_idle_job_does_not_keep_a_call_out_for_ever() {
+    let limits = Limits { memory_bytes: 1 << 30, ..LIMITS };
+    let mut idle = Job::start(HOLD, limits, &[]).unwrap();
+    let Ok(Event::Question(id)) = idle.wait() else { panic!("it asks") };
+    call(OUTLIVE, limits, &id).unwrap();
+    assert!(matches!(idle.wait(), Err(Stop::Crowded(_))));
 }

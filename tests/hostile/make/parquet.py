@@ -79,6 +79,15 @@ def many_large_pages(root):
     write(root, pages, rows=128, physical=BYTE_ARRAY, codec=ZSTD)
 
 
+def large_pages_in_many_files(root):
+    """Eight files in `many/`. Each takes 200 MiB to decode, and has 60,000 small rows."""
+    body = bytes(200 << 20)
+    write(root, [page(pa.compress(body, "zstd", asbytes=True), 20_000, size=len(body))] * 3, rows=60_000, codec=ZSTD)
+    (root / "many").mkdir()
+    for number in range(8):
+        (root / f"many/{number}.parquet").hardlink_to(root / "t.parquet")
+
+
 def endless_list(root):
     """One row, whose list has two billion items."""
     levels = varint(1 << 1) + b"\0" + varint((MOST - 1) << 1) + b"\1"

@@ -120,7 +120,7 @@ fn call(name: &str, request: &[u8], rows: usize) -> Result<Batch, EvalError> {
             EvalError::Halted(format!("{name} {stop} for so few rows, and once resumed may take any"))
         }
         Stop::Crash(_) => EvalError::Halted(format!("{name} {stop}")),
-        Stop::Cancelled | Stop::Unavailable(_) => EvalError::Interrupted(format!("{name} {stop}")),
+        Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => EvalError::Interrupted(format!("{name} {stop}")),
     })?;
     Supervisor::account(earned(request.len() + reply.bytes.len()), reply.processor_time);
     match unpack(reply.bytes) {

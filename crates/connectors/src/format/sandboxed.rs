@@ -10,7 +10,7 @@ use arrow::{
     datatypes::SchemaRef,
     ipc::{reader::StreamReader, writer::StreamWriter},
 };
-use baton_sandbox::{Event, Job, Limits, Stop, Supervisor, Task, ask};
+use baton_sandbox::{Event, Job, Limits, Retries, Stop, Supervisor, Task, ask};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -31,6 +31,8 @@ const ATTEMPTS: [(usize, usize); 4] = [(BATCH_ROWS, 256 << 20), (512, 256 << 20)
 const SURVEY_BYTES: usize = 256 << 20;
 /// Between two questions. An honest batch takes milliseconds.
 const PROCESSOR_TIME: Duration = Duration::from_secs(20);
+/// Reading ahead holds a lock.
+const MAY_YIELD: bool = false;
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -72,10 +74,14 @@ enum Output<T> {
 /// Surveys one file.
 pub(super) fn survey(open: &OpenFile, file: &File) -> Result<FileSurvey> {
     let memory_bytes = SURVEY_BYTES.max(Supervisor::memory_bytes() / 2);
-    let job = start(open, Work::Survey(file.clone()), memory_bytes);
-    match job.and_then(|mut job| next_output(&mut job, open, memory_bytes)).map_err(|stop| explain(open, stop))? {
-        Output::Done(survey) => survey,
-        Output::Batch(_) => unreachable!("a survey gives no rows"),
+    let mut retries = Retries::default();
+    loop {
+        let job = start(open, Work::Survey(file.clone()), memory_bytes, &retries);
+        match job.and_then(|mut job| next_output(&mut job, open, memory_bytes)) {
+            Ok(Output::Done(survey)) => return survey,
+            Ok(Output::Batch(_)) => unreachable!("a survey gives no rows"),
+            Err(stop) => retries.wait_after(stop, MAY_YIELD).map_err(|stop| explain(open, stop))?,
+        }
     }
 }
 
@@ -96,7 +102,7 @@ impl Sandboxed {
     }
 
     /// The inner error is the file's, and the outer the sandbox's. After either, the job is gone.
-    fn try_batch(&mut self) -> Result<Result<Option<RecordBatch>>, Stop> {
+    fn try_batch(&mut self, retries: &Retries) -> Result<Result<Option<RecordBatch>>, Stop> {
         let (batch_rows, least_bytes) = ATTEMPTS[self.attempt];
         let memory_bytes = least_bytes.max(Supervisor::memory_bytes() / 2);
         let mut job = match self.job.take() {
@@ -104,7 +110,7 @@ impl Sandboxed {
             None => {
                 let Wanted { schema, columns, .. } = self.wanted.clone();
                 let work = Work::Decode { schema, columns, batch_rows, part: self.part.clone(), skip: self.rows_given };
-                start(&self.file, work, memory_bytes)?
+                start(&self.file, work, memory_bytes, retries)?
             }
         };
         let stream = match next_output(&mut job, &self.file, memory_bytes)? {
@@ -121,21 +127,21 @@ impl Sandboxed {
 
 impl Decoder for Sandboxed {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let mut retries = Retries::default();
         loop {
-            match self.try_batch() {
+            match self.try_batch(&retries) {
                 Ok(outcome) => return outcome,
                 Err(Stop::Memory(_)) if self.attempt + 1 < ATTEMPTS.len() => self.attempt += 1,
-                Err(stop) => return Err(explain(&self.file, stop)),
+                Err(stop) => retries.wait_after(stop, MAY_YIELD).map_err(|stop| explain(&self.file, stop))?,
             }
         }
     }
 }
 
-fn start(file: &OpenFile, work: Work, memory_bytes: usize) -> Result<Job, Stop> {
+fn start(file: &OpenFile, work: Work, memory_bytes: usize, retries: &Retries) -> Result<Job, Stop> {
     let request = Request { path: file.path.clone(), bytes: file.bytes, tail: file.tail.clone(), work };
-    // Reading ahead holds a lock, so it must not yield.
-    let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
-    Job::start(DECODE_TASK, limits, &encode(&request))
+    let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: MAY_YIELD };
+    retries.start(DECODE_TASK, limits, &encode(&request))
 }
 
 /// Reads the file for a job until that has something to give.
@@ -160,7 +166,7 @@ fn explain(file: &OpenFile, stop: Stop) -> InputError {
     let (path, cause) = (file.path.clone(), stop.to_string());
     match stop {
         Stop::Memory(_) | Stop::Time | Stop::Crash(_) => InputError::TooCostly { path, cause },
-        Stop::Cancelled | Stop::Unavailable(_) => InputError::Io { path, cause, transient: true },
+        Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => InputError::Io { path, cause, transient: true },
     }
 }
 
