@@ -2,10 +2,11 @@
 
 import json
 import subprocess
+import time
 
 from harness import baton, wait_for
 
-from .fleet import Fleet
+from .fleet import Fleet, preloaded
 
 
 def test_a_follower_leaves_workers_that_reach_no_copy(endless, claims, namespaces, tmp_path):
@@ -68,3 +69,18 @@ def test_a_worker_that_a_partial_partition_kept_out_comes_back_when_it_mends(end
         fleet.wait_for_status(run, "a smaller worker group", lambda status: len(status["workers"]) == 6)
         fleet.network.heal()
         wait_for("the whole worker group", lambda: len(fleet.status(run)["workers"]) == 7, timeout=60)
+
+
+def test_a_cut_is_not_blamed_while_no_disk_works(endless, claims, cache, namespaces, tmp_path):
+    flag = tmp_path / "failing"
+    with Fleet(tmp_path, 3, network=namespaces, FAIL_FSYNC_WHILE=str(flag), **preloaded(cache, "fail_fsync")) as fleet:
+        run = fleet.submit(endless, claims)
+        coordinator = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
+        flag.write_text("files")
+        fleet.cut([coordinator], [next(worker for worker in fleet.workers if worker is not coordinator)])
+        paused = fleet.wait_for_status(run, "the reason", lambda it: "Input/output error" in (it["reason"] or ""))
+        # A coordinator used to be replaced after 10 s.
+        time.sleep(20)
+        assert not fleet.logged("reaches too few machines")
+        flag.unlink()
+        fleet.wait_for_version(run, paused["saved_version"] + 5)

@@ -30,10 +30,12 @@ pub enum Request {
     Ping,
     /// Find out which of these workers are out of reach. Gets [`Reply::Alive`].
     ProbePeers(Vec<Member>),
-    /// Gets [`Reply::Yes`] if one of these workers reaches a member that the one who is asked does not.
+    /// Gets [`Reply::Yes`] if one of these workers reaches a sound disk that the one who is asked does not.
     IsOutreached(Vec<Member>),
-    /// Gets [`Reply::Yes`] if one of these members answers.
+    /// Gets [`Reply::Yes`] if one of these members gives that answer to [`Request::CanKeepFiles`].
     ReachesAny(Vec<Member>),
+    /// Gets [`Reply::Yes`] from a worker whose disk has just taken a file.
+    CanKeepFiles,
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
@@ -176,6 +178,7 @@ impl Cluster {
             }
             Request::IsOutreached(others) => yes_or_no(partial_partitions::is_outreached(fleet, &others).await),
             Request::ReachesAny(members) => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
+            Request::CanKeepFiles => yes_or_no(partial_partitions::can_keep_files(fleet).await),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Witness(record) => witness.acknowledge(*record).await,
             Request::Note(members, list) => standings::acknowledge(registry, &members, &list).await,

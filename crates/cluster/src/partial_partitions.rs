@@ -18,6 +18,8 @@ use crate::{Fleet, Reply, Request};
 const TIMEOUT: Duration = Duration::from_millis(500);
 /// All are dialled at once, so in a wider worker group the calls get longer in proportion.
 const CALLS_PER_TIMEOUT: usize = 125;
+const PROBE_PATH: &str = "probe/file";
+const PROBE_BYTES: usize = 64 << 10;
 const RETRY: Duration = Duration::from_millis(200);
 /// However many are named, only so many more look for themselves.
 const MOST_PROBERS: usize = 32;
@@ -58,8 +60,8 @@ pub(crate) async fn probe_peers(fleet: &Arc<Fleet>, worker_group: Vec<Member>) {
     join_all(worker_group.into_iter().map(probe).collect::<Vec<_>>()).await;
 }
 
-/// Whether one of the `others` reaches a member whose last call from this worker has failed. A sample of those stands
-/// for all.
+/// Whether one of the `others` reaches a member whose last call from this worker has failed, and whose disk works.
+/// A sample of those stands for all.
 pub(crate) async fn is_outreached(fleet: &Fleet, others: &[Member]) -> bool {
     let mut unreached = Vec::from_iter(fleet.known().iter().filter(|it| !it.draining && fleet.is_suspect(it)).cloned());
     if unreached.is_empty() {
@@ -73,7 +75,18 @@ pub(crate) async fn is_outreached(fleet: &Fleet, others: &[Member]) -> bool {
 }
 
 pub(crate) async fn reaches_any(fleet: &Fleet, members: &[Member]) -> bool {
-    join_all(Vec::from_iter(members.iter().map(|member| fleet.is_available(member)))).await.contains(&true)
+    let helps = async |member| {
+        fleet.is_available(member).await && matches!(fleet.call(member, &Request::CanKeepFiles).await, Ok(Reply::Yes))
+    };
+    join_all(Vec::from_iter(members.iter().map(helps))).await.contains(&true)
+}
+
+/// Only a write tells that a disk is full.
+pub(crate) async fn can_keep_files(fleet: &Fleet) -> bool {
+    let disk = &fleet.host.disk;
+    let outcome = disk.write_durably(PROBE_PATH, vec![0; PROBE_BYTES].into()).await;
+    _ = disk.remove(PROBE_PATH).await;
+    outcome.is_ok()
 }
 
 async fn await_healing(fleet: Arc<Fleet>, mut member: Member) {

@@ -15,7 +15,7 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 /// The worker is compared with so many others.
 const COMPARED: usize = 4;
 
-/// Returns once a worker has had an obstacle at two looks in a row, and others reach members that it does not.
+/// Returns once a worker has had an obstacle at two looks in a row, and others reach sound disks that it does not.
 pub(crate) async fn find_outreached(
     fleet: &Fleet,
     worker_group: &[Member],
