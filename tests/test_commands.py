@@ -60,8 +60,13 @@ def test_a_command_that_fails_does_not_exit_with_0_because_its_reader_has_gone(c
     reader, writer = os.pipe()
     os.close(reader)
     with open(writer, "w") as closed:
-        for command in (["status", run.id, "--follow"], ["run", refused, "--data", run.data, "--out", tmp_path / "out"]):
-            assert subprocess.run([BATON, *command, "--json", "--cluster", cluster.file], stdout=closed).returncode == 141
+        for command in (
+            ["status", run.id, "--follow"],
+            ["run", refused, "--data", run.data, "--out", tmp_path / "out"],
+        ):
+            assert (
+                subprocess.run([BATON, *command, "--json", "--cluster", cluster.file], stdout=closed).returncode == 141
+            )
 
 
 def test_pause_holds_a_run_and_resume_lets_it_finish(cluster, tmp_path):

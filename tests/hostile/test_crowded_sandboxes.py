@@ -19,7 +19,9 @@ def test_files_that_cannot_all_be_decoded_at_once_take_turns(tmp_path):
     (workflow := tmp_path / "workflow.yaml").write_text(WORKFLOW)
     with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB", threads=4, BATON_SPLIT_BYTES="1KiB") as cluster:
         run = cluster.submit(workflow, data)
-        status = cluster.wait_for_status(run, "the end", lambda it: it["phase"] == "finished" or "read" in (it["reason"] or ""))
+        status = cluster.wait_for_status(
+            run, "the end", lambda it: it["phase"] == "finished" or "read" in (it["reason"] or "")
+        )
         assert status["phase"] == "finished", status
         cluster.command("results", run, "--out", tmp_path / "got")
     assert oracle.read_output(tmp_path / "got")["sinks/o"]["n"].to_pylist() == [8 * 60_000]

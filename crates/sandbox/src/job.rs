@@ -81,7 +81,8 @@ impl Job {
             return Err(Stop::Unavailable("this program starts none".into()));
         }
         let process = pool::take().map_err(|error| Stop::Unavailable(error.to_string()))?;
-        let mut job = Self { counted: Some(Counted::new(process.child.id(), goes_first)), process: Some(process), limits };
+        let mut job =
+            Self { counted: Some(Counted::new(process.child.id(), goes_first)), process: Some(process), limits };
         if total::is_shared() {
             pool::wake_launcher();
         }

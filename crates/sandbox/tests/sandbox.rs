@@ -13,7 +13,8 @@ const ID: Task = Task { name: "id", run: |_| std::process::id().to_le_bytes().in
 const HOARD: Task =
     Task { name: "hoard", run: |_| black_box(Vec::from_iter((0..999).map(|_| vec![1; 1 << 20]))).concat() };
 /// Fills 300 MiB, and keeps them until it has its answer.
-const HOLD: Task = Task { name: "hold", run: |_| (black_box(vec![1u8; 300 << 20]), ask(&std::process::id().to_le_bytes())).1 };
+const HOLD: Task =
+    Task { name: "hold", run: |_| (black_box(vec![1u8; 300 << 20]), ask(&std::process::id().to_le_bytes())).1 };
 /// Fills 300 MiB, and ends once it has outlived the process whose id it is given.
 const OUTLIVE: Task = Task {
     name: "outlive",

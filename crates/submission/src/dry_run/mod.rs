@@ -78,7 +78,9 @@ fn run<T: DeserializeOwned>(job: &Job, mut compiled: impl FnMut()) -> Result<T, 
 
 fn refusal(stop: &Stop, reached: Option<Location>) -> Refusal {
     let hint = match stop {
-        Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => return Refusal::Unavailable(format!("checking the workflow {stop}")),
+        Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => {
+            return Refusal::Unavailable(format!("checking the workflow {stop}"));
+        }
         Stop::Memory(_) | Stop::Time | Stop::Crash(_) => {
             "look for calls, subqueries or types that are nested deeply, and split them into steps; \
              long lists of values belong in an input"

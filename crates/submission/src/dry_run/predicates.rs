@@ -65,7 +65,9 @@ impl PredicateParser for VettedPredicates {
             match stop {
                 Stop::Memory(_) | Stop::Time if compiled > 0 && versions > 0 => {}
                 Stop::Memory(_) | Stop::Time | Stop::Crash(_) => return Err((rest[0], EvalError::Halted(cause))),
-                Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => return Err((rest[0], EvalError::Interrupted(cause))),
+                Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => {
+                    return Err((rest[0], EvalError::Interrupted(cause)));
+                }
             }
         }
         Ok(())
