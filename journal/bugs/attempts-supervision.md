@@ -27,7 +27,7 @@ Neither 3 TB nor 400 workers was tried.
 
 **Seen, and left.**
 
-- On a cluster that is not secured, [unread pages of a run still get its other readers 503](N-frontend-unread-pages-keep-out-other-readers.md) at that worker.
+- On a cluster that is not secured, [unread pages of a run got its other readers 503](N-frontend-unread-pages-keep-out-other-readers.md) at that worker. That has since been fixed.
 - Of 30 `why` at once over wide rows, 10 got 503 after their wait for room.
 - Lists just within their limit are stopped for `too little room` if several are pinned at once: 16 inputs, 20
   submissions, or batches that are pinned ahead. No worker passed 821 MiB.

@@ -86,7 +86,6 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path, requ
         check_innocent("afterwards")
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-frontend-unread-pages-keep-out-other-readers")
 def test_pages_that_nobody_reads_keep_out_no_other_reader(claims, tmp_path):
     (case,) = (case for case in load_hostile_cases() if case.name == "requests/pages_that_nobody_reads")
     cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS)

@@ -1,6 +1,6 @@
 //! How a refusal looks in HTTP, and how a large answer is sent.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::{Arc, Weak}};
 
 use axum::{
     Json,
@@ -9,7 +9,8 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use baton_frontend::{Reservation, Worker};
+use baton_frontend::{Reservation, Transfer, Worker};
+use baton_host::Slot;
 use baton_protocol::view::Refusal;
 use bytes::Bytes;
 
@@ -22,9 +23,10 @@ pub type Answer<T> = Result<T, Refused>;
 /// A [`Refusal`] that can be sent.
 pub struct Refused(pub Refusal);
 
-/// The same response, which holds its part of the worker's room for answers until its client has taken the last byte.
-pub async fn within_room(worker: &Worker, response: Response) -> Answer<Response> {
-    struct Reserved(Bytes, #[expect(dead_code, reason = "it is held for its drop")] Reservation);
+/// The same response, which holds its part of the worker's room for answers until its client has taken the last byte,
+/// or the connection in this `slot` is closed for not taking any.
+pub async fn within_room(worker: &Worker, slot: Weak<Slot>, response: Response) -> Answer<Response> {
+    struct Reserved(Bytes, #[expect(dead_code, reason = "they are held for their drop")] (Reservation, Arc<Transfer>));
     impl AsRef<[u8]> for Reserved {
         fn as_ref(&self) -> &[u8] {
             &self.0
@@ -34,8 +36,9 @@ pub async fn within_room(worker: &Worker, response: Response) -> Answer<Response
     let body = to_bytes(body, usize::MAX).await.expect("no route streams its answer");
     let Some(reservation) = worker.keep_answer(body.len())? else { return Ok(Response::from_parts(head, body.into())) };
     head.headers.insert(header::CONTENT_LENGTH, body.len().into());
-    let body = Bytes::from_owner(Reserved(body, reservation));
-    let starts = (0..body.len()).step_by(PIECE_BYTES);
+    let transfer = reservation.begin_transfer(move || slot.upgrade().iter().for_each(|slot| slot.evict()));
+    let body = Bytes::from_owner(Reserved(body, (reservation, transfer.clone())));
+    let starts = (0..body.len()).step_by(PIECE_BYTES).inspect(move |_| transfer.note_progress());
     let pieces = starts.map(move |start| Ok::<_, Infallible>(body.slice(start..body.len().min(start + PIECE_BYTES))));
     Ok(Response::from_parts(head, Body::from_stream(futures::stream::iter(pieces))))
 }

@@ -194,6 +194,8 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
         }
     };
     slot.sign_in(&caller.name().map_or_else(|| event.from.ip().to_string(), str::to_owned));
+    // The request may outlive its connection, whose place must then be free.
+    let connection = Arc::downgrade(&slot);
     drop(slot);
     let body = to_bytes(body, usize::MAX).await.expect("the server has read all of it");
     describe::add_body(&mut event.details, &head, &body);
@@ -215,7 +217,7 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     };
     let mut response = worker.account().payer().charge_future(outcome).await.map_err(Refused).into_response();
     if event.kind != Kind::Change {
-        response = within_room(&worker, response).await.into_response();
+        response = within_room(&worker, connection, response).await.into_response();
     }
     if has_line && (event.kind == Kind::Change || !response.status().is_success()) {
         event.record_outcome(response.status().as_u16());

@@ -9,7 +9,7 @@
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
 //! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
-//! | `request`, `room` | the threads and the memory that one request may take |
+//! | `request`, `room`, `stalls` | the threads and the memory that one request may take |
 //! | `deliveries`, `sink_writers` | how far sinks have been delivered to a database; having it asked anew |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
@@ -25,6 +25,7 @@ mod room;
 mod runs;
 mod sink_rows;
 mod sink_writers;
+mod stalls;
 mod submit;
 mod workers;
 
@@ -51,6 +52,7 @@ pub use crate::{
     room::Reservation,
     runs::Terms,
     sink_writers::{Database, ProgressReply, ProgressRequest, SinkWriters},
+    stalls::Transfer,
 };
 
 /// A running worker, as one client sees it.

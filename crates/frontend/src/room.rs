@@ -3,12 +3,15 @@
 //! The room has three equal parts. Any request may use the first. The second is kept for runs that have nothing under
 //! way, and the third for such callers. So one analyst's slow connections, or one run's missing files, hold up nobody
 //! else. A request is let in by what the others hold, whatever its own size, so the largest answer can still be had.
+//! One that finds no room takes it from those of its caller's answers that are not being read (`stalls`).
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_host::Shared;
 use baton_protocol::view::Refusal;
 use tokio::time::timeout;
+
+use crate::stalls::{Transfer, Transfers};
 
 /// The room is this part of the worker's budget, or else so many bytes.
 const BUDGET_DIVISOR: u64 = 4;
@@ -19,12 +22,16 @@ const SMALL_BYTES: usize = 32 << 10;
 const OVERRUN_FACTOR: usize = 2;
 /// After this a client had better ask another worker.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+/// How often a request that waits looks for a stalled answer, and how long it gives one that it has closed to go.
+const LOOK_GAP: Duration = Duration::from_millis(250);
+const CLOSING_TIME: Duration = Duration::from_millis(10);
 
 /// One worker's room for answers.
 pub(crate) struct Room {
     part_bytes: usize,
     /// By caller, and then by run.
     held: Shared<Held>,
+    transfers: Transfers,
 }
 
 type Held = BTreeMap<String, BTreeMap<String, usize>>;
@@ -40,12 +47,21 @@ pub struct Reservation {
 impl Room {
     pub fn new(budget_bytes: u64) -> Arc<Self> {
         let part_bytes = ((budget_bytes / BUDGET_DIVISOR).max(LEAST_BYTES) / 3) as usize;
-        Arc::new(Self { part_bytes, held: Shared::default() })
+        Arc::new(Self { part_bytes, held: Shared::default(), transfers: Transfers::default() })
     }
 
     /// Waits a little for room. The request must hold nothing large meanwhile.
     pub async fn reserve(self: &Arc<Self>, caller: &str, run: &str, bytes: usize) -> Result<Reservation, Refusal> {
-        timeout(MAX_WAIT, self.held.wait(|held| self.admit(held, caller, run, bytes))).await.map_err(|_| full())
+        let admitted = async {
+            let mut gap = CLOSING_TIME;
+            loop {
+                match timeout(gap, self.held.wait(|held| self.admit(held, caller, run, bytes))).await {
+                    Ok(reservation) => return reservation,
+                    Err(_) => gap = if self.transfers.close_stalled(caller) { CLOSING_TIME } else { LOOK_GAP },
+                }
+            }
+        };
+        timeout(MAX_WAIT, admitted).await.map_err(|_| full())
     }
 
     /// For an answer that is made already, and so cannot wait. `before` is what its request has held so far.
@@ -63,7 +79,10 @@ impl Room {
             }
             before => {
                 let run = before.map(|before| before.run.clone()).unwrap_or_default();
-                self.held.update(|held| self.admit(held, caller, &run, bytes)).map(Some).ok_or_else(full)
+                let reservation = self.held.update(|held| self.admit(held, caller, &run, bytes));
+                // The client will ask again.
+                while reservation.is_none() && self.transfers.close_stalled(caller) {}
+                reservation.map(Some).ok_or_else(full)
             }
         }
     }
@@ -81,6 +100,11 @@ impl Room {
 }
 
 impl Reservation {
+    /// The answer is about to be sent. `close` must end its connection, and is called if it stalls while room is short.
+    pub fn begin_transfer(&self, close: impl Fn() + Send + Sync + 'static) -> Arc<Transfer> {
+        self.room.transfers.begin(&self.caller, self.bytes >= self.room.part_bytes, Box::new(close))
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }

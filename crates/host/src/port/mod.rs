@@ -97,6 +97,11 @@ impl Slot {
         self.evicted.cancelled().await;
     }
 
+    /// Has the connection closed.
+    pub fn evict(&self) {
+        self.evicted.cancel();
+    }
+
     /// Counts the connection as `name`'s from now on, and as just used.
     pub fn sign_in(&self, name: &str) {
         let pools = &mut *self.pools.lock();
