@@ -61,6 +61,24 @@ def test_values_and_columns_survive(cluster, tmp_path):
     assert run.results("none").to_polars().columns == ["_version", "id", "text", "list"]
 
 
+@pytest.mark.parametrize(
+    ("library", "value"),
+    [
+        ("polars", "arrow_cast(9223372036854775807, 'Timestamp(Second, None)')"),
+        ("polars", "{a: [arrow_cast(100000000000000000, 'Duration(Second)')]}"),
+        ("polars", "arrow_cast(arrow_cast(86400, 'Int32'), 'Time32(Second)')"),
+        ("polars", "CAST(1 AS DECIMAL(60, 2))"),
+        ("pandas", "arrow_cast(-9223372036854775808, 'Timestamp(Nanosecond, None)')"),
+        ("pandas", "arrow_cast(arrow_cast(3000000, 'Int32'), 'Date32')"),
+    ],
+)
+def test_a_value_that_a_library_cannot_hold_is_an_error(library, value, cluster, tmp_path):
+    run = baton.Cluster(cluster.file).submit(COUNT | {"steps": {"one": f"SELECT {value} AS x"}}, tmp_path)
+    run.wait(progress=False)
+    with pytest.raises(baton.BatonError, match="to_arrow"):
+        getattr(run.results("out"), f"to_{library}")()
+
+
 def test_ids_inside_lists_structs_and_maps_reach_pandas_whole(cluster, tmp_path):
     rows = "(VALUES (9007199254740993), (NULL)) t(id)"
     query = f"SELECT id, [id] AS many, named_struct('id', id) AS one, MAP {{'id': id}} AS named FROM {rows}"

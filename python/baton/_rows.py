@@ -1,8 +1,12 @@
 """Rows of a sink or a state table, for whichever library wants them."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
+
+from ._errors import BatonError
 
 if TYPE_CHECKING:
     import pandas
@@ -32,14 +36,56 @@ class Rows:
         """Lists, structs, maps, and integers and booleans with NULLs keep Arrow's types, as floats would round ids."""
         import pandas
 
-        frame = self._table.to_pandas(types_mapper=lambda it: pandas.ArrowDtype(it) if pa.types.is_nested(it) else None)
+        with _converting("pandas"):
+            frame = self._table.to_pandas(
+                types_mapper=lambda it: pandas.ArrowDtype(it) if pa.types.is_nested(it) else None
+            )
         for name, column in zip(self._table.column_names, self._table.columns, strict=True):
             if column.null_count and (pa.types.is_integer(column.type) or pa.types.is_boolean(column.type)):
                 nullable = pandas.ArrowDtype(column.type)
                 frame[name] = pandas.Series(column, dtype=nullable)
+            # The least 64-bit integer is pandas' sign for a missing time.
+            elif pa.types.is_temporal(column.type) and frame[name].isna().sum() != column.null_count:
+                raise _cannot_hold("pandas", f"a value of `{name}` would become NaT")
         return frame
 
     def to_polars(self) -> "polars.DataFrame":
         import polars
 
-        return polars.DataFrame(self._table)
+        with _converting("Polars", polars.exceptions.PolarsError, polars.exceptions.PanicException):
+            for column in self._table.columns:
+                for leaf in (leaf for chunk in column.chunks for leaf in _leaves(chunk)):
+                    _check_for_polars(leaf)
+            return polars.DataFrame(self._table)
+
+
+def _cannot_hold(library: str, cause: object) -> BatonError:
+    return BatonError(f"{library} cannot hold these rows: {cause}; use to_arrow(), or cast the column in the workflow")
+
+
+@contextlib.contextmanager
+def _converting(library: str, *errors: type[BaseException]) -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, OverflowError, *errors) as error:
+        raise _cannot_hold(library, error) from error
+
+
+def _leaves(array: pa.Array) -> Iterator[pa.Array]:
+    """The array itself, or what is inside its lists, structs and maps."""
+    if not pa.types.is_nested(array.type):
+        yield array
+        return
+    for child in array.flatten() if pa.types.is_struct(array.type) else [array.values]:
+        yield from _leaves(child)
+
+
+def _check_for_polars(array: pa.Array) -> None:
+    """Without a word, Polars lets seconds overflow as it makes them milliseconds, and drops a time outside the day."""
+    kind = array.type
+    if pa.types.is_time(kind):
+        array.validate(full=True)
+    elif pa.types.is_timestamp(kind) and kind.unit == "s":
+        array.cast(pa.timestamp("ms", kind.tz))
+    elif pa.types.is_duration(kind) and kind.unit == "s":
+        array.cast(pa.duration("ms"))
