@@ -9,7 +9,8 @@ command that asked that worker first. A clock that was behind the token's date d
 
 **Fix.** After a refusal for its dates, the client shows the token to up to 16 other workers, on different hosts if it can
 (`client/src/clocks.rs`). The refusal is final if two of these hold: most workers refuse the token, none accepts it, the client's own clock is
-against it. Otherwise that worker counts as out of reach. A forged or revoked token is refused at once, as before.
+against it. Otherwise that worker counts as out of reach. (That rule was [made stricter](N-client-one-clock-ends-a-follower-that-reaches-no-other.md) later.)
+A forged or revoked token is refused at once, as before.
 
 **Test.** In `tests/faults/test_tokens.py`, `test_one_workers_clock_ends_no_command`, and
 `test_an_expired_token_ends_a_follower_though_a_slow_worker_takes_it_or_the_others_are_down`.

@@ -3,10 +3,11 @@
 import contextlib
 import os
 import socket
+import subprocess
 
 import pytest
 
-from harness import baton, wait_for
+from harness import BATON, baton, wait_for
 from harness.client import Client
 from harness.feed import FedRun
 from harness.other_host import on_host
@@ -58,6 +59,29 @@ def test_one_workers_clock_ends_no_command(ahead_s, cache, tmp_path):
         # Nor if the command runs on that worker's machine.
         ann.env |= skewed
         ann.command("status")
+
+
+@pytest.mark.parametrize("known", [1, 3])
+def test_nor_does_it_end_a_follower_that_reaches_no_other_machine(known, cache, tmp_path):
+    with three_workers(tmp_path) as fleet:
+        ann = holder(fleet, "ann", "--days", 1)
+        run = FedRun(ann, fleet.data / "run")
+        run.finish()
+        # These two stand for one machine's.
+        for worker in fleet.workers[:2]:
+            restart(worker, on_host(cache, socket.gethostname(), 2 * DAY_S))
+            wait_for("its refusal", lambda worker=worker: status_code(worker, ann) == 401)
+        fleet.workers[2].kill()
+        addresses = ",".join(worker.address for worker in fleet.workers[:known])
+        words = [BATON, "state", run.id, "--follow", "--cluster", addresses]
+        with subprocess.Popen(words, env=ann.env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as follower:
+            try:
+                assert not follower.stderr.readline().startswith(b"error")
+                restart(fleet.workers[0], {})
+                fleet.workers[2].start()
+                assert follower.wait(120) == 0
+            finally:
+                follower.kill()
 
 
 def test_an_expired_token_ends_a_follower_though_a_slow_worker_takes_it_or_the_others_are_down(cache, tmp_path):

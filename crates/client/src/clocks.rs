@@ -1,8 +1,8 @@
 //! Whether a token is out of date, or only one worker's clock is wrong.
 //!
-//! Each worker judges a token's dates by its own clock. So others are asked before such a refusal ends a command. There are
-//! three signs that it is right, and any two will do, as one machine's clock can bring about each of them: most workers
-//! refuse the token, none accepts it, and the client's own clock is against it.
+//! Each worker judges a token's dates by its own clock. So others are asked before such a refusal ends a command. If the
+//! client's own clock is against the token too, it is enough that most workers refuse it, or that none accepts it. If not,
+//! there must be others, and all must refuse it: one machine may have most of the workers, and the rest may be down.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -68,10 +68,11 @@ async fn second_opinion(transport: &Transport, others: Vec<String>) -> Verdict {
             break;
         }
     }
-    match [is_most(refusals), accepted_by.is_none(), looks_bad].into_iter().filter(|&sign| sign).count() {
-        0 | 1 => Verdict::MayBeGood(accepted_by.map(str::to_owned)),
-        _ => Verdict::Bad,
-    }
+    let is_bad = match looks_bad {
+        true => is_most(refusals) || accepted_by.is_none(),
+        false => !others.is_empty() && refusals > others.len(),
+    };
+    if is_bad { Verdict::Bad } else { Verdict::MayBeGood(accepted_by.map(str::to_owned)) }
 }
 
 /// A machine's workers share its clock.
