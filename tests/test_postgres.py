@@ -19,6 +19,7 @@ import yaml
 
 import oracle
 from harness import Cluster, Processes, baton, load_case, wait_for
+from harness.congested import congested_path
 from harness.feed import FedRun
 from harness.narrow import narrow_path
 from harness.postgres import PASSWORD, Postgres, make_certificate
@@ -333,6 +334,18 @@ def test_a_sink_writer_whose_large_packets_vanish_makes_way(login, database, tmp
     assert database.query("SELECT count(*) FROM many") == [(15000,)]
 
 
+def test_the_lease_does_not_go_round_for_ever_if_each_writer_congests_its_own_path(database, tmp_path):
+    with congested_path(database.port, 20) as one, congested_path(database.port, 20) as other:
+        urls = [database.url.replace(f"localhost:{database.port}", f"127.0.0.1:{port}") for port in (one, other)]
+        with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=urls[0]) as cluster:
+            os.kill(cluster.nodes("worker")[1]["pid"], signal.SIGKILL)
+            cluster.processes.env["BATON_POSTGRES_CLAIMS"] = urls[1]
+            cluster.up()
+            run = send(cluster, tmp_path, "slow", "SELECT 7 AS id")
+            wait_for("the delivery", lambda: delivery(cluster, run)["version"], 180)
+    assert database.query("SELECT id FROM slow") == [(7,)]
+
+
 def test_a_slow_copy_is_watched_and_told_of_and_keeps_its_writer(database, cluster, tmp_path):
     database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
     run = fed_run(cluster, tmp_path)
@@ -507,6 +520,34 @@ def test_the_databases_own_settings_neither_change_a_value_nor_hold_it_up(databa
             assert outcome(cluster, send(cluster, tmp_path, table, query)) is None
             arrived = database.query(f"SELECT extract(epoch FROM at), notes[1], notes[2] FROM {table}")
             assert arrived == [(1709208000, "NULL", None)]
+
+
+def test_a_crash_takes_no_rows_back_though_the_database_commits_asynchronously(database, cluster, tmp_path):
+    configure(database, "wal_writer_delay", "10s")
+    configure(database, "synchronous_commit", "off")
+    run = fed_run(cluster, tmp_path)
+    run.finish()
+    wait_for_tables(database, cluster, run, run.last)
+    uid = cluster.status(run.id)["uid"]
+    cluster.command("delete", run.id)
+    database.kill()
+    database.start()
+    assert check_tables(database, uid, oracle.read_output(run.want)) == run.last
+
+
+def test_no_rows_go_to_a_table_that_a_crash_would_empty(database, cluster, tmp_path):
+    columns = "_run text, _uid text, _version bigint, _row bigint, id bigint"
+    database.query(
+        f"CREATE UNLOGGED TABLE plain ({columns}); CREATE TABLE parted ({columns}) PARTITION BY LIST (id);"
+        "CREATE UNLOGGED TABLE part PARTITION OF parted DEFAULT"
+    )
+    for table, unlogged in [("plain", "plain"), ("parted", "part"), ("made", "baton_progress")]:
+        database.query(f"ALTER TABLE {unlogged} SET UNLOGGED")
+        run = send(cluster, tmp_path, table, "SELECT 7 AS id")
+        assert f"ALTER TABLE {unlogged} SET LOGGED" in (outcome(cluster, run) or "")
+        database.query(f"ALTER TABLE {unlogged} SET LOGGED")
+        wait_for("the delivery", lambda run=run: delivery(cluster, run)["version"])
+        assert database.query(f"SELECT id FROM {table}") == [(7,)]
 
 
 def test_no_run_makes_a_table_that_hides_another(database, cluster, tmp_path):

@@ -1,6 +1,9 @@
 //! How a refusal looks in HTTP, and how a large answer is sent.
 
-use std::{convert::Infallible, sync::{Arc, Weak}};
+use std::{
+    convert::Infallible,
+    sync::{Arc, Weak},
+};
 
 use axum::{
     Json,

@@ -1,6 +1,13 @@
 //! A sink writer's work: finding the runs that the database is behind on, and bringing it up to date.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_digest::Digest;
 use baton_frontend::{Database, Worker};
@@ -47,6 +54,9 @@ pub struct SinkWriter {
     writers: Pool,
     /// When an echo last came back from the database.
     echoed_at: Mutex<Option<Instant>>,
+    /// How many transactions it has begun, and how many of them it has committed.
+    pub begun: AtomicU64,
+    pub committed: AtomicU64,
 }
 
 impl SinkWriter {
@@ -59,7 +69,14 @@ impl SinkWriter {
             monitor,
             writers,
             echoed_at: Mutex::default(),
+            begun: AtomicU64::default(),
+            committed: AtomicU64::default(),
         })
+    }
+
+    /// Whether it has sent rows, and none of them has arrived.
+    pub fn has_written_in_vain(&self) -> bool {
+        self.begun.load(Relaxed) > 0 && self.committed.load(Relaxed) == 0
     }
 
     /// Goes on for ever. A run that is complete is still asked about, as the database may go back to a backup.

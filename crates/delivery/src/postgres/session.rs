@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     sandboxed::Encoded,
-    sink::{Result, Run, Session},
+    sink::{Result, RetryableFailure, Run, Session},
 };
 
 /// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
@@ -32,6 +32,15 @@ const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 /// Whatever the database's own settings are, a NULL in an array must be read as one, and a time's text must read back
 /// as that time. Other styles name a zone by letters that several zones share.
 const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO";
+/// A run may be deleted as soon as its commit can be seen, so that must be on the disk by then. A stricter setting stays.
+const DURABLE: &str =
+    "SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off'";
+/// The table, or one of its partitions, if a crash would empty it.
+const UNLOGGED_PART: &str = "\
+    WITH RECURSIVE part(oid) AS ( \
+        SELECT to_regclass($1)::oid UNION SELECT inhrelid FROM pg_inherits JOIN part ON inhparent = part.oid \
+        JOIN pg_class parent ON parent.oid = inhparent WHERE parent.relkind = 'p') \
+    SELECT oid::regclass::text FROM part JOIN pg_class USING (oid) WHERE relpersistence = 'u' AND relkind = 'r' LIMIT 1";
 /// An index can hide a table, or take its name, so it gets a name that no sink's table can have. The number is new each
 /// time, as a table that has been renamed keeps its index.
 const INDEX_NAME_IF_MISSING: &str = "SELECT 'baton key ' || txid_current() WHERE to_regclass($1) IS NULL";
@@ -54,6 +63,15 @@ impl PostgresSession {
     pub async fn patiently<T>(&self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
         let name = self.name.lock().clone();
         while_moving(answer, || async { Activity::of(&name, &self.database.open().await?.client).await }).await
+    }
+
+    /// A crash that emptied a sink's table would lose rows, and one that emptied the progress would double them.
+    async fn require_logged(&self, table: &str) -> Result<()> {
+        let Some(row) = promptly(self.client.query_opt(UNLOGGED_PART, &[&table])).await? else { return Ok(()) };
+        let part: &str = row.try_get(0)?;
+        Err(RetryableFailure::Other(format!(
+            "{part} is unlogged, so a crash would empty it: ALTER TABLE {part} SET LOGGED"
+        )))
     }
 }
 
@@ -96,6 +114,7 @@ impl Session for PostgresSession {
         }
         let mut script = format!("{LOCK_TIMEOUT};");
         for (table, columns, key) in tables {
+            self.require_logged(&table).await?;
             // `IF NOT EXISTS` alone needs the right to create tables.
             let missing = promptly(self.client.query_opt(INDEX_NAME_IF_MISSING, &[&table])).await?;
             if let Some(row) = missing {
@@ -115,7 +134,7 @@ impl Session for PostgresSession {
     /// Another session waits at the row's lock, and then finds that the version has moved.
     async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool> {
         let name = session_name(run);
-        let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; SET LOCAL application_name = '{name}'");
+        let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; {DURABLE}; SET LOCAL application_name = '{name}'");
         *self.name.lock() = name;
         promptly(self.client.batch_execute(&begin)).await?;
         let update =
