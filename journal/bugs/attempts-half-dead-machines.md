@@ -22,7 +22,7 @@ runs went on after losing some epochs. Its test now also demands that no file is
 
 Three things are left.
 
-- In a storm of `spilling`, [one follower waited 9.9 s](N-client-a-follower-stalled-in-a-storm.md) for a version that others had seen. The cause was not found.
+- In a storm of `spilling`, [one follower waited 9.9 s](N-client-a-follower-stalled-in-a-storm.md) for a version that others had seen. Four ways to such a wait have since been fixed.
 - New kinds of random faults have changed what the pinned seeds 303712 and 304175 do, and neither isolates a machine any more.
   The story `last_witness` stands in for the second.
 - Rows that take a busy writer over 5 s to read, and an idle worker under 3 s, might send the lease to and fro. That was read, and not run.

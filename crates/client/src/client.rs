@@ -180,7 +180,7 @@ impl Client {
                 outcome => return outcome,
             }
         }
-        Err(self.outage(outage, &addresses, failures).await)
+        Err(self.outage(outage, &addresses).await)
     }
 
     /// One attempt to fetch a batch of a sink, from its `holder` if it has one. Also gives the node that answered.
@@ -204,7 +204,7 @@ impl Client {
                 outcome => return outcome.map(|body| (address.to_owned(), body)),
             }
         }
-        Err(self.outage(outage, &addresses, failures).await)
+        Err(self.outage(outage, &addresses).await)
     }
 
     async fn attempt_status(&self, id: &str, failures: u32) -> Result<RunStatus, Error> {
@@ -224,15 +224,16 @@ impl Client {
         }
         match unconfirmed {
             Some(status) => Ok(status),
-            None => Err(self.outage(outage, &addresses, failures).await),
+            None => Err(self.outage(outage, &addresses).await),
         }
     }
 
     /// The error for a hedged request of which every attempt has failed.
-    async fn outage(&self, most_informative: Option<Error>, addresses: &[String], failures: u32) -> Error {
+    async fn outage(&self, most_informative: Option<Error>, addresses: &[String]) -> Error {
         match most_informative.expect("a hedged request makes at least one attempt") {
             // A client gives up early if nothing listens anywhere, so that must not be concluded from a few nodes.
-            Error::Down(address) => match self.transport.first_alive(addresses, time_limit(failures)).await {
+            // A silent node shows that much at once, and another may be starting while it is waited for.
+            Error::Down(address) => match self.transport.first_alive(addresses, time_limit(0)).await {
                 Ok(alive) => {
                     self.nodes.lock().prefer(alive);
                     Error::Unreachable(format!("no worker is running at {address}"))

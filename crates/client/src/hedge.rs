@@ -4,6 +4,9 @@
 //! be in that state. Trying them in turn would take minutes, and sending every one the whole request would swamp a
 //! fleet that is only busy. So the others are first asked for their [`Role`] in the run, which they answer from memory,
 //! and the request is repeated at a few of the best placed. No attempt is cut short, so a slow node can still win.
+//!
+//! A node may also pass its health checks and yet not answer for half a minute. So the hedges never run out while an attempt
+//! is open: they go on slowly, also to nodes that were down, silent or unable when they were first asked.
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
@@ -11,17 +14,21 @@ use baton_protocol::view::Role;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reqwest::Method;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
     Error,
     transport::{Request, Transport},
 };
 
-/// The request goes to at most so many nodes besides the first.
-const MAX_HEDGES: u32 = 3;
-/// The time between the first hedge and the second. It doubles after each.
+/// So many hedges follow a failure at once. Further ones keep their gaps, and are made only while an attempt is open.
+const QUICK_HEDGES: u32 = 3;
+/// The request is under way at no more nodes than this.
+const MAX_OPEN_ATTEMPTS: usize = 8;
+/// The time between the first hedge and the second. Later gaps are twice as long.
 const HEDGE_GAP: Duration = Duration::from_millis(500);
+/// A node that has given no role, or whose attempt has failed, is asked again after this long.
+const PROBE_GAP: Duration = Duration::from_millis(500);
 /// Nodes are asked for their roles in waves, each twice as large as the one before.
 const WAVE_GAP: Duration = Duration::from_millis(100);
 const FIRST_WAVE: usize = 4;
@@ -61,27 +68,32 @@ impl<'a> Hedged<'a> {
     }
 
     /// The next attempt to end, or `None` if all have and no more will be made. A caller that asks again was not
-    /// content with the last, so the next hedge is then due at once.
+    /// content with the last, so a quick hedge is then due at once.
     pub async fn next(&mut self) -> Option<Attempt<'a>> {
         loop {
             // Any node with a role will nearly always do. But it may be cut off, and the coordinator of a run that
             // saves is not.
             let wanted = if self.hedges == 0 { Role::Replica } else { Role::Coordinator };
+            let is_open = !self.attempts.is_empty();
+            let may_hedge = if is_open { self.attempts.len() < MAX_OPEN_ATTEMPTS } else { self.hedges < QUICK_HEDGES };
             let hedge = async {
                 let due = || *self.next_hedge_at.lock();
                 while Instant::now() < due() {
                     self.role_probe.listen_until(due()).await;
                 }
-                self.role_probe.take_best(wanted).await
+                self.role_probe.take_best(wanted, is_open).await
             };
             tokio::select! {
                 biased;
                 Some(attempt) = self.attempts.next() => {
-                    *self.next_hedge_at.lock() = Instant::now();
+                    if self.hedges < QUICK_HEDGES {
+                        *self.next_hedge_at.lock() = Instant::now();
+                    }
+                    self.role_probe.ask(attempt.0, Turn::AfterAttempt);
                     return Some(attempt);
                 }
-                Some(address) = hedge, if self.hedges < MAX_HEDGES => {
-                    *self.next_hedge_at.lock() = Instant::now() + HEDGE_GAP * (1 << self.hedges);
+                Some(address) = hedge, if may_hedge => {
+                    *self.next_hedge_at.lock() = Instant::now() + HEDGE_GAP * (1 << self.hedges.min(1));
                     self.hedges += 1;
                     self.send(address);
                 }
@@ -107,60 +119,97 @@ struct RoleProbe<'a> {
     id: &'a str,
     time_limit: Duration,
     unasked: &'a [String],
-    asked: FuturesUnordered<BoxFuture<'a, Option<(Role, &'a str)>>>,
+    asked: FuturesUnordered<BoxFuture<'a, Probed<'a>>>,
+    /// How many of those are being asked for the first time.
+    unheard: usize,
     answered: Vec<(Role, &'a str)>,
     wave: usize,
     wave_ends_at: Instant,
 }
 
+/// A node's address, and its role if it has answered.
+type Probed<'a> = (&'a str, Turn, Option<Role>);
+
+/// Why a node is asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    First,
+    AfterSilence,
+    /// Its role has been of no use, so it comes after all that have not been tried.
+    AfterAttempt,
+}
+
 impl<'a> RoleProbe<'a> {
     fn new(transport: &'a Transport, id: &'a str, unasked: &'a [String], time_limit: Duration) -> Self {
-        let (asked, answered) = Default::default();
-        Self { transport, id, time_limit, unasked, asked, answered, wave: FIRST_WAVE, wave_ends_at: Instant::now() }
+        let (asked, unheard, answered) = Default::default();
+        let (wave, wave_ends_at) = (FIRST_WAVE, Instant::now());
+        Self { transport, id, time_limit, unasked, asked, unheard, answered, wave, wave_ends_at }
     }
 
     /// Takes in the answers of those that have been asked, and asks no others.
     async fn listen_until(&mut self, end: Instant) {
-        while let Ok(Some(answer)) = timeout_at(end, self.asked.next()).await {
-            self.answered.extend(answer);
+        while let Ok(Some(probed)) = timeout_at(end, self.asked.next()).await {
+            self.note(probed);
         }
         sleep_until(end).await;
     }
 
-    /// A node with the `wanted` role or a better one; failing that, the best that answers. None is given twice.
-    async fn take_best(&mut self, wanted: Role) -> Option<&'a str> {
+    /// A node with the `wanted` role or a better one; failing that, the best that answers. It gives up once each node has
+    /// been asked in vain, unless it `is_patient`.
+    async fn take_best(&mut self, wanted: Role, is_patient: bool) -> Option<&'a str> {
         while self.answered.iter().all(|(role, _)| *role < wanted) {
             // With no one to fall back on, a late answer is better than none.
             let is_last_hope = self.unasked.is_empty() && self.answered.is_empty();
+            match self.unasked {
+                _ if self.unheard > 0 || (is_last_hope && is_patient) => {}
+                [] => break,
+                _ => self.ask_more(),
+            }
             tokio::select! {
                 biased;
-                answer = self.asked.next() => match answer {
-                    Some(answer) => self.answered.extend(answer),
-                    None if self.unasked.is_empty() => break,
-                    None => self.ask_more(),
-                },
+                Some(probed) = self.asked.next() => self.note(probed),
                 () = sleep_until(self.wave_ends_at), if !is_last_hope => match self.unasked {
                     [] => break,
                     _ => self.ask_more(),
                 },
+                else => break,
             }
         }
         let (best, _) = self.answered.iter().enumerate().min_by_key(|(_, (role, _))| Reverse(*role))?;
         Some(self.answered.remove(best).1)
     }
 
-    fn ask_more(&mut self) {
-        let (transport, id, time_limit) = (self.transport, self.id, self.time_limit);
-        let (wave, rest) = self.unasked.split_at(self.wave.min(self.unasked.len()));
-        for address in wave {
-            let ask = async move {
-                let request = Request::new(Method::GET, &["v1", "runs", id, "role"]);
-                let body = transport.send_briefly(address, &request, time_limit).await.ok()?;
-                Some((serde_json::from_slice(&body).ok()?, address.as_str()))
-            };
-            self.asked.push(ask.boxed());
+    fn note(&mut self, (address, turn, role): Probed<'a>) {
+        self.unheard -= usize::from(turn == Turn::First);
+        match (role, turn) {
+            (Some(_), Turn::AfterAttempt) => self.answered.push((Role::None, address)),
+            (Some(role), _) => self.answered.push((role, address)),
+            (None, Turn::First) => self.ask(address, Turn::AfterSilence),
+            (None, turn) => self.ask(address, turn),
         }
+    }
+
+    fn ask_more(&mut self) {
+        let (wave, rest) = self.unasked.split_at(self.wave.min(self.unasked.len()));
+        wave.iter().for_each(|address| self.ask(address, Turn::First));
         (self.unasked, self.wave) = (rest, LARGEST_WAVE.min(2 * self.wave));
         self.wave_ends_at = Instant::now() + if rest.is_empty() { LAST_WAVE_TIME } else { WAVE_GAP };
     }
+
+    fn ask(&mut self, address: &'a str, turn: Turn) {
+        let (transport, id, time_limit) = (self.transport, self.id, self.time_limit);
+        self.unheard += usize::from(turn == Turn::First);
+        let ask = async move {
+            if turn != Turn::First {
+                sleep(PROBE_GAP).await;
+            }
+            let request = Request::new(Method::GET, &["v1", "runs", id, "role"]);
+            let body = transport.send_briefly(address, &request, time_limit).await;
+            (address, turn, body.ok().and_then(|body| serde_json::from_slice(&body).ok()))
+        };
+        self.asked.push(ask.boxed());
+    }
 }
+
+#[cfg(test)]
+mod tests;

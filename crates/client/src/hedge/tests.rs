@@ -1,0 +1,104 @@
+//! Nodes that are scripted. One that hangs does so for good, so a request that waits for it never ends.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+
+use super::*;
+use crate::Access;
+
+const NEVER: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy)]
+enum Answer {
+    Gives,
+    Refuses,
+    Hangs,
+}
+use Answer::*;
+
+/// What a node does when it is asked for its role, and for a page. The last answer of each is repeated.
+type Script = (&'static [Answer], &'static [Answer]);
+
+const STUCK: Script = (&[Gives], &[Hangs]);
+const UNABLE: Script = (&[Gives], &[Refuses]);
+const DOWN: Script = (&[Refuses], &[Refuses]);
+
+#[tokio::test]
+async fn a_node_that_was_away_when_it_was_first_asked_is_found() {
+    assert_last_gives_the_page(&[STUCK, (&[Refuses, Gives], &[Gives])]).await;
+}
+
+#[tokio::test]
+async fn nodes_that_have_failed_are_tried_again() {
+    assert_last_gives_the_page(&[STUCK, UNABLE, UNABLE, (&[Gives], &[Refuses, Gives])]).await;
+}
+
+#[tokio::test]
+async fn four_stuck_nodes_do_not_hide_a_fifth() {
+    assert_last_gives_the_page(&[STUCK, STUCK, STUCK, STUCK, (&[Refuses, Refuses, Gives], &[Gives])]).await;
+}
+
+#[tokio::test]
+async fn a_frozen_node_does_not_hide_one_that_has_recovered() {
+    let frozen: Script = (&[Hangs], &[Hangs]);
+    assert_last_gives_the_page(&[DOWN, frozen, (&[Refuses, Gives], &[Gives])]).await;
+}
+
+#[tokio::test]
+async fn an_outage_ends_the_request() {
+    assert_eq!(ask(&[UNABLE; 6]).await, None);
+    assert_eq!(ask(&[DOWN; 6]).await, None);
+}
+
+async fn assert_last_gives_the_page(scripts: &[Script]) {
+    assert_eq!(ask(scripts).await, Some(scripts.len() - 1));
+}
+
+/// Which node gives the page, if any.
+async fn ask(scripts: &[Script]) -> Option<usize> {
+    let addresses = futures::future::join_all(scripts.iter().copied().map(start)).await;
+    let (transport, request) = (Transport::new(Access::default()), Request::new(Method::GET, &["page"]));
+    let request = Request { limit: NEVER, ..request };
+    let mut hedged = Hedged::new(&transport, &addresses, ("run", &request), Duration::ZERO, NEVER);
+    let first_success = async {
+        loop {
+            if let (address, Ok(_)) = hedged.next().await? {
+                return addresses.iter().position(|it| it == address);
+            }
+        }
+    };
+    timeout(Duration::from_secs(60), first_success).await.expect("the request waits for a node that hangs")
+}
+
+async fn start(script: Script) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, counts) = (listener.local_addr().unwrap().to_string(), Arc::<[AtomicUsize; 2]>::default());
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve(socket, script, counts.clone()));
+        }
+    });
+    address
+}
+
+async fn serve(socket: TcpStream, (roles, pages): Script, counts: Arc<[AtomicUsize; 2]>) -> std::io::Result<()> {
+    let (mut socket, mut head) = (BufReader::new(socket), String::new());
+    while socket.read_line(&mut head).await? > "\r\n".len() {}
+    let next = |answers: &[Answer], count: &AtomicUsize| answers[count.fetch_add(1, Relaxed).min(answers.len() - 1)];
+    let answer = match head.split(' ').nth(1) {
+        Some("/v1/runs/run/role") => next(roles, &counts[0]),
+        Some("/page") => next(pages, &counts[1]),
+        _ => Gives,
+    };
+    let status = match answer {
+        Gives => "200 OK",
+        Refuses => "503 Service Unavailable",
+        Hangs => std::future::pending().await,
+    };
+    socket.write_all(format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n\"replica\"").as_bytes()).await
+}
