@@ -11,5 +11,5 @@ changed. The other machines replayed the run every few seconds, in vain. It came
 
 **Test.** The story `cut_off_copies`. It failed in 8 of 8 seeds before.
 
-**Cost.** None known. That worker still [gives its own reason](N-pauses-a-cut-off-worker-names-an-outage.md) now and then. Two machines
+**Cost.** None known. Two machines
 that are cut off together lift the pause, and can then run it.

@@ -32,7 +32,6 @@ def test_a_coordinator_whose_large_packets_vanish_is_replaced(endless, claims, n
         assert victim.name not in fleet.wait_for_version(run, status["saved_version"] + 20)["workers"]
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-scheduler-a-half-cut-one-gives-a-false-reason")
 def test_a_half_cut_scheduler_does_not_say_that_workers_are_lacking(endless, claims, namespaces, tmp_path):
     with Fleet(tmp_path, 4, members=1, threads=1, network=namespaces) as fleet:
         # The first worker is the scheduler.

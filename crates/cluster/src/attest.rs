@@ -5,7 +5,7 @@
 //! neither has begun to leave, so whoever retires one of them later finds the change in the catalog, and copies it.
 
 use baton_catalog::Unavailable;
-use baton_protocol::{copies::DURABLE_COPIES, record::RunRecord, recovery::TermNumber};
+use baton_protocol::{copies::DURABLE_COPIES, record::RunRecord, recovery::TermNumber, watermark::UNSYNCED};
 
 use crate::{Registry, Request, machines, registry::restarted, standings};
 
@@ -14,6 +14,8 @@ use crate::{Registry, Request, machines, registry::restarted, standings};
 pub(crate) enum Shortfall {
     /// With what keeps this worker from being one of them, if anything does.
     TooFewMachines(Option<String>),
+    /// Enough witnesses answer, but their disks have not taken it.
+    Unsynced,
     /// A recovery has begun since the change was in the catalog.
     Outdated,
     Catalog(Unavailable),
@@ -25,6 +27,7 @@ impl From<Shortfall> for Unavailable {
         match shortfall {
             Shortfall::TooFewMachines(None) => Self(TOO_FEW.into()),
             Shortfall::TooFewMachines(Some(obstacle)) => Self(format!("{TOO_FEW}, and {obstacle}")),
+            Shortfall::Unsynced => Self(UNSYNCED.into()),
             Shortfall::Outdated => restarted(),
             Shortfall::Catalog(error) => error,
         }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Reply, Request,
+    Reply, Request, RollCall,
     partial_partitions::PartialPartitions,
     rpc::{self, Rpc},
 };
@@ -45,7 +45,8 @@ pub struct Fleet {
     /// The members that it cannot reach, although others can.
     pub partial_partitions: PartialPartitions,
     peers: Peers,
-    catalog: Arc<dyn Catalog>,
+    pub(crate) catalog: Arc<dyn Catalog>,
+    pub(crate) last_roll_call: Mutex<Option<RollCall>>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
     /// What [`ROSTER`] was at, before they were read.
@@ -77,6 +78,7 @@ impl Fleet {
             me,
             peers,
             catalog,
+            last_roll_call: Mutex::default(),
             roster: Mutex::default(),
             lives: Mutex::default(),
             suspects: Mutex::default(),

@@ -7,6 +7,7 @@
 //! | files | what they hold |
 //! | --- | --- |
 //! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
+//! | `roll_call` | whether a worker that reaches no other machine is the last one, or only cut off |
 //! | `identity`, `drains` | which cluster this worker belongs to; who may leave it |
 //! | `rpc`, `message` | typed calls, which the crates above use too; and this crate's own |
 //! | `registry`, `event_log` | the runs' records in the catalog, and the log of changes |
@@ -41,6 +42,7 @@ mod registry;
 mod repair;
 mod retirement;
 mod revocations;
+mod roll_call;
 pub mod rpc;
 pub mod run_errors;
 mod spares;
@@ -65,6 +67,7 @@ pub use crate::{
     message::{Health, Reply, Request},
     recovery::Recovery,
     registry::{Entry, Registry},
+    roll_call::RollCall,
     submissions::SubmissionStore,
     witness::Witness,
 };

@@ -123,20 +123,26 @@ impl Registry {
     /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
     pub async fn visible(&self, record: &RunRecord) -> Result<HighWatermark, Unavailable> {
         let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
-        let obstacle = match timeout(time_limit, self.replicate(record)).await {
+        let refusal = match timeout(time_limit, self.replicate(record)).await {
             Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
                 Ok(()) => return Ok(HighWatermark::at(record)),
-                Err(error) if error.is_refusal() => error,
+                Err(error) if error.is_refusal() => Some(error),
                 Err(error) => return Err(error),
             },
             Ok(Err(Shortfall::Outdated)) => return Err(restarted()),
-            _ => Unavailable("too few workers: two machines must have a version on disk before it is shown".into()),
+            _ => None,
         };
+        // One that is alone may only be cut off, from witnesses that are about to raise the watermark.
+        let lacks_witnesses =
+            self.witness.are_lacking() && (!self.witness.is_alone() || self.fleet.is_known_outage().await);
         let watermark = self.witness.watermarks.read(&record.run.id).await?;
         if self.term() != Some(record.term) {
             return Err(restarted());
         }
-        HighWatermark::visible(watermark, record, record.term).ok_or(obstacle)
+        let explained = |watermark: HighWatermark| watermark.explained(lacks_witnesses);
+        let obstacle =
+            || refusal.unwrap_or_else(|| Unavailable(explained(HighWatermark::at(record)).reason("a version")));
+        HighWatermark::visible(watermark, record, record.term).map(explained).ok_or_else(obstacle)
     }
 
     /// Whether [`Registry::visible`] is known to give all of the record. This calls no one.

@@ -39,6 +39,8 @@ pub(crate) const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A worker whose disk is slower than this may be declared gone, though it answers.
 const DISK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A worker that has declined to be a witness is taken not to be one for so long.
+const DECLINED_FOR: Duration = Duration::from_secs(2);
 /// A larger fleet is not called in full for one client.
 pub(crate) const MAX_CANVASSED: usize = 64;
 
@@ -54,6 +56,8 @@ pub struct Witness {
     progress: Mutex<Progress>,
     /// Why this worker cannot enrol.
     obstacle: Mutex<Option<String>>,
+    /// When each worker last answered that it is no witness, or no longer counted as one.
+    declined: Mutex<BTreeMap<String, Instant>>,
     kept: KeptRecords,
     pub(crate) read_back: ReadBack,
     /// The newest record of each id that two machines are known to have.
@@ -71,6 +75,7 @@ impl Witness {
             late_records: LateRecords::default(),
             progress: Mutex::default(),
             obstacle: Mutex::default(),
+            declined: Mutex::default(),
             state: StoredState::new(host.disk.clone()),
             watermarks: Watermarks::new(catalog),
             read_back: ReadBack::default(),
@@ -240,6 +245,7 @@ impl Witness {
         let ask = async |member| (member, timeout(GIVE_UP_AFTER, self.fleet.call(member, request)).await);
         let (mut calls, mut witnesses) = (FuturesUnordered::new(), Vec::new());
         let mut widen_at = Instant::now() + WITNESS_TIMEOUT;
+        let mut has_disk_failed = false;
         while copies.machines() < needed {
             calls.extend(std::iter::from_fn(|| copies.poll()).map(ask));
             match timeout_at(widen_at, calls.next()).await {
@@ -250,7 +256,14 @@ impl Witness {
                     witnesses.push((member.name.clone(), enrolled_as));
                 }
                 Ok(Some((_, Ok(Ok(Reply::Outdated))))) => return Err(Shortfall::Outdated),
-                Ok(Some((member, _))) => copies.answered(member, None),
+                Ok(Some((member, reply))) => {
+                    if matches!(reply, Ok(Ok(Reply::No | Reply::Yes | Reply::Fsynced(..)))) {
+                        self.declined.lock().insert(member.name.clone(), Instant::now());
+                    }
+                    has_disk_failed |= matches!(reply, Ok(Ok(Reply::Failed(_))));
+                    copies.answered(member, None);
+                }
+                Ok(None) if has_disk_failed && !self.are_lacking() => return Err(Shortfall::Unsynced),
                 Ok(None) => return Err(Shortfall::TooFewMachines(self.obstacle.lock().clone())),
                 Err(_) => {
                     copies.give_up_waiting();
@@ -267,6 +280,14 @@ impl Witness {
         machines(members.iter().filter(|member| !member.gone && !self.fleet.is_suspect(member))) < DURABLE_COPIES
     }
 
+    /// Whether fewer than two machines have answered their last call, and have not just declined to be witnesses.
+    pub(crate) fn are_lacking(&self) -> bool {
+        let (members, declined) = (self.fleet.known(), self.declined.lock());
+        let has_declined = |member: &Member| declined.get(&member.name).is_some_and(|at| at.elapsed() < DECLINED_FOR);
+        machines(members.iter().filter(|it| !it.gone && !self.fleet.is_suspect(it) && !has_declined(it)))
+            < DURABLE_COPIES
+    }
+
     /// Acts as a witness of `record`.
     pub async fn acknowledge(&self, record: RunRecord) -> Reply {
         let term = record.term;
@@ -276,7 +297,12 @@ impl Witness {
         }
         // The next recovery must begin a later term, though the disk may not have taken this one's promise.
         self.state.raise_promise(term);
-        self.fsynced().filter(|_| is_kept && !self.fleet.is_draining()).unwrap_or(Reply::No)
+        match self.fsynced() {
+            _ if self.fleet.is_draining() => Reply::No,
+            Some(fsynced) if is_kept => fsynced,
+            None if !self.fleet.host.disk.is_stalled() => Reply::No,
+            _ => Reply::Failed("its disk has not taken the record".into()),
+        }
     }
 
     /// What this worker says of something that it has fsynced, if it is a witness.

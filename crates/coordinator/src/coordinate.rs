@@ -30,7 +30,7 @@ use crate::{
     offer, pauses, probation,
     scale_out::PreparationTime,
     sharding, unreadable,
-    worker_group::{self, Blocklist},
+    worker_group::{self, Blocklist, ONE_MACHINE},
 };
 
 /// The first epoch after a retryable failure begins at once. Each further one that saves nothing waits this much
@@ -107,14 +107,11 @@ pub(crate) async fn coordinate(
             None => (&record.workers, record.lean_width),
         };
         let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
-        let mut gathered = match worker_group::gather(service, names, wanted, &submission, &blocklist).await {
-            Ok(gathered) => gathered,
-            Err(reason) => {
-                if accuser.is_some() {
-                    record.retry_status.note_cut_off(&service.fleet.me.name);
-                }
-                return step_down(service, &entry, record, Some(reason)).await;
+        let Ok(mut gathered) = worker_group::gather(service, names, wanted, &submission, &blocklist).await else {
+            if accuser.is_some() {
+                record.retry_status.note_cut_off(&service.fleet.me.name);
             }
+            return step_down_alone(service, &entry, record).await;
         };
         if let Some(crashed_machine) = &record.suspicion.probation {
             probation::narrow(&service.fleet, &mut gathered, crashed_machine);
@@ -248,6 +245,24 @@ pub(crate) async fn coordinate(
         sleep(BACKOFF_STEP * steps).await;
         steps = MAX_BACKOFF_STEPS.min(steps + 1);
     }
+}
+
+/// For a worker that reaches no other machine. The run is paused only if no other worker reaches one either. Otherwise it
+/// is theirs, and this worker only gives up what it holds.
+pub(crate) async fn step_down_alone(
+    service: &CoordinatorService,
+    entry: &Entry,
+    mut record: RunRecord,
+) -> Result<(), Unavailable> {
+    let me = &service.fleet.me.name;
+    if service.fleet.is_outage().await? {
+        return step_down(service, entry, record, Some(ONE_MACHINE.into())).await;
+    } else if record.coordinator.as_ref().is_none_or(|coordinator| coordinator.name != *me) {
+        return Ok(());
+    }
+    record.retry_status.note_cut_off(me);
+    record.report(record.retry_status.phase(), record.retry_status.reason());
+    step_down(service, entry, record, None).await
 }
 
 /// Leaves the run without a coordinator, paused if there is a reason. Every worker's reconciler tries again.

@@ -119,6 +119,7 @@ impl CoordinatorService {
         let (host, service) = (&self.fleet.host, self.clone());
         host.spawn(reconciler::run(self.clone()));
         host.spawn(reconciler::watch_for_outages(self.clone()));
+        host.spawn(reconciler::answer_roll_calls(self.clone()));
         host.spawn(quarantine::follow_up(self.clone()));
         host.spawn(async move {
             loop {

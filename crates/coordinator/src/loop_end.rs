@@ -28,7 +28,7 @@ use crate::{
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
     unreadable,
     work_stealing::SplitPool,
-    worker_group::Shortage,
+    worker_group::{ONE_MACHINE, Shortage},
 };
 
 const SAVED_POLL: Duration = Duration::from_millis(10);
@@ -203,7 +203,7 @@ impl LoopEnd {
     pub(crate) fn report(&self, record: &mut RunRecord) {
         let (left_out, one_machine) = match self.shortage.lock().clone() {
             Some(Shortage::LeftOut(reason)) => (Some(reason), None),
-            Some(Shortage::OneMachine(reason)) => (None, Some(reason)),
+            Some(Shortage::OneMachine) => (None, Some(ONE_MACHINE.to_owned())),
             None => (None, None),
         };
         let one_machine = one_machine.or(self.stalled_disks.lock().clone());

@@ -15,10 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    CoordinatorService, Request,
-    coordinate::step_down,
-    takeover::accept,
-    worker_group::{ONE_MACHINE, reaches_second_machine},
+    CoordinatorService, Request, coordinate::step_down_alone, takeover::accept, worker_group::reaches_second_machine,
 };
 
 /// A worker that has agreed to coordinate may be unable to, for want of the catalog. It gets this long.
@@ -67,7 +64,7 @@ pub(crate) async fn await_turn(
 }
 
 /// With one machine left it is not the queue that a run waits for. So it leaves the queue, and is paused until another
-/// machine answers.
+/// machine answers. If this worker is only cut off, another takes the run up.
 async fn queue_unless_alone(
     service: &CoordinatorService,
     record: &RunRecord,
@@ -89,7 +86,7 @@ async fn queue_unless_alone(
     }
     let entry = registry.get(&record.run.id).await?;
     if let Some(now) = entry.live().filter(|now| (&now.run, now.epoch) == (&record.run, record.epoch)) {
-        step_down(service, &entry, now.clone(), Some(ONE_MACHINE.into())).await?;
+        step_down_alone(service, &entry, now.clone()).await?;
         baton_scheduler::withdraw(fleet, now).await;
     }
     Ok(None)

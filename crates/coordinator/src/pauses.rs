@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     CoordinatorService, consider,
-    coordinate::step_down,
+    coordinate::{step_down, step_down_alone},
     lease::Lease,
     replay::checkpoint_of,
     streams,
@@ -141,10 +141,10 @@ pub(crate) async fn review(
     let is_alone = !worker_group::reaches_second_machine(&service.fleet).await;
     if has_copy && is_alone {
         // Other machines may be up, and would only replay in vain again, as they cannot reach this copy.
-        return step_down(service, entry, record, Some(ONE_MACHINE.into())).await.map(|()| false);
+        return step_down_alone(service, entry, record).await.map(|()| false);
     }
     record.lift_pause();
-    if is_alone {
+    if is_alone && service.fleet.is_outage().await? {
         record.report(Phase::Paused, Some(ONE_MACHINE.into()));
     }
     service.registry.swap(entry, record).await.map(|_| true)

@@ -24,6 +24,9 @@ const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
 const EAGER_MEMBERS: usize = 64;
 /// In a fleet of at most so many, the rounds alone notice an outage within seconds.
 const QUICK_MEMBERS: usize = 8;
+/// A worker looks for a roll call this often. In a large fleet the gap is so long for each member, and they take turns.
+const ROLL_CALL_GAP: Duration = Duration::from_millis(500);
+const ROLL_CALL_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 const GUESSED_ENTRIES: usize = 10_000;
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -58,6 +61,22 @@ pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
         } else if had_companion && (reaches_second_machine(fleet).await || reconcile(&service).await.is_err()) {
             // The loss of the next one counts too, whether or not it has ever answered.
             companion = any();
+        }
+    }
+}
+
+/// Tells a worker that reaches no second machine that this one does, and so could take its runs over.
+pub(crate) async fn answer_roll_calls(service: Arc<CoordinatorService>) {
+    let fleet = &service.fleet;
+    loop {
+        let gap = ROLL_CALL_GAP.max(ROLL_CALL_GAP_PER_MEMBER * fleet.known().len() as u32);
+        sleep(gap / 2 + up_to(&service, gap)).await;
+        if fleet.may_have_roll_calls()
+            && !fleet.is_draining()
+            && let Ok(Some(roll_call)) = fleet.roll_call().await
+            && reaches_second_machine(fleet).await
+        {
+            let _ = fleet.answer_roll_call(roll_call).await;
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     lease::Lease,
     loop_end::LoopEnd,
-    worker_group::{self, Blocklist, Gathered, Shortage},
+    worker_group::{self, Alone, Blocklist, Gathered, Shortage},
 };
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -71,10 +71,13 @@ pub(crate) async fn look_for_workers(
                 continue;
             }
             let now = worker_group::gather(service, &record.workers, wanted, submission, blocklist).await;
-            *loop_end.shortage.lock() = match &now {
+            let shortage = match &now {
                 Ok(now) => now.left_out.clone().filter(|_| gathered.worker_group.len() < wanted).map(Shortage::LeftOut),
-                Err(reason) => is_on_one_machine.then(|| Shortage::OneMachine(reason.clone())),
+                Err(Alone) if !is_on_one_machine => None,
+                Err(Alone) if matches!(service.fleet.is_outage().await, Ok(false)) => return,
+                Err(Alone) => Some(Shortage::OneMachine),
             };
+            *loop_end.shortage.lock() = shortage;
             looks_alone = if is_on_one_machine && now.is_err() { looks_alone + 1 } else { 0 };
             if looks_alone >= LOOKS_ALONE && machines(service.fleet.known().iter()) > DURABLE_COPIES {
                 return;

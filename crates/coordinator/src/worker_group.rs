@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -16,7 +17,11 @@ use baton_protocol::{
 use baton_runtime::RetryableFailure;
 use baton_store::LocalStores;
 use baton_submission::Submission;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream::FuturesUnordered,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::CoordinatorService;
@@ -28,6 +33,7 @@ const FAILURES_TO_RESIGN: u32 = 4;
 const BLAME_TIME: Duration = Duration::from_secs(30);
 /// If no other machine has answered after this long, all members are called at once.
 const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
+/// A worker may say this only if [`Fleet::is_outage`].
 pub(crate) const ONE_MACHINE: &str = "too few workers: a run needs two machines to be saved, and only one is in reach";
 
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
@@ -132,11 +138,14 @@ pub(crate) enum Shortage {
     /// Machines that keep failing are left out.
     LeftOut(String),
     /// No other machine answers, so the epoch can work but not save.
-    OneMachine(String),
+    OneMachine,
 }
 
-/// This worker and others that answer and have no partial partition, in the order of their names; or why there are too
-/// few. Those of `placement`, which is in order, come first: the scheduler has chosen them, or they have the last
+/// This worker reaches no other machine.
+pub(crate) struct Alone;
+
+/// This worker and others that answer and have no partial partition, in the order of their names.
+/// Those of `placement`, which is in order, come first: the scheduler has chosen them, or they have the last
 /// epoch's prepared tables. Machines that are in their back-off come last, and are used only if most machines are.
 pub(crate) async fn gather(
     service: &CoordinatorService,
@@ -144,14 +153,14 @@ pub(crate) async fn gather(
     wanted: usize,
     submission: &Submission,
     blocklist: &Blocklist,
-) -> Result<Gathered, String> {
+) -> Result<Gathered, Alone> {
     let fleet = &service.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
     let has_second_machine = AtomicBool::new(false);
     tokio::select! {
         biased;
         gathered = ask_in_turn(service, &members, placement, wanted, submission, blocklist, &has_second_machine) => gathered,
-        () = until_found_alone(fleet, &members, &has_second_machine) => Err(ONE_MACHINE.into()),
+        () = until_found_alone(fleet, &members, &has_second_machine) => Err(Alone),
     }
 }
 
@@ -161,7 +170,8 @@ async fn until_found_alone(fleet: &Fleet, members: &[Member], has_second_machine
     sleep(CALL_ALL_AFTER).await;
     if !has_second_machine.load(Relaxed) {
         let others = members.iter().filter(|member| !member.draining && member.machine != fleet.me.machine);
-        let answers = join_all(Vec::from_iter(others.map(|member| fleet.is_available(member)))).await;
+        let answers = join_all(Vec::from_iter(others.map(|member| fleet.is_available(member))));
+        let (answers, _) = join(answers, fleet.open_roll_call()).await;
         if !answers.contains(&true) && !has_second_machine.load(Relaxed) {
             return;
         }
@@ -179,7 +189,11 @@ pub(crate) async fn reaches_second_machine(fleet: &Fleet) -> bool {
         return true;
     }
     let members = fleet.refresh().await.unwrap_or(members);
-    first_available(fleet, members.iter().filter(is_other).collect()).await.is_some()
+    let mut search = pin!(first_available(fleet, members.iter().filter(is_other).collect()));
+    match timeout(CALL_ALL_AFTER, &mut search).await {
+        Ok(found) => found.is_some(),
+        Err(_) => join(search, fleet.open_roll_call()).await.0.is_some(),
+    }
 }
 
 /// Does the work of [`gather`], and asks no more workers at a time than are still wanted.
@@ -191,7 +205,7 @@ async fn ask_in_turn(
     submission: &Submission,
     blocklist: &Blocklist,
     has_second_machine: &AtomicBool,
-) -> Result<Gathered, String> {
+) -> Result<Gathered, Alone> {
     let fleet = &service.fleet;
     let health_check = async |member: &Member| {
         let answer = fleet.health_check(member).await;
@@ -267,7 +281,7 @@ async fn ask_in_turn(
             None => first_available(fleet, unlikely).await,
             found => found,
         };
-        let second = second.ok_or(ONE_MACHINE)?;
+        let second = second.ok_or(Alone)?;
         // One that keeps failing still holds the second copy of what is saved. But it gets none of the work, or each of
         // its failures would end an epoch.
         if failures(&second) <= failures(&fleet.me) {

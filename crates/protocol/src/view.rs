@@ -139,18 +139,16 @@ impl RunStatus {
     /// The run as it may be shown if its [high watermark](crate::watermark) is this.
     pub fn up_to(mut self, watermark: crate::watermark::HighWatermark) -> Self {
         if watermark.withholds_order && !self.phase.has_ended() {
-            let reason = "too few workers: two machines must have a pause or a resume on disk before it is shown";
-            (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
+            (self.phase, self.reason) = (Phase::Paused, Some(watermark.reason("a pause or a resume")));
         }
         if self.phase.has_ended() && !watermark.has_ended {
-            let reason = "too few workers: two machines must have the end of the run on disk before it is shown";
-            (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
+            (self.phase, self.reason) = (Phase::Paused, Some(watermark.reason("the end of the run")));
         }
         // Its own reason would be about a later version than the one at which it seems to stand.
         if self.phase == Phase::Running && watermark.version < self.saved_version {
-            let reason = "too few workers: two machines must have a version on disk before it is shown. A new one may \
-                          not count until the workers that are down have been started, or named to `baton forget`";
-            self.reason = Some(reason.into());
+            let advice = ". A new one may not count until the workers that are down have been started, or named to \
+                          `baton forget`";
+            self.reason = Some(watermark.reason("a version") + if watermark.lacks_witnesses { advice } else { "" });
         }
         self.saved_version = self.saved_version.min(watermark.version);
         self

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Version, record::RunRecord, recovery::TermNumber};
 
+/// Why a record is not on two disks, unless witnesses are known to be lacking.
+pub const UNSYNCED: &str =
+    "a checkpoint needs 2 machines, and two have yet to sync the run's record. A disk may be slow, stalled or full";
+
 /// Stands for the newest record of an id that two witnesses are known to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HighWatermark {
@@ -25,6 +29,9 @@ pub struct HighWatermark {
     /// Set by [`HighWatermark::visible`] if the run has been paused or resumed since.
     #[serde(skip)]
     pub withholds_order: bool,
+    /// Set by a worker that knows why something is withheld: fewer than two machines answer and count as witnesses.
+    #[serde(skip)]
+    pub lacks_witnesses: bool,
 }
 
 impl HighWatermark {
@@ -32,7 +39,15 @@ impl HighWatermark {
     pub fn at(record: &RunRecord) -> Self {
         let (version, has_ended) = (record.saved_version(), record.phase.has_ended());
         let (submission, steering) = (record.facts.submission, (record.orders, record.held));
-        Self { age: record.age(), submission, version, has_ended, steering, withholds_order: false }
+        Self {
+            age: record.age(),
+            submission,
+            version,
+            has_ended,
+            steering,
+            withholds_order: false,
+            lacks_witnesses: false,
+        }
     }
 
     /// Whether the record has a version or an end that this lacks.
@@ -44,6 +59,19 @@ impl HighWatermark {
     pub fn has_all_of(&self, record: &RunRecord) -> bool {
         (self.submission, self.steering) == (record.facts.submission, (record.orders, record.held))
             && !self.is_behind(record)
+    }
+
+    /// See [`HighWatermark::lacks_witnesses`].
+    pub fn explained(self, lacks_witnesses: bool) -> Self {
+        Self { lacks_witnesses, ..self }
+    }
+
+    /// Why `what` is not shown yet.
+    pub fn reason(&self, what: &str) -> String {
+        match self.lacks_witnesses {
+            true => format!("too few workers: two machines must have {what} on disk before it is shown"),
+            false => UNSYNCED.into(),
+        }
     }
 
     /// Whether it need not be raised for `record`.

@@ -64,9 +64,7 @@ fn a_copy_on_a_worker_that_is_cut_off_begins_no_replay() {
     check("cut_off_copies", 8, ("runs that rested while their copies were cut off", 4));
 }
 
-/// An open bug: `journal/bugs/N-pauses-a-cut-off-worker-names-an-outage.md`.
 #[test]
-#[should_panic(expected = "it names an outage, though three machines are sound")]
 fn a_worker_that_is_cut_off_gives_queued_runs_no_false_reason() {
     check("cut_off_beside_a_queue", 6, ("looks at a queued run beside a worker that is cut off", 50));
 }
@@ -79,6 +77,11 @@ fn a_recovery_hears_a_witness_that_cannot_reach_the_catalog() {
 #[test]
 fn orders_come_back_from_a_witness_that_cannot_reach_the_catalog_or_write_to_its_disk() {
     check("impaired_witness", 30, ("orders that only an impaired witness had", 30));
+}
+
+#[test]
+fn an_outage_is_named_in_time_whether_or_not_the_last_machine_was_cut_off_before() {
+    check("cut_off_last_machine", 20, ("outages that were named after a roll call", 20));
 }
 
 #[test]
@@ -299,6 +302,11 @@ fn a_worker_with_a_stalled_disk_is_left_out_until_that_is_back() {
 #[test]
 fn a_run_soon_says_that_all_disks_but_one_have_stalled() {
     check("stalled_disks", 12, ("runs that blamed stalled disks", 12));
+}
+
+#[test]
+fn a_version_that_waits_for_stalled_disks_blames_no_lack_of_workers() {
+    check("stall_at_a_commit", 12, ("looks at a version whose record waits for stalled disks", 100));
 }
 
 #[test]

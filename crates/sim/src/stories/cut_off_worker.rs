@@ -6,7 +6,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{absent_replicas::has_head, finish_stream, start_machines};
 use crate::{
-    checks::queue,
+    checks::{pauses, queue},
+    clients::ask,
     cluster::Cluster,
     data::Arriving,
     faults::start_one_by_one,
@@ -18,6 +19,7 @@ use crate::{
 
 const SAVED: u64 = 4;
 const LOOK_GAP: Duration = Duration::from_millis(200);
+const TIME_TO_NOTICE: Duration = Duration::from_secs(10);
 const LONG: Duration = Duration::from_secs(60);
 
 /// Each copy of a checkpoint is on such a worker, and an old batch has changed. The others must not replay it again and again.
@@ -80,6 +82,27 @@ pub async fn beside_a_queue(cluster: Arc<Cluster>, seed: u64) {
         }
         sleep(LOOK_GAP).await;
     }
+}
+
+/// The others have answered its roll calls, if it was cut off at all, and then they die. That is an outage after all.
+pub async fn until_the_others_die(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, chance.pick(&[3, 4, 6])).await;
+    let _run = super::stream_up_to(&cluster, seed, 2).await;
+    let mut others = cluster.nodes();
+    let last = others.remove(chance.below(others.len()));
+    if chance.one_in(2) {
+        cut(&cluster, cluster.machine(last), &cluster.machines());
+    }
+    sleep(chance.millis(0..=15_000)).await;
+    let is_silent = chance.one_in(2);
+    for node in others {
+        if is_silent { cluster.cut_power(cluster.machine(node)) } else { cluster.kill(node) }
+    }
+    sleep(TIME_TO_NOTICE).await;
+    let answer = ask(&cluster, last, async |worker| worker.status("run").await).await;
+    world.report(pauses::check_stalled(answer.as_ref(), true));
+    world.count("outages that were named after a roll call");
 }
 
 /// After a power cut one machine answers the others, but cannot reach the catalog. They must write its records for it.

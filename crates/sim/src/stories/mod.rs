@@ -129,6 +129,8 @@ const STORIES: &[(&str, Story)] = &[
     ("cut_off_from_the_catalog", |cluster, seed| cut_off_worker::from_the_catalog(cluster, seed).boxed()),
     ("frozen_voter", |cluster, seed| frozen_voter::story(cluster, seed).boxed()),
     ("impaired_witness", |cluster, seed| impaired_witness::story(cluster, seed).boxed()),
+    ("stall_at_a_commit", |cluster, seed| stalled_disks::at_a_commit(cluster, seed).boxed()),
+    ("cut_off_last_machine", |cluster, seed| cut_off_worker::until_the_others_die(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

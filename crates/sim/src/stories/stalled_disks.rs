@@ -14,7 +14,7 @@ use crate::{
     run::Run,
     scenario::{in_time, settle},
     workflows,
-    world::{DriveHealth, NodeId},
+    world::{DriveHealth, Moment, NodeId},
 };
 
 const SAVED: u64 = 3;
@@ -72,6 +72,30 @@ pub async fn all_but_one(cluster: Arc<Cluster>, seed: u64) {
     set(&cluster, &stalled, DriveHealth::Sound);
     finish_stream(&cluster, &stream, &run, last + 1).await;
     world.count("runs that blamed stalled disks");
+}
+
+/// They stall after a version is committed, and before its record is on two of them. No worker is lacking.
+pub async fn at_a_commit(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, chance.pick(&[2, 3, 5])).await;
+    // The last commit also ends the run, which then has no coordinator to give a reason.
+    let saved = chance.pick(&[SAVED, DAYS - 1]);
+    let (stream, run) = stream_up_to(&cluster, seed, saved).await;
+    stream.deliver(saved + 1).expect("/tmp can be written");
+    let committed = timeout(TIME_TO_GO_ON, world.await_moment(Moment::Committed, 0)).await;
+    let sound = committed.ok().flatten().expect("a run with a new batch commits");
+    let stalled = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| node != sound));
+    set(&cluster, &stalled, DriveHealth::Stalled);
+    for _ in 0..20 {
+        let Some(status) = run.status_at(sound).await.filter(|status| status.saved_version == saved) else { continue };
+        if !status.reason.as_ref().is_some_and(|reason| reason.starts_with("a checkpoint needs 2 machines")) {
+            return world.violate(pauses::RULE, format!("every worker answers, and the status is {status:?}"));
+        }
+        world.count("looks at a version whose record waits for stalled disks");
+        sleep(LOOK_GAP).await;
+    }
+    set(&cluster, &stalled, DriveHealth::Sound);
+    finish_stream(&cluster, &stream, &run, saved + 2).await;
 }
 
 /// Every holder of a finished run's files dies. A stalled disk elsewhere must not keep it from being computed again.

@@ -1,0 +1,85 @@
+//! Tells the death of all other machines from this one's being cut off. No call between workers can do that.
+//!
+//! A worker that reaches no second machine opens a **roll call**, which is one entry in the catalog. Any worker that does
+//! reach one answers it, by removing the entry. Only a roll call that stays open shows an outage. This decides what a
+//! status says, and nothing else.
+
+use std::time::Duration;
+
+use baton_catalog::{Revision, Unavailable};
+use baton_protocol::copies::DURABLE_COPIES;
+use tokio::time::{Instant, sleep};
+
+use crate::{Fleet, machines};
+
+const KEY: &str = "roll-call";
+/// Enough for a worker to see the entry, and to get past a silent member to one that answers.
+const ANSWER_TIME: Duration = Duration::from_millis(2500);
+const LOOK_GAP: Duration = Duration::from_millis(250);
+
+/// A roll call that is open.
+#[derive(Clone, Copy)]
+pub struct RollCall {
+    revision: Revision,
+    /// When this worker first saw it.
+    since: Instant,
+}
+
+impl Fleet {
+    /// For a worker that reaches no second machine: whether no other does either. This may wait for the answers.
+    pub async fn is_outage(&self) -> Result<bool, Unavailable> {
+        let Some(opened) = self.open_roll_call().await? else { return Ok(true) };
+        while opened.since.elapsed() < ANSWER_TIME {
+            sleep(LOOK_GAP).await;
+            if self.roll_call().await?.is_none_or(|now| now.revision != opened.revision) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The same, as far as that is known without a wait.
+    pub(crate) async fn is_known_outage(&self) -> bool {
+        self.open_roll_call().await.is_ok_and(|opened| opened.is_none_or(|it| it.since.elapsed() >= ANSWER_TIME))
+    }
+
+    /// Opens a roll call, unless one is open. Whoever does so while it still looks for a second machine need not wait
+    /// afterwards. Gives none if no answer is possible.
+    pub async fn open_roll_call(&self) -> Result<Option<RollCall>, Unavailable> {
+        if !self.may_have_roll_calls() {
+            return Ok(None);
+        }
+        loop {
+            if let Some(open) = self.roll_call().await? {
+                return Ok(Some(open));
+            }
+            match self.catalog.swap(KEY, None, Default::default()).await {
+                Ok(Some(revision)) => return Ok(Some(self.note_roll_call(revision))),
+                Ok(None) => {}
+                Err(error) if error.is_refusal() => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Whether there are enough machines for a run to do without one of them.
+    pub fn may_have_roll_calls(&self) -> bool {
+        machines(self.known().iter().filter(|member| !member.draining && !member.gone)) > DURABLE_COPIES
+    }
+
+    /// The roll call that is open, if any.
+    pub async fn roll_call(&self) -> Result<Option<RollCall>, Unavailable> {
+        Ok(self.catalog.get(KEY).await?.map(|entry| self.note_roll_call(entry.revision)))
+    }
+
+    /// Says that this worker has reached a second machine since it saw the roll call.
+    pub async fn answer_roll_call(&self, roll_call: RollCall) -> Result<(), Unavailable> {
+        self.catalog.remove_at(KEY, roll_call.revision).await
+    }
+
+    fn note_roll_call(&self, revision: Revision) -> RollCall {
+        let mut last = self.last_roll_call.lock();
+        last.take_if(|last| last.revision != revision);
+        *last.get_or_insert_with(|| RollCall { revision, since: Instant::now() })
+    }
+}
