@@ -5,6 +5,7 @@ To replay a random workflow: `pytest tests/test_errors.py --seeds SEED`.
 
 import re
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -108,10 +109,7 @@ def assert_saved_every_way(saved, iterations, workflow, data, clusters):
         assert (status["saved_version"] or 0) == saved, status
 
 
-UNKNOWN_WRITER = pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-damaged-footer-is-believed")
-
-
-@pytest.mark.parametrize("writer", [b"parquet-cpp", pytest.param(b"another-one", marks=UNKNOWN_WRITER)])
+@pytest.mark.parametrize("writer", [b"parquet-cpp", b"another-one"])
 def test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed(writer, cluster, tmp_path):
     workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/flags.parquet"
     workflow.write_text(
@@ -124,6 +122,43 @@ def test_a_footer_that_takes_a_column_for_one_without_nulls_is_not_believed(writ
     file.write_bytes(file.read_bytes().replace(b"parquet-cpp", writer))
     said = cluster.run(workflow, file.parent, tmp_path / "out", check=False).output
     assert "is damaged" in said, said
+
+
+@pytest.mark.parametrize("flaw", ["physical type", "width", "offset"])
+def test_a_footer_that_contradicts_itself_or_its_values_is_not_believed(flaw, cluster, tmp_path):
+    """One bit makes a DOUBLE a FLOAT, or 32 bits 16. In the third case, `b` has the offset of `a`."""
+    workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/t.parquet"
+    workflow.write_text(
+        "inputs: {t: t.parquet}\nloop: {iterations: 1}\nsteps: {s: SELECT * FROM t}\nsinks: {s: {from: s}}\n"
+    )
+    file.parent.mkdir()
+    rows = "SELECT 100000 + i::INTEGER AS a, 200000 + i::INTEGER AS b, i / 3 AS c FROM range(4) t(i)"
+    duckdb.sql(rows).write_parquet(str(file), compression="uncompressed")
+    offsets = [b"\x26" + bytes([2 * pq.read_metadata(file).row_group(0).column(it).data_page_offset]) for it in (1, 0)]
+    old, new = {
+        "physical type": (b"\x15\x0a\x25\x02\x18\x01c", b"\x15\x08\x25\x02\x18\x01c"),
+        "width": (b"\x01a\x25\x22", b"\x01a\x25\x20"),
+        "offset": offsets,
+    }[flaw]
+    assert file.read_bytes().count(old) == 1
+    file.write_bytes(file.read_bytes().replace(old, new))
+    said = cluster.run(workflow, file.parent, tmp_path / "out", check=False).output
+    assert "is damaged" in said, said
+
+
+def test_a_page_with_more_values_than_its_levels_need_is_read(cluster, tmp_path):
+    """DuckDB writes such a leaf even if its struct is NULL."""
+    workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/nested.parquet"
+    workflow.write_text(
+        "inputs: {t: nested.parquet}\nloop: {iterations: 1}\nsteps: {s: SELECT * FROM t}\nsinks: {s: {from: s}}\n"
+    )
+    file.parent.mkdir()
+    outer = pa.struct({"inner": pa.struct({"leaf": pa.binary(3)})})
+    table = pa.table({"outer": pa.array([{"inner": {"leaf": None}}] * 20 + [{"inner": None}] * 80, outer)})
+    duckdb.from_arrow(table).write_parquet(str(file))
+    cluster.run(workflow, file.parent, tmp_path / "out")
+    rows = pq.read_table(tmp_path / "out/sinks/s")["outer"].to_pylist()
+    assert sorted(rows, key=str) == sorted(table["outer"].to_pylist(), key=str)
 
 
 @pytest.mark.parametrize(("column", "saved"), [("shop", 20), ("items", 12)])

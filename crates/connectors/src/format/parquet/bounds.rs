@@ -1,4 +1,4 @@
-//! Measures the schema in a footer before the Parquet library builds it.
+//! Measures the schema in a footer before the Parquet library builds it, and reads what the library passes over.
 //!
 //! The library recurses once for each level of a schema, and copies the names of all the groups above each column. A
 //! small file can thus overflow the stack or fill the memory. This reads the same bytes, which are in Thrift's compact
@@ -31,6 +31,11 @@ const STRUCT: u8 = 12;
 const SCHEMA: i16 = 2;
 const NAME: i16 = 4;
 const NUM_CHILDREN: i16 = 5;
+/// The way from `FileMetaData` to the type of a chunk.
+const ROW_GROUPS: i16 = 4;
+const COLUMNS: i16 = 1;
+const META_DATA: i16 = 3;
+const TYPE: i16 = 1;
 
 /// Why a schema is not read.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +81,23 @@ pub(super) fn check_schema(footer: &[u8]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The numbers of the physical types that the chunks of the first row group say they have. The library passes over those.
+pub(super) fn first_chunk_types(footer: &[u8]) -> Option<Vec<i64>> {
+    let mut thrift = Thrift(footer);
+    thrift.seek(ROW_GROUPS, LIST)?;
+    thrift.list().ok().filter(|&(_, groups)| groups > 0)?;
+    thrift.seek(COLUMNS, LIST)?;
+    let chunks = thrift.list().ok()?.1;
+    let type_of_chunk = |_| {
+        let mut inside = Thrift(thrift.0);
+        thrift.skip(STRUCT, MAX_THRIFT_DEPTH).ok()?;
+        inside.seek(META_DATA, STRUCT)?;
+        inside.seek(TYPE, I32)?;
+        inside.signed().ok()
+    };
+    (0..chunks).map(type_of_chunk).collect()
 }
 
 /// The type that Parquet's specification gives the field at this path of ids below a `SchemaElement`.
@@ -128,6 +150,18 @@ impl Thrift<'_> {
         };
         *id = next.ok_or(Unfit::Garbled)?;
         Ok(if header & 15 == FALSE { TRUE } else { header & 15 })
+    }
+
+    /// Goes from the start of a struct to the value of one of its fields.
+    fn seek(&mut self, wanted: i16, of_type: u8) -> Option<()> {
+        let mut id = 0;
+        loop {
+            let found = self.field(&mut id).ok()?;
+            if id == wanted {
+                return (found == of_type).then_some(());
+            }
+            self.skip(found, MAX_THRIFT_DEPTH).ok()?;
+        }
     }
 
     /// The type of a list's items, and their number.

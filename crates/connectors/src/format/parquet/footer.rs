@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use parquet::file::metadata::{
-    ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
+    ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
 };
 
 use super::{
-    bounds::{Unfit, check_schema},
+    bounds::{Unfit, check_schema, first_chunk_types},
     types::{self, Columns},
 };
 use crate::{InputError, error::Result, format::guarded, store::OpenFile};
@@ -60,8 +60,11 @@ impl Footer {
             let options =
                 options.with_schema(ParquetMetaDataReader::decode_schema(&encoded).map_err(|error| damaged(&error))?);
             let declared = decode(&options)?;
+            if let Some(cause) = contradiction(&declared, &encoded) {
+                return Err(damaged(&cause));
+            }
             let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
-            let rewritten = types::with_packed_as_bytes(declared.file_metadata().schema_descr());
+            let rewritten = types::without_lossy_types(declared.file_metadata().schema_descr());
             let metadata = Arc::new(match rewritten.map_err(|error| damaged(&error))? {
                 Some(rewritten) => decode(&options.with_schema(Arc::new(rewritten)))?,
                 None => declared,
@@ -84,4 +87,19 @@ impl Footer {
         let largest = self.metadata.row_groups().iter().map(|group| group.num_rows() as u64).max().unwrap_or(0).max(1);
         ((self.rows + largest / 2) / largest).max(1)
     }
+}
+
+/// No checksum covers a footer, so only what it says twice can show that it is damaged.
+fn contradiction(footer: &ParquetMetaData, encoded: &[u8]) -> Option<&'static str> {
+    let types = footer.file_metadata().schema_descr().columns().iter().map(|column| column.physical_type() as i64);
+    if first_chunk_types(encoded).is_some_and(|found| !types.eq(found)) {
+        return Some("its schema and its first row group disagree about a column's type");
+    }
+    let chunks = footer.row_groups().iter().flat_map(|group| group.columns()).filter(|chunk| chunk.num_values() > 0);
+    let start = |chunk: &ColumnChunkMetaData| {
+        chunk.dictionary_page_offset().filter(|&offset| offset > 0).unwrap_or(chunk.data_page_offset())
+    };
+    let mut starts = Vec::from_iter(chunks.map(start));
+    starts.sort_unstable();
+    starts.windows(2).any(|pair| pair[0] == pair[1]).then_some("two of its column chunks begin at the same byte")
 }

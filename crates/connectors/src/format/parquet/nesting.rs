@@ -15,9 +15,26 @@ use parquet::{
 
 use super::{flat::runs::Runs, screen::varint};
 
-/// Whether the pages of this `writer` are known to end with their last value. Padding can look like values.
-pub(super) fn can_judge(writer: &str) -> bool {
-    ["parquet-cpp", "parquet-mr", "parquet-rs", "DuckDB", "Polars"].iter().any(|name| writer.starts_with(name))
+/// What fastparquet puts after the values of a page of version 1.
+const FASTPARQUET_PADDING: usize = 8;
+const MOST_PADDING: usize = 64;
+
+/// What is known of the zeros that a writer puts at the end of a page. They can look like values.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Padding {
+    Never,
+    /// There may be any number of them, but are most likely so many.
+    Likely(usize),
+}
+
+impl Padding {
+    pub fn of(writer: &str) -> Self {
+        let is_exact = |name: &&str| writer.starts_with(name);
+        match ["parquet-cpp", "parquet-mr", "parquet-rs", "DuckDB", "Polars"].iter().any(is_exact) {
+            true => Self::Never,
+            false => Self::Likely(if writer.starts_with("fastparquet") { FASTPARQUET_PADDING } else { 0 }),
+        }
+    }
 }
 
 pub(super) enum Verdict {
@@ -28,23 +45,35 @@ pub(super) enum Verdict {
 }
 
 /// `stored` is a data page of the `chunk`, with its header.
-pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes) -> Verdict {
+pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes, padding: Padding) -> Verdict {
     // If the page cannot be read, the decoder will say why.
     let Some(page) = decompress(chunk, stored) else { return Verdict::Believed };
     let (repetition, definition) = (chunk.column_descr().max_rep_level(), chunk.column_descr().max_def_level());
     // These writers name another encoding only for levels that are not there.
-    if definition > 0
+    if padding == Padding::Never
+        && definition > 0
         && matches!(page, Page::DataPage { def_level_encoding, .. } if def_level_encoding != Encoding::RLE)
     {
         return Verdict::Contradicted;
     }
-    let values_with = |repetition, definition| exact_values(chunk, &page, repetition, definition);
+    let zeros = page.buffer().iter().rev().take(MOST_PADDING).take_while(|byte| **byte == 0).count();
+    let likely = match (padding, &page) {
+        (Padding::Likely(bytes), Page::DataPage { .. }) if bytes <= zeros => bytes,
+        _ => 0,
+    };
+    let values_with = |repetition, definition, padding| exact_values(chunk, &page, repetition, definition, padding);
     let near = |highest: i16| (highest - 1).max(0)..=highest + 1;
-    match values_with(repetition, definition) {
+    let fits_another =
+        || near(definition).any(|other| near(repetition).any(|it| values_with(it, other, likely).is_some()));
+    // Sizes can agree by chance, but values hardly ever read as levels. So padding excuses only a footer that has those.
+    let may_be_padded = || {
+        padding != Padding::Never
+            && definition > 0
+            && (0..=zeros).any(|bytes| values_with(repetition, definition, bytes).is_some())
+    };
+    match values_with(repetition, definition, likely) {
         Some(0) => Verdict::Undecided,
-        None if near(definition).any(|other| near(repetition).any(|it| values_with(it, other).is_some())) => {
-            Verdict::Contradicted
-        }
+        None if fits_another() && !may_be_padded() => Verdict::Contradicted,
         _ => Verdict::Believed,
     }
 }
@@ -55,9 +84,15 @@ fn decompress(chunk: &ColumnChunkMetaData, stored: Bytes) -> Option<Page> {
     SerializedPageReader::new(Arc::new(stored), &alone, 0, None).ok()?.get_next_page().ok()?
 }
 
-/// How many values that are not NULL the page has with these highest levels, if that accounts for all of its bytes.
-fn exact_values(chunk: &ColumnChunkMetaData, page: &Page, repetition: i16, definition: i16) -> Option<usize> {
-    let (mut rest, count) = (page.buffer().clone(), page.num_values() as usize);
+/// How many values that are not NULL the page has with these highest levels, if that accounts for all but its `padding`.
+fn exact_values(
+    chunk: &ColumnChunkMetaData,
+    page: &Page,
+    repetition: i16,
+    definition: i16,
+    padding: usize,
+) -> Option<usize> {
+    let (mut rest, count) = (page.buffer().slice(..page.buffer().len() - padding), page.num_values() as usize);
     let lengths = match page {
         Page::DataPageV2 { rep_levels_byte_len: first, def_levels_byte_len: second, .. } => {
             [Some(*first), Some(*second)]
@@ -112,5 +147,5 @@ fn holds_exactly(chunk: &ColumnChunkMetaData, encoding: Encoding, mut bytes: Byt
 fn count_highest(bytes: Bytes, width: usize, highest: u32, count: usize) -> Option<usize> {
     let mut runs = Runs::new(bytes, width)?;
     let below = runs.count_below(highest, count)?;
-    runs.compare_length().is_le().then_some(count - below)
+    (runs.compare_length().is_le() && !runs.repeats_on()).then_some(count - below)
 }

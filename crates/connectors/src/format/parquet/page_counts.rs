@@ -15,7 +15,7 @@ use parquet::{
 
 use super::{
     chunks::Chunks,
-    nesting::{self, Verdict},
+    nesting::{self, Padding, Verdict},
     page_layout::PageLayout,
     screen::Header,
 };
@@ -29,6 +29,7 @@ pub(super) struct PageCounts {
     /// `None` once there was a page of version 1, which does not count its rows.
     rows: Option<u64>,
     layout: PageLayout,
+    padding: Padding,
     /// Where the latest header ends, and what it says.
     latest: Option<(u64, Header)>,
     /// The chunk, until one of its pages has told whether it is nested as the footer says.
@@ -44,7 +45,8 @@ impl PageCounts {
             rows: Some(0),
             layout: PageLayout::new(chunk, writer),
             latest: None,
-            unproven: nesting::can_judge(writer).then(|| chunk.clone()),
+            padding: Padding::of(writer),
+            unproven: Some(chunk.clone()),
         }
     }
 
@@ -71,7 +73,7 @@ impl PageCounts {
     pub fn has_wrong_footer(&mut self, offset: u64, bytes: &Bytes) -> bool {
         let latest = self.latest.as_ref().filter(|(start, header)| *start == offset && header.is_data());
         let Some((chunk, (_, header))) = self.unproven.as_ref().zip(latest) else { return false };
-        match nesting::judge(chunk, [&header.spelling, &bytes[..]].concat().into()) {
+        match nesting::judge(chunk, [&header.spelling, &bytes[..]].concat().into(), self.padding) {
             Verdict::Contradicted => return true,
             Verdict::Undecided => {}
             Verdict::Believed => self.unproven = None,

@@ -136,7 +136,22 @@ fn collect_hints(field: &Field, data_type: &DataType, hints: &mut Vec<DataType>)
 }
 
 fn decoded_leaf(plain: &DataType, column: &ColumnDescriptor, _: &DataType) -> Result<DataType, Unsupported> {
-    Ok(if is_packed(column.self_type()) { DataType::FixedSizeBinary(PACKED_BYTES) } else { plain.clone() })
+    Ok(match column.self_type() {
+        leaf if is_packed(leaf) => DataType::FixedSizeBinary(PACKED_BYTES),
+        leaf if narrow_type(leaf).is_some() => DataType::Int32,
+        _ => plain.clone(),
+    })
+}
+
+/// The type of an integer of 8 or 16 bits. It is stored in 32, and the library would cut off any that do not fit.
+fn narrow_type(leaf: &Type) -> Option<DataType> {
+    match leaf.get_basic_info().converted_type() {
+        ConvertedType::INT_8 => Some(DataType::Int8),
+        ConvertedType::INT_16 => Some(DataType::Int16),
+        ConvertedType::UINT_8 => Some(DataType::UInt8),
+        ConvertedType::UINT_16 => Some(DataType::UInt16),
+        _ => None,
+    }
 }
 
 /// Whether the library would drop a part of this leaf's values: the months or the days of an interval, or the
@@ -148,6 +163,8 @@ fn is_packed(leaf: &Type) -> bool {
 fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) -> Result<DataType, Unsupported> {
     use DataType::*;
     let is_int96 = column.physical_type() == Physical::INT96;
+    let narrow = narrow_type(column.self_type());
+    let decoded = narrow.as_ref().unwrap_or(decoded);
     let meant = match (decoded, hint) {
         (_, Timestamp(TimeUnit::Nanosecond, _)) if is_int96 => Timestamp(TimeUnit::Nanosecond, None),
         // Nanoseconds would wrap around outside the years 1677 to 2262, and Spark writes 9999-12-31 in this way.
@@ -177,22 +194,30 @@ fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) ->
     Ok(meant)
 }
 
-/// The schema with each leaf that [is packed](is_packed) declared as twelve plain bytes, if it has any.
-pub(super) fn with_packed_as_bytes(schema: &SchemaDescriptor) -> Result<Option<SchemaDescriptor>, ParquetError> {
+/// The schema with each leaf that [is packed](is_packed) declared as twelve plain bytes, and each [narrow](narrow_type)
+/// one as a plain integer, if it has any.
+pub(super) fn without_lossy_types(schema: &SchemaDescriptor) -> Result<Option<SchemaDescriptor>, ParquetError> {
+    fn is_lossy(leaf: &Type) -> bool {
+        is_packed(leaf) || narrow_type(leaf).is_some()
+    }
     fn rewrite(declared: &TypePtr) -> Result<TypePtr, ParquetError> {
         Ok(match declared.as_ref() {
             Type::GroupType { basic_info, fields } => Arc::new(Type::GroupType {
                 basic_info: basic_info.clone(),
                 fields: fields.iter().map(rewrite).collect::<Result<_, _>>()?,
             }),
-            Type::PrimitiveType { basic_info, .. } if is_packed(declared) => {
-                let bytes = Type::primitive_type_builder(basic_info.name(), Physical::FIXED_LEN_BYTE_ARRAY);
+            Type::PrimitiveType { basic_info, .. } if is_lossy(declared) => {
+                let of_type = |physical| Type::primitive_type_builder(basic_info.name(), physical);
+                let plain = match is_packed(declared) {
+                    true => of_type(Physical::FIXED_LEN_BYTE_ARRAY).with_length(PACKED_BYTES),
+                    false => of_type(Physical::INT32),
+                };
                 let id = basic_info.has_id().then(|| basic_info.id());
-                Arc::new(bytes.with_length(PACKED_BYTES).with_repetition(basic_info.repetition()).with_id(id).build()?)
+                Arc::new(plain.with_repetition(basic_info.repetition()).with_id(id).build()?)
             }
             Type::PrimitiveType { .. } => declared.clone(),
         })
     }
-    let has_any = schema.columns().iter().any(|column| is_packed(column.self_type()));
+    let has_any = schema.columns().iter().any(|column| is_lossy(column.self_type()));
     has_any.then(|| rewrite(&schema.root_schema_ptr()).map(SchemaDescriptor::new)).transpose()
 }

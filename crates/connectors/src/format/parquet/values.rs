@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray, make_array, new_null_array},
     compute::{CastOptions, cast, cast_with_options},
-    datatypes::{DataType, IntervalMonthDayNano, TimeUnit},
+    datatypes::{DataType, Int32Type, IntervalMonthDayNano, TimeUnit},
     error::ArrowError,
 };
 use baton_types::convert_leaves;
@@ -31,11 +31,21 @@ pub(super) fn convert(array: &ArrayRef, meant: &DataType) -> Result<ArrayRef, Ar
                     leaf.as_fixed_size_binary().iter().map(|bytes| bytes.map(|it| int96(it, *unit)).transpose());
                 cast(&times.collect::<Result<Int64Array, _>>()?, meant)?
             }
+            (Int32, UInt8 | UInt16) => {
+                // Some writers store these as they would the signed integer with the same bits.
+                let span = if meant == &UInt8 { 1 << 8 } else { 1 << 16 };
+                let unsigned = |value| if (-span / 2..0).contains(&value) { value + span } else { value };
+                exact_cast(&leaf.as_primitive::<Int32Type>().unary::<_, Int32Type>(unsigned), meant)?
+            }
             // The integers are right as they are. A cast might take them for local times, and shift them.
             (_, Timestamp(..)) => make_array(leaf.to_data().into_builder().data_type(meant.clone()).build()?),
-            _ => cast_with_options(leaf, meant, &CastOptions { safe: false, ..CastOptions::default() })?,
+            _ => exact_cast(leaf, meant)?,
         })
     })
+}
+
+fn exact_cast(array: &dyn Array, meant: &DataType) -> Result<ArrayRef, ArrowError> {
+    cast_with_options(array, meant, &CastOptions { safe: false, ..CastOptions::default() })
 }
 
 fn uuid(bytes: &[u8]) -> String {

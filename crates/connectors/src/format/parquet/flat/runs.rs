@@ -88,6 +88,11 @@ impl Runs {
         if self.is_cut_short { Ordering::Less } else { self.bytes.len().cmp(&(self.packed / 8 * self.width)) }
     }
 
+    /// Whether the value that was given last is repeated further.
+    pub fn repeats_on(&self) -> bool {
+        self.repeated.1 > 0
+    }
+
     fn begin_run(&mut self) -> Option<()> {
         let mut header = 0_usize;
         for shift in (0..).step_by(7) {
