@@ -34,3 +34,21 @@ It aimed at the fixes above, and at the rows that had got no new cases. It found
 | H23 and H24: a removed folder, and a change after most machines were forgotten | 2 | both fail the run, which `docs/guarantees.md` did not say of the first |
 
 The fixes for CSV values and for tables with a log were only read.
+
+## A third check
+
+It aimed at the check of footers, at the vote in `inputs/src/pin.rs`, and at the two arguments that no fix was possible.
+
+| what was assumed | cases | what it found |
+| --- | --- | --- |
+| A sound file fits its footer. Random files of pyarrow, pandas, Polars and DuckDB, with up to ten columns nested three deep, every encoding, both versions of pages, six codecs and tiny pages; all values were compared | 1,945 | [one was refused](N-inputs-surplus-values-were-taken-for-damage.md) |
+| The same after the fixes, also with fastparquet, integers of 8 and 16 bits, and an unknown writer's name | 956 | nothing |
+| A flip that the check misses leaves a sound file. Nearly each bit of the schemas of two files, compared with pyarrow | about 1,600 | [another physical type or width was believed](N-inputs-a-damaged-footer-is-believed.md), and so was another column's offset; the rest changed a name or an annotation |
+| No rule can tell two shared stores apart | 2 | [one can, for a run that is under way](N-inputs-a-second-shared-store.md) |
+| A machine that counts as down is down | 2 | [both gave a wrong answer](N-inputs-machines-that-were-up-counted-as-down.md) |
+| A removal can be told from a missing mount | 2 | [a link into a mount point](N-inputs-a-stray-file-in-a-mount-point.md) was taken for a dangling one |
+| CSV: byte order marks, quotes and line breaks across cuts, odd numbers, and batches after Parquet ones of 13 types | 64 | nothing |
+| Files of one folder that leave different parts of a nested type open | 16 | nothing |
+
+The fix for [a frozen worker](N-inputs-a-frozen-worker-delays-a-batch.md), the crates `digest` and `sandbox`, and the silence of a bucket
+were only read. Nothing was found.

@@ -372,6 +372,40 @@ def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(
     assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [1, 1]
 
 
+@pytest.mark.parametrize("second_store", ["from the start", "mounted later", None])
+def test_two_machines_go_on_alone_only_on_the_store_that_most_had_at_submission(second_store, tmp_path):
+    """The second store has the same first batch, and only the `_SUCCESS` of the next."""
+    workflow, data, lagging = tmp_path / "workflow.yaml", tmp_path / "run/data", tmp_path / "lagging"
+    workflow.write_text(
+        'inputs: {today: "days/{iteration}/"}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        "steps: {total: SELECT count(*) AS total FROM today}\n"
+    )
+    for store in (data, lagging):
+        (store / "days/2").mkdir(parents=True)
+        (store / "days/1").mkdir()
+        (store / "days/1/part.csv").write_text("n\n1\n")
+        (store / "days/1/_SUCCESS").touch()
+    (data / "days/2/part.csv").write_text("n\n1\n")
+    with mounted_fleet(tmp_path, 5) as fleet:
+        for worker in fleet.workers[:2] if second_store == "from the start" else []:
+            mount(worker, lagging)
+        run = Client(fleet.workers[0].address, 5).submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
+        kill(fleet.workers[2:])
+        for worker in fleet.workers[:2] if second_store else []:
+            mount(worker, lagging)
+        for store in (data, lagging):
+            (store / "days/2/_SUCCESS").touch()
+
+        def is_verdict(status):
+            return status["phase"] == "finished" or (second_store and "copies of their own" in (status["reason"] or ""))
+
+        fleet.wait_for_status(run, "a verdict", is_verdict)
+        start(fleet.workers[2:])
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [1, 1]
+
+
 def test_each_of_several_streams_is_read_as_most_machines_see_it(tmp_path):
     """Each worker has a stray file in the batches of another stream. All see the last stream alike."""
     streams, data, workflow = "abcd", tmp_path / "run/data", tmp_path / "workflow.yaml"

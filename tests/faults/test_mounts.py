@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
+from harness import wait_for
 from harness.client import Client
 from harness.data import made_once
 from harness.feed import FedRun
@@ -93,6 +94,35 @@ def test_a_partial_copy_is_not_believed_because_the_other_machines_are_slow(part
                 flag_of(worker).unlink()
             again.result()
         oracle.compare(run.want, tmp_path / "again")
+
+
+@pytest.mark.parametrize("trouble", ["have just come back", "cannot look"])
+def test_a_second_store_is_not_believed_while_the_other_machines_are_up(trouble, cache, tmp_path):
+    with spoilable_fleet(tmp_path, cache, 5) as fleet:
+        workflow, _ = CASE.write(tmp_path / "run")
+        taker, others, partial = Client(fleet.workers[0].address, 2), fleet.workers[2:], bad_copy("partial", tmp_path)
+        workflow.write_text(
+            "inputs: {amounts: amounts/}\nloop: {iterations: 1}\nsinks: {total: {from: total}}\n"
+            "steps: {total: SELECT count(*) AS total FROM amounts}\n"
+        )
+        if trouble == "have just come back":
+            kill(others)
+            taker.run(workflow, ROOT, tmp_path / "first")
+            start(others)
+            for worker in others:
+                ask = Client(worker.address, 2).command
+                wait_for(f"{worker.name} to answer", lambda ask=ask: ask("status", check=False).returncode == 0)
+        for worker in fleet.workers[:2]:
+            mount(worker, partial)
+        for worker in others:
+            spoil(worker, errno.EIO if trouble == "cannot look" else HANGS)
+        with ThreadPoolExecutor() as pool:
+            again = pool.submit(taker.run, workflow, ROOT, tmp_path / "again")
+            time.sleep(2)
+            for worker in others:
+                flag_of(worker).unlink()
+            again.result()
+    assert oracle.read_output(tmp_path / "again")["sinks/total"]["total"].to_pylist() == [15_000]
 
 
 def test_a_large_stale_copy_with_the_right_sizes_is_outvoted(tmp_path):

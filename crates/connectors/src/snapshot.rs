@@ -107,6 +107,12 @@ pub fn batch_stamp(root: &str, path: &str, iteration: u64) -> Option<u128> {
     Some(fingerprint(&stats.first()?.revision))
 }
 
+/// Tells the folder in which a stream's batches arrive from its copies. There is none for a fixed input, or in a bucket.
+pub fn stream_folder_id(root: &str, path: &str) -> Option<u128> {
+    let folder = path.split_once(ITERATION)?.0.rsplit_once('/').map_or("", |(folder, _)| folder);
+    source::open(root).ok()?.store()?.folder_id(&inside(folder).ok()?)
+}
+
 /// The columns that can be left out of the pins of these listed files. It is only a hint: there are none if the files are
 /// small, or if the largest cannot be read.
 pub fn omissible_columns(root: &str, listed: &[File]) -> Vec<String> {

@@ -31,7 +31,10 @@ use baton_protocol::{Digest, Version, copies::Member, crashes::RunTag};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::pin::{Pinned, Source, View};
+use crate::{
+    pin::{Pinned, Source, View},
+    tally::Origin,
+};
 
 pub use crate::{
     batches::pin_batches,
@@ -99,8 +102,7 @@ pub(crate) enum Question {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    /// With the digest of the voter's own listing.
-    View(View, Digest),
+    View(View, Origin),
     Pinned(Result<Pinned, InputError>),
     /// The listing is no longer the one with which this worker has voted.
     Changed,

@@ -15,12 +15,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Answer, DataRoot, Question, digests,
-    tally::{Tally, first_voters},
+    tally::{Origin, Tally, Trusted, common_origin, first_voters},
 };
 
 /// So many are asked about a batch that this worker does not see yet.
 const FIRST_LOOKS: usize = 2;
-/// A machine whose last call has failed is taken to be down if it does not answer in this time.
+/// For a batch, a machine whose last call has failed is taken to be down if it does not answer in this time. A submission
+/// waits for a call to fail anew, as the machine may be back, with another store.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(100);
 /// If no vote comes for so long, all machines are asked.
 pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +43,14 @@ impl Source {
     async fn digest_of(&self, root: DataRoot<'_>, listing: &Listing) -> Digest {
         digest_of(root, &self.path, self.batch, listing).await
     }
+
+    async fn origin_of(&self, root: DataRoot<'_>, listing: &Listing) -> Origin {
+        let (path, mut store) = (self.path.clone(), None);
+        if path.contains("{iteration}") && has_vote(root, listing) {
+            store = root.with(move |root| baton_connectors::stream_folder_id(root, &path)).await.map(Digest);
+        }
+        Origin { listing: self.digest_of(root, listing).await, store }
+    }
 }
 
 /// Where an input is, and which of its columns the run will never read.
@@ -51,6 +60,8 @@ pub struct InputScope {
     pub path: String,
     /// The pins of its files may leave these out.
     pub omitted: Vec<String>,
+    /// For a stream, the identity of its folder, if all the machines that decided on its first batch share that.
+    pub store: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,13 +95,13 @@ pub enum Asking {
 
 pub(crate) type Listing = Result<Option<Vec<File>>, InputError>;
 
-/// Pins an input of a submission. If its files are large, columns are left out unless they `may_be_read`. Gives those
-/// that were.
+/// Pins an input of a submission. If its files are large, columns are left out unless they `may_be_read`. The
+/// scope has those that were.
 pub async fn pin_input(
     root: DataRoot<'_>,
     path: &str,
     may_be_read: impl Fn(&str) -> bool,
-) -> Result<(Snapshot, Vec<String>), InputError> {
+) -> Result<(Snapshot, InputScope), InputError> {
     // A root that this worker may not read is refused here, whatever others may.
     let is_folder = baton_connectors::is_folder(root.name)?;
     let mut source = Source { path: path.into(), batch: None, omitted: Vec::new() };
@@ -107,13 +118,15 @@ pub async fn pin_input(
         // A worker that has just started may know of only some of the others.
         false => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
-    match pin(root, &source, own, &voters(root, &[&members])).await? {
-        Some(Pinned::Input(snapshot)) => Ok((snapshot, source.omitted)),
+    match pin(root, &source, own, &voters(root, &[&members]), Trusted::AnyStore).await? {
+        Some((Pinned::Input(snapshot), store)) => {
+            Ok((snapshot, InputScope { path: source.path, omitted: source.omitted, store }))
+        }
         None => Err(InputError::unsettled(
             path,
             "too few workers: two machines must see the same files there, and only one has answered that it sees any",
         )),
-        Some(Pinned::Batch(_)) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
+        Some((Pinned::Batch(_), _)) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
     }
 }
 
@@ -121,7 +134,7 @@ pub async fn pin_input(
 pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
     worker_group: &[Member],
-    InputScope { path, omitted }: &InputScope,
+    InputScope { path, omitted, store }: &InputScope,
     version: Version,
     asking: Asking,
 ) -> Result<Option<Vec<File>>, InputError> {
@@ -134,13 +147,13 @@ pub(crate) async fn pin_batch(
         let may_arrive = asks && own == Ok(None);
         let pinned = tokio::select! {
             biased;
-            pinned = pin(root, &source, own, &voters) => pinned?,
+            pinned = pin(root, &source, own, &voters, Trusted::Store(*store)) => pinned?,
             // Few have been asked, and one may be silent. That must not hold up a batch that has arrived meanwhile.
             () = await_arrival(root, &source), if may_arrive => continue,
         };
         match pinned {
-            Some(Pinned::Batch(files)) => return Ok(files),
-            Some(Pinned::Input(_)) => {
+            Some((Pinned::Batch(files), _)) => return Ok(files),
+            Some((Pinned::Input(_), _)) => {
                 return Err(InputError::unsettled(path, "another worker gave a senseless answer"));
             }
             None => sleep(RETRY_GAP).await,
@@ -158,15 +171,17 @@ async fn await_arrival(root: DataRoot<'_>, source: &Source) {
     }
 }
 
-/// Gives `None` if only one machine sees anything.
+/// With the store that the winners share, if they do. Gives `None` if only one machine sees anything.
 async fn pin(
     root: DataRoot<'_>,
     source: &Source,
     own: Listing,
     voters: &[&Member],
-) -> Result<Option<Pinned>, InputError> {
-    let mut failure = None;
-    for (member, listing) in majority(root, source, &own, voters).await? {
+    trusted: Trusted,
+) -> Result<Option<(Pinned, Option<Digest>)>, InputError> {
+    let winners = majority(root, source, &own, voters, trusted).await?;
+    let (store, mut failure) = (common_origin(&winners).and_then(|origin| origin.store), None);
+    for (member, Origin { listing, .. }) in winners {
         let answer = match member.name == root.inputs.fleet.me.name {
             // No vote was needed, or no one sees anything.
             true if voters.is_empty() || !has_vote(root, &own) => {
@@ -183,27 +198,27 @@ async fn pin(
         };
         match pinned {
             Err(error) if error.is_local() => failure = failure.or(Some(error)),
-            pinned => return pinned.map(Some),
+            pinned => return pinned.map(|pinned| Some((pinned, store))),
         }
     }
     failure.map_or(Ok(None), Err)
 }
 
-/// The workers whose view has won, each with the digest of its listing; this worker, if no one sees anything; or none, if
-/// only one does.
+/// The workers whose view has won; this worker, if no one sees anything; or none, if only one does.
 async fn majority<'a>(
     root: DataRoot<'a>,
     source: &Source,
     own: &Listing,
     voters: &[&'a Member],
-) -> Result<Vec<(&'a Member, Digest)>, InputError> {
-    let (fleet, own_listing) = (&root.inputs.fleet, source.digest_of(root, own).await);
+    trusted: Trusted,
+) -> Result<Vec<(&'a Member, Origin)>, InputError> {
+    let (fleet, own_origin) = (&root.inputs.fleet, source.origin_of(root, own).await);
     let ask = |&voter: &&'a Member| async move {
-        (voter, root.ask(voter, Question::View(source.clone(), own_listing)).await)
+        (voter, root.ask(voter, Question::View(source.clone(), own_origin.listing)).await)
     };
-    let mut tally = Tally::new(voters.len() + 1);
+    let mut tally = Tally::new(voters.len() + 1, trusted);
     if has_vote(root, own) {
-        tally.add(View::Same, &fleet.me, own_listing)
+        tally.add(View::Same, &fleet.me, own_origin)
     } else {
         tally.abstain()
     }
@@ -214,7 +229,8 @@ async fn majority<'a>(
     let mut votes = FuturesUnordered::from_iter(first.iter().map(ask));
     let mut awaited = voters.to_vec();
     while !tally.is_decided(awaited.is_empty()) {
-        let are_down = |awaited: &[&Member]| awaited.iter().all(|voter| fleet.is_suspect(voter));
+        let are_down =
+            |awaited: &[&Member]| source.batch.is_some() && awaited.iter().all(|voter| fleet.is_suspect(voter));
         let patience = if are_down(&awaited) { SUSPECT_TIMEOUT } else { VOTE_TIMEOUT };
         let Ok(Some((voter, answer))) = timeout(patience, votes.next()).await else {
             if more.is_empty() && are_down(&awaited) && tally.is_decided(true) {
@@ -229,11 +245,17 @@ async fn majority<'a>(
         awaited.retain(|other| other.name != voter.name);
         match answer {
             Some(Answer::View(View::Nothing, _)) => tally.abstain(),
-            Some(Answer::View(view, listing)) if view != View::Unknown => {
+            Some(Answer::View(View::Unknown, _)) => {
+                if !baton_connectors::is_bucket(root.name) {
+                    tally.note_unable();
+                }
+                silent += 1;
+            }
+            Some(Answer::View(view, origin)) => {
                 if view != View::Same && own_view.is_none() {
                     own_view = Some(view_of(root, source, own.clone()).await);
                 }
-                tally.add(if own_view.as_ref() == Some(&view) { View::Same } else { view }, voter, listing);
+                tally.add(if own_view.as_ref() == Some(&view) { View::Same } else { view }, voter, origin);
             }
             _ => silent += 1,
         }
@@ -245,12 +267,15 @@ async fn majority<'a>(
             let cause = own.as_ref().err().map_or(String::new(), ToString::to_string);
             format!("most machines do not answer, and on {}, {cause}", fleet.me.name)
         }
-        [] => return Ok(vec![(&fleet.me, own_listing)]),
+        [] => return Ok(vec![(&fleet.me, own_origin)]),
         [(_, lone)] if lone.len() == 1 => return Ok(Vec::new()),
-        [_] => format!(
-            "too few workers: machines have copies of their own there, so most must compare them, and {silent} of {} do not answer",
-            voters.len() + 1
-        ),
+        [(_, group)] => {
+            let have = if common_origin(group).is_some() { "may have" } else { "have" };
+            format!(
+                "too few workers: machines {have} copies of their own there, so most must compare them, and {silent} of {} do not answer",
+                voters.len() + 1
+            )
+        }
         [(_, one), (_, other), ..] => format!("{} and {} see different files there", one[0].0.name, other[0].0.name),
     };
     Err(InputError::unsettled(&path, cause))
@@ -267,12 +292,12 @@ pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a 
     voters.into_iter().filter(|member| machines.insert(&member.machine)).collect()
 }
 
-/// This worker's vote and the digest of its listing, for an asker whose listing has the digest `theirs`.
+/// This worker's vote, for an asker whose listing has the digest `theirs`.
 pub(crate) async fn view(root: DataRoot<'_>, source: &Source, theirs: Digest) -> Answer {
     let own = list(root, source).await;
-    let listing = source.digest_of(root, &own).await;
-    let is_same = has_vote(root, &own) && listing == theirs;
-    Answer::View(if is_same { View::Same } else { view_of(root, source, own).await }, listing)
+    let origin = source.origin_of(root, &own).await;
+    let is_same = has_vote(root, &own) && origin.listing == theirs;
+    Answer::View(if is_same { View::Same } else { view_of(root, source, own).await }, origin)
 }
 
 /// A listing has each file's inode and times, so only a machine that sees the very same files gives the same digest.

@@ -3,8 +3,10 @@
 //! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines, but
 //! for those that have said that they see nothing. One that is slow or down counts against it. On shared storage there
 //! is only one view to be had. So as long as all who answer see the very same files, those that are down are left out.
+//! But a fleet may have two shared stores. So for a batch that holds only on the store with which its stream began.
 
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
+use serde::{Deserialize, Serialize};
 
 /// So many machines are asked beside those that a majority needs, so that a slow one holds up nothing.
 const SPARE_VOTERS: usize = 4;
@@ -19,24 +21,43 @@ pub(crate) fn first_voters(others: usize) -> usize {
     needed_voters(others) + SPARE_VOTERS
 }
 
+/// Where a machine has looked. It is equal only for machines that share their storage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// The digest of its listing.
+    pub listing: Digest,
+    /// For a stream, the identity of the folder in which the batches arrive.
+    pub store: Option<Digest>,
+}
+
+/// The shared storage on which two machines are enough, if all others are down.
+#[derive(Clone, Copy)]
+pub(crate) enum Trusted {
+    /// At submission nothing is known yet.
+    AnyStore,
+    /// That on which the stream's first batch was pinned, if that was shared.
+    Store(Option<Digest>),
+}
+
 /// The votes so far, of voters of the type `T`.
 pub(crate) struct Tally<View, T> {
     /// Those that have a vote, or may have one.
     machines: usize,
     is_alone: bool,
-    /// Those that agree, each with the digest of its own listing. The largest group is first.
-    pub groups: Vec<(View, Vec<(T, Digest)>)>,
+    trusted: Trusted,
+    /// Those that agree. The largest group is first.
+    pub groups: Vec<(View, Vec<(T, Origin)>)>,
 }
 
 impl<View: PartialEq, T> Tally<View, T> {
-    pub fn new(machines: usize) -> Self {
-        Self { machines, is_alone: machines == 1, groups: Vec::new() }
+    pub fn new(machines: usize, trusted: Trusted) -> Self {
+        Self { machines, is_alone: machines == 1, trusted, groups: Vec::new() }
     }
 
-    pub fn add(&mut self, view: View, voter: T, listing: Digest) {
+    pub fn add(&mut self, view: View, voter: T, origin: Origin) {
         match self.groups.iter_mut().find(|(seen, _)| *seen == view) {
-            Some((_, group)) => group.push((voter, listing)),
-            None => self.groups.push((view, vec![(voter, listing)])),
+            Some((_, group)) => group.push((voter, origin)),
+            None => self.groups.push((view, vec![(voter, origin)])),
         }
         self.groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
     }
@@ -46,13 +67,31 @@ impl<View: PartialEq, T> Tally<View, T> {
         self.machines -= 1;
     }
 
+    /// A machine is up, but cannot look. It may have another store, so only one that is known can do without it.
+    pub fn note_unable(&mut self) {
+        if let Trusted::AnyStore = self.trusted {
+            self.trusted = Trusted::Store(None);
+        }
+    }
+
     /// Whether the largest group has won. `others_are_down` says that no further vote will come.
     pub fn is_decided(&self, others_are_down: bool) -> bool {
         let Some(((_, largest), others)) = self.groups.split_first() else { return false };
-        let is_shared = others.is_empty() && largest.iter().all(|(_, listing)| *listing == largest[0].1);
+        let is_trusted = |origin: Origin| match self.trusted {
+            Trusted::AnyStore => true,
+            Trusted::Store(store) => store.is_some() && store == origin.store,
+        };
+        let is_shared = others.is_empty()
+            && largest.iter().all(|(_, origin)| origin.listing == largest[0].1.listing && is_trusted(*origin));
         let needed = if is_shared && others_are_down { DURABLE_COPIES } else { self.machines / 2 + 1 };
         self.is_alone || largest.len() >= needed.max(DURABLE_COPIES)
     }
+}
+
+/// The origin of these votes, if they all have the same.
+pub(crate) fn common_origin<T>(votes: &[(T, Origin)]) -> Option<Origin> {
+    let (_, first) = votes.first()?;
+    votes.iter().all(|(_, origin)| origin == first).then_some(*first)
 }
 
 #[cfg(test)]
@@ -61,10 +100,11 @@ mod tests {
 
     /// A letter is a view. All who give it in lower case see the very same files, and `-` sees nothing.
     fn is_decided(machines: usize, votes: &str, others_are_down: bool) -> bool {
-        let mut tally = Tally::new(machines);
+        let mut tally = Tally::new(machines, Trusted::AnyStore);
         for (voter, vote) in votes.bytes().enumerate() {
             let listing = Digest(if vote.is_ascii_lowercase() { vote.into() } else { 1000 + voter as u128 });
-            if vote == b'-' { tally.abstain() } else { tally.add(vote.to_ascii_lowercase(), voter, listing) }
+            let origin = Origin { listing, store: None };
+            if vote == b'-' { tally.abstain() } else { tally.add(vote.to_ascii_lowercase(), voter, origin) }
         }
         tally.is_decided(others_are_down)
     }

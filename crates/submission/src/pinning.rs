@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use baton_connectors::{InputError, Snapshot};
-use baton_inputs::{DataRoot, pin_input};
+use baton_inputs::{DataRoot, InputScope, pin_input};
 use baton_protocol::{
     codec,
     view::{Diagnostic, Refusal},
@@ -24,13 +24,13 @@ const INPUTS_AT_ONCE: usize = 8;
 const LISTS_DIVISOR: u64 = 8;
 const LEAST_LISTS_BYTES: u64 = 32 << 20;
 
-/// Each input's pin, and the columns that this has left out. A worker has `table_bytes` of memory for tables.
+/// Each input's pin, and its scope unless it has failed. A worker has `table_bytes` of memory for tables.
 pub(crate) async fn pin_likely_columns(
     root: DataRoot<'_>,
     paths: &[InputPath],
     workflow: &str,
     table_bytes: u64,
-) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<Vec<String>>), Refusal> {
+) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<InputScope>), Refusal> {
     let text = workflow.to_lowercase();
     let is_mentioned = |column: &str| text.contains(&column.to_lowercase());
     let (mut pins, mut bytes, most_bytes) = (Vec::new(), 0, LEAST_LISTS_BYTES.max(table_bytes / LISTS_DIVISOR));
@@ -44,11 +44,8 @@ pub(crate) async fn pin_likely_columns(
             pins.push(pin);
         }
     }
-    let apart = |pin| match pin {
-        Ok((snapshot, omitted)) => (Ok(snapshot), omitted),
-        Err(error) => (Err(error), Vec::new()),
-    };
-    Ok(pins.into_iter().map(apart).unzip())
+    let scopes = pins.iter().flatten().map(|(_, scope)| scope.clone()).collect();
+    Ok((pins.into_iter().map(|pin| pin.map(|(snapshot, _)| snapshot)).collect(), scopes))
 }
 
 fn too_many_files(InputPath { name, line, column, .. }: &InputPath, most_bytes: u64) -> Refusal {
@@ -62,13 +59,13 @@ pub(crate) async fn pin_the_rest(
     root: DataRoot<'_>,
     definition: &mut Definition,
     inputs: &mut [PinnedInput],
-    omitted: &[Vec<String>],
+    first_scopes: &[InputScope],
     summary: &Summary,
 ) -> Result<(), Refusal> {
     for (position, (input, checked)) in inputs.iter_mut().zip(&mut definition.inputs).enumerate() {
         let unread = &summary.unread_columns[position];
-        input.scope.omitted = unread.clone();
-        if omitted[position].iter().all(|column| unread.contains(column)) {
+        input.scope = InputScope { omitted: unread.clone(), ..first_scopes[position].clone() };
+        if first_scopes[position].omitted.iter().all(|column| unread.contains(column)) {
             continue;
         }
         let pinned = pin_input(root, &input.scope.path, |column| !unread.iter().any(|it| it == column)).await;

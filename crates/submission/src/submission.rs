@@ -100,7 +100,7 @@ impl Definition {
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
-            scope: InputScope { path: input.path.clone(), omitted: Vec::new() },
+            scope: InputScope { path: input.path.clone(), omitted: Vec::new(), store: None },
             files: std::mem::take(&mut snapshot.files),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
@@ -178,12 +178,12 @@ impl Submission {
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
-        let (pins, omitted) = pinning::pin_likely_columns(root, &paths, &request.workflow, table_bytes).await?;
+        let (pins, scopes) = pinning::pin_likely_columns(root, &paths, &request.workflow, table_bytes).await?;
         let (workflow, data) = (request.workflow.clone(), request.data.clone());
         let define = move || Definition::new(&workflow, &data, &paths, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
-        pinning::pin_the_rest(root, &mut definition, &mut inputs, &omitted, &summary).await?;
+        pinning::pin_the_rest(root, &mut definition, &mut inputs, &scopes, &summary).await?;
         definition.keep_needed_ranges(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;

@@ -38,6 +38,11 @@ pub(crate) trait Store: Send + Sync {
     /// Whether there is a file at `path`.
     fn exists(&self, path: &str) -> Result<bool>;
 
+    /// What tells the folder at `path` from its copies, and stays the same while files come and go in it.
+    fn folder_id(&self, _path: &str) -> Option<u128> {
+        None
+    }
+
     /// Whether the pinned file at `path` is gone for good, although opening it has only said that it is missing. Its
     /// `neighbours` are files that were there with it.
     fn is_removed(&self, _path: &str, _neighbours: &[String]) -> Result<bool> {

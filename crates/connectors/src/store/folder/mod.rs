@@ -10,6 +10,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
 };
 
@@ -22,7 +23,7 @@ use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store};
 use crate::{
     File, InputError, confine,
     error::Result,
-    file::{Revision, Stamp},
+    file::{Revision, Stamp, fingerprint},
     listing, parallel,
 };
 
@@ -71,6 +72,16 @@ impl Store for Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
             Err(error) => Err(InputError::io(path, error)),
         })
+    }
+
+    fn folder_id(&self, path: &str) -> Option<u128> {
+        // The id becomes part of a submission, and a simulation must repeat itself although its folders are made anew.
+        if mount::are_simulated() {
+            return Some(fingerprint(self.0.join(path)));
+        }
+        let look = |root: &Path, path: &str| Ok(confine::with(root.join(path), fs::metadata).ok());
+        let folder = mount::call(&self.0, path, 0, look).ok()??;
+        Some(fingerprint((folder.ino(), folder.created().ok())))
     }
 
     fn is_removed(&self, path: &str, neighbours: &[String]) -> Result<bool> {

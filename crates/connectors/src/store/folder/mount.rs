@@ -72,6 +72,11 @@ pub fn watch_mounts() {
     IS_WATCHED.store(true, Relaxed);
 }
 
+/// Whether the machines and their mounts are those of the simulator.
+pub(super) fn are_simulated() -> bool {
+    !IS_WATCHED.load(Relaxed)
+}
+
 /// Does `work`, which reads about `bytes` at `path` in `root`, unless the mount hangs.
 pub(crate) fn call<T: Send + 'static>(
     root: &Path,
