@@ -94,6 +94,23 @@ A forgotten witness may return with an order that the catalog had lost. Its reco
 out on the newer record, unless the run has had another order in a later term (`protocol/src/late_records.rs`). Versions that
 clients have seen [come back too](bugs/N-catalog-saved-versions-lost-after-a-backup.md), as the witnesses note which those are.
 
+## Files wait for every member
+
+> A worker neither removes nor hands over a file that it had before the present term, until every member that is not gone has *checked in*.
+
+A worker checks in (`cluster/src/check_in.rs`) by listing in the catalog the members and standings that it knows of, having the catalog take its
+late records, and then leaving a note. It takes the note back when it is heard in a recovery. Suppose that a holder finds every note.
+
+1. *The witnesses of the file's version are among the members.* The holder's disk had the members' names before it took a file. Whoever enrolled later
+   is on two machines that enrolled earlier, of which one keeps it, and lists it before it checks in.
+2. *The catalog has their records.* A note goes back in time with the catalog. If it is from this term, its worker's late records were taken first.
+   If it is older, the catalog knew that witness in its present turn, so each recovery since has done without it only soundly, or on an operator's word.
+3. *The holder goes by those records.* It reads the run's record, and those under its recovered ids, after the notes. It copies what the latter
+   name before it removes anything. A file's name holds its digest, so it does not matter whose the file was.
+
+The holder notes nothing on disk, as all files are old to its next process. Files that it takes later are either of the present history, or copies whose
+originals are held.
+
 ## Tombstones stay
 
 Tombstones used to go behind a horizon, after 30 to 45 days. A run that was older, and that the catalog lacked, counted as deleted.

@@ -7,7 +7,7 @@ backed up. A second machine joins, versions are saved, and a cancel is acknowled
 is away. Until that machine returns, the status and the list show what the backup holds: the run goes on from an old version and an
 old `epoch`, a deleted run is back, a later run is unknown, and a revoked token is served.
 
-[Saved versions come back](N-catalog-saved-versions-lost-after-a-backup.md), though [not always all their files](N-catalog-a-recovered-run-lacks-files.md). But what users did meanwhile cannot
+[Saved versions come back](N-catalog-saved-versions-lost-after-a-backup.md), and so do [their files](N-catalog-a-recovered-run-lacks-files.md). But what users did meanwhile cannot
 be made not to have happened. A run that was cancelled at the old version ends at the higher one, and an id that was submitted
 again has had two runs.
 

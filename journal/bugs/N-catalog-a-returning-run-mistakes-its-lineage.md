@@ -19,4 +19,4 @@ that names it, and is otherwise set aside. `Registry::put_back` leaves the term 
 **Test.** In `tests/faults/test_forgetful_catalog.py`, `test_a_run_that_followed_a_forgotten_delete_gets_its_id_back`,
 `test_a_run_outlives_the_delete_of_another_that_had_taken_its_id` and `test_a_deleted_run_does_not_stay_under_its_recovered_id`.
 
-**Cost.** A record has one more field, of up to eight digests. After eight deletes of one id, the counts of orders decide as before.
+**Cost.** A record has one more field, of up to eight digests. After eight deletes of one id, the counts of orders decided as before, which was [a bug](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md).

@@ -25,5 +25,5 @@ removed the files that this did not name, without waiting for even that order to
 **Cost.** A reader waits for two rounds of fsyncs on the witnesses, where it waited for one. A commit waits for neither. Not measured. A
 record has two more fields.
 
-**Limits.** Machines that were not the run's witnesses [can remove their files of it](N-catalog-a-recovered-run-lacks-files.md). An independent check
-also found that [deletes could be mistaken](N-catalog-a-returning-run-mistakes-its-lineage.md), which is fixed.
+**Limits.** Machines that were not the run's witnesses [could remove their files of it](N-catalog-a-recovered-run-lacks-files.md). An independent check
+also found that [deletes could be mistaken](N-catalog-a-returning-run-mistakes-its-lineage.md). Both are fixed.

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import shutil
 import time
 
 import pyarrow
@@ -417,7 +418,7 @@ def files_of(worker, id, names="*"):
     return list(worker.dir.glob(f"**/checkpoints*/{id}@*/{names}"))
 
 
-@pytest.mark.parametrize("witnesses", ["at once", "last"])
+@pytest.mark.parametrize("witnesses", ["at once", "last", "alone with records"])
 def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses(witnesses, tmp_path):
     with Fleet(tmp_path, 1, spares=11, members=1, threads=1) as fleet:
         first, *joined = fleet.workers
@@ -430,34 +431,95 @@ def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", "twice").stderr)
         FedRun(fleet, tmp_path / "new", "--id", "twice")
         (tmp_path / "data").rename(tmp_path / "away")
-        late = [it for it in joined if witnesses == "last" and files_of(it, "twice", "0-*")]
-        start([it for it in joined if it not in late])
-        if late:
-            # A few rounds of repair, in which files could be removed.
-            time.sleep(5)
-            start(late)
+        late = [it for it in joined if witnesses != "at once" and has_version(it, "twice")]
+        early = [it for it in joined if it not in late]
+        if witnesses == "alone with records":
+            for worker in early:
+                shutil.rmtree(worker.dir / "records-4", ignore_errors=True)
+        start_early(fleet, early)
+        start(late)
         [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
-        # A machine that has the only copy of a file may still be starting.
-        results = ["results", recovered, "--out", tmp_path / "out"]
-        wait_for("its rows", lambda: fleet.command(*results, check=False).returncode == 0)
-        assert sum(pyarrow.parquet.read_metadata(it).num_rows for it in tmp_path.glob("out/**/*.parquet")) == 600_000
+        assert count_rows(fleet, recovered, tmp_path / "out") == 600_000
 
 
-def test_files_that_were_kept_for_a_run_that_no_one_remembers_are_removed(tmp_path):
-    with Fleet(tmp_path, 3, members=1) as fleet:
-        holder, away, _ = fleet.workers
+def has_version(worker, id):
+    """Whether it was one of the run's witnesses, which keep the files of group 0."""
+    return bool(files_of(worker, id, "0-*"))
+
+
+def start_early(fleet, workers):
+    """Gives them a few rounds of repair, in which files could be removed."""
+    start(workers)
+    fleet.wait_for_workers()
+    time.sleep(5)
+
+
+def count_rows(fleet, id, out):
+    # A machine that has the only copy of a file may still be starting.
+    wait_for("its rows", lambda: fleet.command("results", id, "--out", out, check=False).returncode == 0)
+    return sum(pyarrow.parquet.read_metadata(it).num_rows for it in out.glob("**/*.parquet"))
+
+
+def plant_garbage(worker, id):
+    """Leaves a file that no record names, on a worker that is down."""
+    [spare] = files_of(worker, id, "0-0-0-*")
+    return shutil.copy(spare, spare.with_name(f"1{spare.name[1:]}"))
+
+
+def test_old_files_wait_for_a_member_that_only_another_knows_of_until_it_is_forgotten(tmp_path):
+    with Fleet(tmp_path, 1, spares=4, members=1) as fleet:
+        first, holder, *sponsors, unknown = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
-        run.advance(2)
-        [spare] = wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
-        away.pause()
-        (folder := spare.parent.with_name("lost-recovered-0123abcd@1")).mkdir()
-        (made := tmp_path / "file").write_bytes(spare.read_bytes())
-        kept = made.rename(folder / f"1{spare.name[1:]}")
-        # A few rounds of repair, while a member that may remember the run is silent.
-        time.sleep(4)
-        assert kept.exists()
-        away.wake()
-        wait_for("its removal", lambda: not kept.exists())
+        fleet.command("cancel", run.id)
+        back_up_running([*fleet.members, first])
+        holder.start()
+        wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
+        start(sponsors)
+        wait_for("four witnesses", lambda: len(enrolled(fleet)) == 4)
+        holder.kill()
+        garbage = plant_garbage(holder, run.id)
+        unknown.start()
+        wait_for("five witnesses", lambda: len(enrolled(fleet)) == 5)
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
+        start_early(fleet, [holder, *sponsors])
+        assert garbage.exists()
+
+        fleet.command("drain", holder.name, "--no-wait")
+        reason = f"until the catalog has heard from {unknown.name}."
+        wait_for("the reason", lambda: reason in ask(fleet, [first], "status", "--workers").stdout)
+        assert garbage.exists() and files_of(holder, run.id, "0-0-0-*")
+        fleet.command("forget", unknown.name)
+        fleet.command("drain", holder.name)
+        assert not garbage.exists()
+
+
+def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        holder, dead, _ = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        fleet.command("cancel", run.id)
+        wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
+        wait_for("everyone's note", lambda: len(enrolled(fleet, "checked-in")) == 3)
+        kill([holder, dead])
+        garbage = plant_garbage(holder, run.id)
+        holder.start()
+        wait_for("its removal", lambda: not garbage.exists())
+
+
+def test_a_worker_takes_no_file_until_its_disk_has_the_members_names(tmp_path):
+    with Fleet(tmp_path, 2, spares=1, members=1) as fleet:
+        new = fleet.workers[2]
+        (file := new.dir / "records/witness-state/0").parent.mkdir(parents=True)
+        file.symlink_to(file)
+        new.start()
+        for old in fleet.workers[:2]:
+            wait_for("its name", lambda old=old: new.name in ask(fleet, [old], "status", "--workers").stdout)
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(3)
+        assert not files_of(new, run.id)
+        file.unlink()
+        wait_for("its copies", lambda: files_of(new, run.id))
 
 
 def resumed_epoch(fleet, id):
@@ -467,11 +529,6 @@ def resumed_epoch(fleet, id):
     return fleet.status(id)["epoch"]
 
 
-class VersionsLost(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=VersionsLost, strict=False, reason="a known issue: N-catalog-a-recovered-run-lacks-files")
 def test_a_run_that_was_cancelled_meanwhile_gets_back_the_files_of_machines_that_return_before_its_witnesses(tmp_path):
     with Fleet(tmp_path, 1, spares=12, members=1, threads=1) as fleet:
         first, *joined, new = fleet.workers
@@ -488,21 +545,19 @@ def test_a_run_that_was_cancelled_meanwhile_gets_back_the_files_of_machines_that
         # The files of a later epoch than the record's are kept in any case.
         wait_for("as high an epoch", lambda: resumed_epoch(fleet, id) >= epoch)
         wait_for("the cancel", lambda: ask(fleet, [first], "cancel", id).returncode == 0)
-        witnesses = [it for it in joined if files_of(it, id, "0-*")]
-        start([it for it in joined if it not in witnesses])
-        time.sleep(5)
+        witnesses = [it for it in joined if has_version(it, id)]
+        early = [it for it in joined if it not in witnesses]
+        start_early(fleet, early)
+        # They have written over their records by now.
+        kill(early)
+        start_early(fleet, early)
         start(witnesses)
         wait_for("the version", lambda: fleet.status(id)["saved_version"] == 1)
-        if (done := fleet.command("results", id, "--out", tmp_path / "out", check=False)).returncode:
-            raise VersionsLost(done.stderr)
+        assert count_rows(fleet, id, tmp_path / "out") == 600_000
 
 
-class DeleteUndone(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=DeleteUndone, reason="a known issue: N-catalog-a-deleted-run-returns-under-a-recovered-id")
-def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_taken_its_successor(tmp_path):
+@pytest.mark.parametrize("successor", ["returns last", "returns first", "has saved nothing"])
+def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_taken_its_successor(successor, tmp_path):
     with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
         first, unaware, aware = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
@@ -515,19 +570,63 @@ def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_tak
         wait_for("three witnesses", lambda: len(enrolled(fleet)) == 3)
         unaware.kill()
         fleet.command("delete", old.id)
-        successor = FedRun(fleet, tmp_path / "successor", "--id", "twice").advance(2)["uid"]
+        later = FedRun(fleet, tmp_path / "successor", "--id", "twice")
+        if successor == "has saved nothing":
+            fleet.command("cancel", later.id)
+        else:
+            later_uid = later.advance(2)["uid"]
         restore_without_the_second_machine(fleet)
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         FedRun(fleet, tmp_path / "new", "--id", "twice")
-        unaware.start()
-        wait_for("the old run", lambda: ids_of(fleet, uid))
-        aware.start()
-        wait_for("its successor", lambda: ids_of(fleet, successor))
-        deadline = time.time() + LATE_S
-        while (ids := ids_of(fleet, uid)) != []:
-            if time.time() > deadline:
-                raise DeleteUndone(ids)
-            time.sleep(0.5)
+        if successor == "returns first":
+            aware.start()
+            wait_for("its successor", lambda: ids_of(fleet, later_uid))
+            start_early(fleet, [unaware])
+        else:
+            unaware.start()
+            wait_for("the old run", lambda: ids_of(fleet, uid))
+            aware.start()
+        wait_for("its delete", lambda: ids_of(fleet, uid) == [])
+
+
+def reuse_id(fleet, folder, id):
+    """More often than a record has room to name its predecessors."""
+    for turn in range(9):
+        FedRun(fleet, folder / f"turn-{turn}", "--id", id)
+        fleet.command("delete", id)
+
+
+def test_a_run_outlives_many_deletes_of_others_that_had_taken_its_id(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        second.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "often")
+        uid = old.advance(2)["uid"]
+        released = oracle.read_output(old.results().rename(tmp_path / "before"))
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        reuse_id(fleet, tmp_path, old.id)
+        old.data.rename(tmp_path / "away")
+        second.start()
+        [old.id] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        assert oracle.read_output(old.results()) == released
+
+
+def test_a_deleted_run_does_not_return_with_a_witness_that_has_missed_many_successors(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        away = fleet.workers[2]
+        old = FedRun(fleet, tmp_path / "old", "--id", "often")
+        uid = old.advance(2)["uid"]
+        # Of three witnesses only two must have a version, and repair gives it to the third.
+        wait_for("its files", lambda: len(files_of(away, old.id)) > 1)
+        away.kill()
+        fleet.command("delete", old.id)
+        reuse_id(fleet, tmp_path, old.id)
+        away.start()
+        wait_for("their removal", lambda: not files_of(away, f"{old.id}*"))
+        assert wait_for("a list", lambda: (ids := ids_of(fleet, uid)) is not None and [ids]) == [[]]
 
 
 def ids_of(fleet, uid):
@@ -537,9 +636,11 @@ def ids_of(fleet, uid):
     return None if done.returncode else [run["id"] for run in runs if run["uid"] == uid]
 
 
-def enrolled(fleet):
-    ends = {"key": b"baton/value/enrolled/", "range_end": b"baton/value/enrolled0"}
-    return call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()})["kvs"]
+def enrolled(fleet, notes="enrolled"):
+    ends = {"key": f"baton/value/{notes}/".encode(), "range_end": f"baton/value/{notes}0".encode()}
+    return call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()}).get(
+        "kvs", []
+    )
 
 
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])

@@ -12,7 +12,7 @@ use baton_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Registry, Reply, Request, revocations};
+use crate::{Registry, Reply, Request, check_in, revocations};
 
 /// A record has a few kilobytes, and at most 1 MiB.
 const RECORDS_PER_PAGE: usize = 256;
@@ -54,6 +54,7 @@ pub(crate) async fn relay(
     cutoff: Serial,
 ) -> Result<Progress, Unavailable> {
     let Evidence { progress, revoked, records, .. } = fetch(registry, member, term, cutoff).await?;
+    check_in::withdraw(registry, &member.name).await?;
     registry.witness.state.note_revocations(&revoked).await;
     revocations::exchange(&*registry.catalog, &registry.witness.state).await?;
     registry.restore_for_another(records, term).await?;

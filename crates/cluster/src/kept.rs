@@ -115,12 +115,6 @@ impl KeptRecords {
             .is_ok_and(|kept| kept.record.is_some() && (!kept.is_in_both || is_news(kept.record.as_ref(), record)))
     }
 
-    /// Whether the disk has some record of the same run as this one.
-    pub async fn has_run_of(&self, record: &RunRecord) -> bool {
-        let Some(lock) = self.files.lock().get(&record.run.id).cloned() else { return false };
-        lock.lock().await.record.as_ref().is_some_and(|kept| kept.facts.submission == record.facts.submission)
-    }
-
     /// The ids that it has a record of, or is writing one of.
     pub fn ids(&self) -> Vec<String> {
         self.files.lock().keys().cloned().collect()

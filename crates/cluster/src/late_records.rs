@@ -7,14 +7,10 @@ use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_host::Shared;
-use baton_protocol::{
-    checkpoint::{FileName, RunKey},
-    record::RunRecord,
-};
-use baton_store::{Reply, Request};
+use baton_protocol::record::RunRecord;
 use tokio::time::sleep;
 
-use crate::Cluster;
+use crate::{Cluster, Registry, old_files};
 
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -38,12 +34,26 @@ impl LateRecords {
         self.0.peek(|noted| noted.iter().any(|late| late.run.id == id))
     }
 
-    pub fn may_return_as(&self, id: &str) -> bool {
-        self.0.peek(|noted| noted.iter().any(|late| late.recovered_id() == id))
+    pub async fn until_empty(&self) {
+        self.0.until(Vec::is_empty).await;
     }
 
     pub async fn until_without(&self, id: &str) {
         self.0.until(|noted| noted.iter().all(|late| late.run.id != id)).await;
+    }
+}
+
+impl Registry {
+    /// Comes before a run takes the id of this deleted one, and so [forgets](RunRecord::tombstone_to_leave) a predecessor.
+    pub async fn prepare_successor(&self, deleted: &RunRecord) -> Result<(), Unavailable> {
+        let Some(tombstone) = deleted.tombstone_to_leave() else { return Ok(()) };
+        loop {
+            let entry = self.get(&tombstone.run.id).await?;
+            match &entry.record {
+                Some(record) => return self.confirm(record).await,
+                None => self.put_back(&entry, tombstone.clone()).await?,
+            };
+        }
     }
 }
 
@@ -54,7 +64,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         noted.until(|noted| !noted.is_empty()).await;
         let mut has_failed = false;
         for late in noted.peek(Clone::clone) {
-            match rescue(&cluster, &late).await {
+            match rescue(&cluster, &late.run.id, late.clone()).await {
                 Ok(()) => noted.update(|noted| noted.retain(|it| *it != late)),
                 Err(_) => has_failed = true,
             }
@@ -65,29 +75,30 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
     }
 }
 
-/// Returns once the catalog has been read, and lacked nothing of `late`.
-async fn rescue(cluster: &Cluster, late: &RunRecord) -> Result<(), Unavailable> {
-    let (registry, id, mut late) = (&cluster.registry, &late.run.id, late.clone());
+/// Returns once the catalog has been read, and lacked nothing of `late`, which comes from the record of this `id`.
+async fn rescue(cluster: &Cluster, id: &str, mut late: RunRecord) -> Result<(), Unavailable> {
+    let registry = &cluster.registry;
     loop {
         let entry = registry.get(&late.run.id).await?;
+        for tombstone in entry.record.iter().flat_map(|record| late.tombstones_unknown_to(record)).collect::<Vec<_>>() {
+            Box::pin(rescue(cluster, id, tombstone)).await?;
+        }
         let rescued = match &entry.record {
             None => late.clone(),
             Some(record) if record.has_displaced(&late) => {
                 let aside = late.set_aside();
+                // So that the run has its head and its submission as soon as it is listed.
                 if !late.is_deleted() {
-                    copy_files(cluster, &late.run, &aside.run, |_| true).await?;
+                    cluster.local_store.discover().await.map_err(|error| Unavailable(error.to_string()))?;
+                    old_files::copy(cluster, &late.run, &aside.run, |_| true).await?;
                 }
                 late = aside;
                 continue;
             }
-            // Whether the run returns is for its witnesses to say, and they have its group 0.
-            Some(record) if record.may_have_displaced(&late) => {
-                return copy_files(cluster, &late.run, &late.set_aside().run, |file| file.group > 0).await;
-            }
             Some(record) => match record.with_missed(&late) {
                 Some(merged) => merged,
                 // The record under its former id is about to be written over.
-                None if late.run.id != *id && !registry.witness.keep(record.clone()).await => {
+                None if late.run.id != id && !registry.witness.keep(record.clone()).await => {
                     return Err(Unavailable("the disk has not taken the record".into()));
                 }
                 None => return Ok(()),
@@ -96,26 +107,4 @@ async fn rescue(cluster: &Cluster, late: &RunRecord) -> Result<(), Unavailable> 
         tracing::warn!(run = late.run.id, "a returning witness has what the catalog had lost; putting it back");
         registry.put_back(&entry, rescued).await?;
     }
-}
-
-/// Those on this worker's disk. Repair spreads them, and removes the ones that are not needed.
-async fn copy_files(
-    cluster: &Cluster,
-    from: &RunKey,
-    to: &RunKey,
-    is_wanted: fn(&FileName) -> bool,
-) -> Result<(), Unavailable> {
-    let store = &cluster.local_store;
-    store.discover().await.map_err(|error| Unavailable(error.to_string()))?;
-    let files = store.inventory().into_iter().filter(|(run, _)| run == from).flat_map(|(_, files)| files);
-    for file in files.filter(|file| is_wanted(file) && !store.lists(to, file)) {
-        let outcome = match store.handle(Request::Get(from.clone(), file)).await {
-            Reply::Contents(bytes) => store.handle(Request::Put(to.clone(), file, bytes)).await,
-            other => other,
-        };
-        if let Reply::Failed(cause) = outcome {
-            return Err(Unavailable(cause));
-        }
-    }
-    Ok(())
 }

@@ -16,14 +16,15 @@
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `catch_up` | when a worker of a large fleet reads every record |
 //! | `watermarks` | how far readers may see each run |
-//! | `recovery`, `evidence`, `late_records`, `displaced_files` | bringing a restarted catalog up to date from the witnesses |
+//! | `recovery`, `evidence`, `late_records` | bringing a restarted catalog up to date from the witnesses |
+//! | `check_in`, `old_files` | which files must stay until it has heard every member |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
 mod attest;
 mod catch_up;
+mod check_in;
 mod crash_log;
-mod displaced_files;
 mod drains;
 mod enrolled;
 mod enrolment;
@@ -34,6 +35,7 @@ mod identity;
 mod kept;
 mod late_records;
 mod message;
+mod old_files;
 pub mod partial_partitions;
 mod pieces;
 mod read_back;
@@ -84,6 +86,7 @@ pub struct Cluster {
     pub local_store: Arc<LocalStore>,
     /// Those on all workers.
     pub store: Store,
+    old_files: old_files::OldFiles,
     bootstrap_expect: Option<usize>,
 }
 
@@ -103,7 +106,15 @@ impl Cluster {
         let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
         let registry = Registry::new(host.clone(), catalog.clone(), fleet.clone());
         let submissions = Arc::new(SubmissionStore::new(catalog, store.clone(), fleet.clone()));
-        Arc::new(Self { fleet, registry, submissions, local_store, store, bootstrap_expect })
+        Arc::new(Self {
+            fleet,
+            registry,
+            submissions,
+            local_store,
+            store,
+            old_files: Default::default(),
+            bootstrap_expect,
+        })
     }
 
     /// Joins the cluster as soon as the catalog answers, and starts the background tasks.
@@ -112,6 +123,8 @@ impl Cluster {
         host.spawn(async move { fleet.join().await });
         host.spawn(enrolment::run(self.registry.clone()));
         host.spawn(late_records::run(self.clone()));
+        host.spawn(check_in::run(self.registry.clone()));
+        host.spawn(old_files::run(self.clone()));
         host.spawn(repair::watch_disk(self.clone()));
         host.spawn(retirement::run(self.registry.clone()));
         host.spawn(repair::run(self.clone()));

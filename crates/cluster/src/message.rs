@@ -14,7 +14,7 @@ use baton_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, Evidence, displaced_files, evidence, partial_partitions, revocations, rpc::Rpc, standings};
+use crate::{Cluster, Evidence, evidence, old_files, partial_partitions, revocations, rpc::Rpc, standings};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
@@ -63,8 +63,6 @@ pub enum Request {
     Watch(String, u64),
     /// About the worker's checkpoint files. Gets [`Reply::LocalStore`].
     LocalStore(baton_store::Request),
-    /// Whether the worker knows of a run that has this recovered id, or may get it: [`Reply::Yes`] or [`Reply::No`].
-    Remembers(String),
     /// For a witness whose [`Request::Promise`] has failed: refuse earlier terms, and give the records after this id to the
     /// caller instead. Gets [`Reply::Evidence`].
     HandOver(Box<Term>, Serial, String),
@@ -89,6 +87,8 @@ pub enum Reply {
         outages: Vec<String>,
         /// Whether its own disk does not answer.
         has_stalled_disk: bool,
+        /// The members that must be heard before it can finish draining.
+        awaited: Option<String>,
     },
     /// The record, if the worker has seen one.
     Record(Option<Box<RunRecord>>),
@@ -203,7 +203,6 @@ impl Cluster {
                 promised: witness.state.promised(),
             },
             Request::Recall(id) => Reply::Record(witness.recall(&id).await.map(Box::new)),
-            Request::Remembers(id) => yes_or_no(witness.remembers(&id).await),
             Request::Watch(id, sequence) => yes_or_no(timeout(WATCH_TIME, witness.watch(&id, sequence)).await.is_ok()),
             // Nor may others count on the copies that it has, or two that drain could each leave a file to the other.
             Request::LocalStore(request)
@@ -211,8 +210,8 @@ impl Cluster {
             {
                 Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
             }
-            Request::LocalStore(baton_store::Request::Put(run, file, contents)) => {
-                Reply::LocalStore(displaced_files::put(self, run, file, contents).await)
+            Request::LocalStore(request @ baton_store::Request::Put(..)) => {
+                Reply::LocalStore(old_files::put(self, request).await)
             }
             Request::LocalStore(request) => Reply::LocalStore(local_store.handle(request).await),
         }
@@ -222,6 +221,8 @@ impl Cluster {
         let (fleet, draining) = (&self.fleet, self.fleet.is_draining());
         let idle = fleet.has_retired() && !is_working && self.local_store.is_empty();
         let has_stalled_disk = fleet.host.disk.is_stalled();
-        Reply::Alive { draining, idle, partial_partitions: fleet.partial_partitions.names(), outages, has_stalled_disk }
+        let (partial_partitions, awaited) =
+            (fleet.partial_partitions.names(), self.old_files.awaited().filter(|_| draining));
+        Reply::Alive { draining, idle, partial_partitions, outages, has_stalled_disk, awaited }
     }
 }

@@ -13,6 +13,7 @@ use std::{
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::Host;
 use baton_protocol::{
+    late_records::recovered_prefix,
     quorum::{Progress, Serial},
     record::RunRecord,
     recovery::{Term, TermNumber},
@@ -24,7 +25,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::{Fleet, Recovery, Witness, attest::Shortfall, event_log::EventLog};
+use crate::{Fleet, Recovery, Witness, attest::Shortfall, check_in, event_log::EventLog};
 
 const PREFIX: &str = "runs/";
 const RESTORED_AT_ONCE: usize = 16;
@@ -159,6 +160,7 @@ impl Registry {
     /// lacks. In a large fleet most write only what they have on disk.
     pub(crate) async fn promise(&self, term: &Term, cutoff: Serial) -> Result<Progress, Unavailable> {
         let (progress, state) = (self.refuse_earlier(term).await?, &self.witness.state);
+        check_in::withdraw(self, &self.fleet.me.name).await?;
         let gives_all = self.gives_all(progress, cutoff);
         if state.peek(|state| !state.revoked.is_empty()).await {
             crate::revocations::exchange(&*self.catalog, state).await?;
@@ -193,6 +195,29 @@ impl Registry {
         let missed = theirs.iter().filter(|record| record.supersedes(listed.get(&record.run.id)));
         let restores = Vec::from_iter(missed.map(|record| self.restore(&record.run.id, Some(record), term)));
         stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await
+    }
+
+    /// Sees the catalog's record of each id that is on this worker's disk, which shows the ones there that are late.
+    pub(crate) async fn compare_kept(&self, term: &Term) -> Result<(), Unavailable> {
+        if self.lists_all_records() {
+            return self.list().await.map(drop);
+        }
+        for id in self.witness.kept_ids().await {
+            self.restore(&id, None, term).await?.record.into_iter().for_each(|record| self.witness.see(record));
+        }
+        Ok(())
+    }
+
+    /// The runs that may have had this id, and have returned under [recovered ones](RunRecord::recovered_id).
+    pub(crate) async fn list_recovered(&self, id: &str) -> Result<Vec<RunRecord>, Unavailable> {
+        let trust = self.recovery.trust().await?;
+        let found = self.catalog.list(&format!("{PREFIX}{}", recovered_prefix(id))).await?;
+        if self.catalog.era() != trust.era {
+            return Err(restarted());
+        }
+        let records: Vec<RunRecord> = found.iter().map(parse).collect::<Result<_, _>>()?;
+        records.iter().for_each(|record| self.witness.see(record.clone()));
+        Ok(records)
     }
 
     /// Reads a record, having first put a witness's in its place if that supersedes it: `theirs`, or else this worker's.

@@ -20,7 +20,7 @@ use baton_store::{LocalStores, Purpose, Request};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Cluster, displaced_files, retirement};
+use crate::{Cluster, old_files, retirement};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
@@ -29,7 +29,7 @@ const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
 /// So that a run whose replicas are slow holds up no other.
 const RUNS_AT_ONCE: usize = 8;
 /// A search waits for every member that is alive, however slow. The next round tries again.
-const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each member lengthens the time between one worker's questions to the witnesses by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 /// How much is read back in one round, to find damage before a reader does.
@@ -103,11 +103,17 @@ async fn look_after(
     if has_quorum.load(Relaxed) {
         has_quorum.fetch_and(restore_submission(cluster, &run, &files, &mut known).await.is_ok(), Relaxed);
     }
-    let files = match cluster.registry.witness.recall(&run.id).await {
-        Some(_) => remove_garbage(cluster, &run, files, &mut known.head).await,
-        None => displaced_files::remove_unclaimed(cluster, &run, files).await,
-    };
-    repair(cluster, &run, &files).await;
+    let held = cluster.old_files.of(&run);
+    let is_held = |file: &FileName| held.has(file, cluster.registry.term());
+    let (mut files, garbage) = find_garbage(cluster, &run, files, &mut known.head).await;
+    let (mut waiting, garbage): (Vec<_>, Vec<_>) = garbage.into_iter().partition(is_held);
+    remove(cluster, &run, &garbage).await;
+    // To whoever took them over they would be new, and might be garbage.
+    waiting.extend(files.extract_if(.., |file| cluster.fleet.is_draining() && is_held(file)));
+    if !waiting.is_empty() && has_quorum.load(Relaxed) {
+        let _ = old_files::release(cluster, &run).await;
+    }
+    repair(cluster, &run, &files, is_held).await;
     (run, known)
 }
 
@@ -173,15 +179,15 @@ async fn restore_submission(
     Ok(())
 }
 
-/// Gives the files that are worth keeping. An out-of-date record is safe to go by: it only keeps more.
-async fn remove_garbage(
+/// Gives the files that are worth keeping, and the garbage. An out-of-date record is safe to go by: it only keeps more.
+async fn find_garbage(
     cluster: &Cluster,
     run: &RunKey,
     files: Vec<FileName>,
     newest: &mut Option<KnownHead>,
-) -> Vec<FileName> {
+) -> (Vec<FileName>, Vec<FileName>) {
     let Some(record) = cluster.registry.witness.recall_whole(&run.id).await.filter(|record| record.run >= *run) else {
-        return files;
+        return (files, Vec::new());
     };
     // Witnesses come and go with the files.
     cluster.registry.witness.keep_twice(record.clone()).await;
@@ -190,7 +196,7 @@ async fn remove_garbage(
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
         if newest.as_ref().is_none_or(|known| known.name != saved.head) {
             let Ok(Ok(head)) = timeout(LOAD_TIMEOUT, cluster.store.load::<Head>(run, &[saved.head])).await else {
-                return files;
+                return (files, Vec::new());
             };
             *newest = Some(KnownHead { name: saved.head, files: head.files(), head });
         }
@@ -203,10 +209,9 @@ async fn remove_garbage(
     // one.
     if !garbage.is_empty() && cluster.registry.term() != Some(record.term) {
         let _ = cluster.registry.get(&run.id).await;
-        return kept;
+        return (kept, Vec::new());
     }
-    remove(cluster, run, &garbage).await;
-    kept
+    (kept, garbage)
 }
 
 async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
@@ -225,7 +230,7 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
 
 /// A replica may lack a file because it has heard that the run is deleted. In a large fleet this worker may not hear
 /// that for many minutes, and would send the file again in every round. So it asks the witnesses before it sends any.
-async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
+async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName], is_held: impl Fn(&FileName) -> bool) {
     let is_deleted = |record: RunRecord| record.run > *run || (record.run == *run && record.is_deleted());
     let is_wanted =
         cluster.registry.witness.consult(&run.id).map(|record| !record.is_some_and(is_deleted)).boxed().shared();
@@ -234,7 +239,7 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
         let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
         if machines >= DURABLE_COPIES && purpose == Purpose::Handover {
-            for file in group {
+            for file in group.iter().filter(|file| !is_held(file)) {
                 cluster.local_store.remove(run, file).await;
             }
         }

@@ -19,6 +19,7 @@ use baton_host::{Host, Shared};
 use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
+    late_records::is_recovered_id,
     quorum::Progress,
     record::RunRecord,
     standing::Standing,
@@ -134,6 +135,13 @@ impl Witness {
             let later = seen.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
             later.filter(|(id, _)| is_wanted(id)).take(most).map(|(_, record)| record.clone()).collect()
         })
+    }
+
+    /// The same, of the live runs that have [recovered ids](RunRecord::recovered_id).
+    pub(crate) async fn recall_recovered(&self) -> Vec<RunRecord> {
+        self.until_read().await;
+        let is_recovered = |record: &&RunRecord| !record.is_deleted() && is_recovered_id(&record.run.id);
+        self.seen.peek(|seen| seen.values().filter(is_recovered).cloned().collect())
     }
 
     /// Waits until this worker has seen a later write than the one with this sequence number.
@@ -342,28 +350,6 @@ impl Witness {
     /// The same, but a record that has come to rest goes into the other file too, so that damage to one loses nothing.
     pub async fn keep_twice(&self, record: RunRecord) {
         self.write(record, true).await;
-    }
-
-    /// Tries to have some record of this run on disk, however old.
-    pub(crate) async fn keep_any_of(&self, run: &RunKey) {
-        let record = match self.recall(&run.id).await.filter(|record| record.run >= *run) {
-            None => self.consult(&run.id).await,
-            known => known,
-        };
-        if let Some(record) = record.filter(|record| record.run == *run)
-            && !self.kept.has_run_of(&record).await
-        {
-            self.keep(record).await;
-        }
-    }
-
-    /// Whether this worker knows of a run that has this recovered id, or may get it. A record passes from those that were
-    /// seen to the late ones, and back under that id, so they are looked at in this order.
-    pub(crate) async fn remembers(&self, id: &str) -> bool {
-        self.until_read().await;
-        self.seen.peek(|seen| seen.values().any(|record| record.recovered_id() == id))
-            || self.late_records.may_return_as(id)
-            || self.seen.peek(|seen| seen.contains_key(id))
     }
 
     /// See [`KeptRecords::scrub`].

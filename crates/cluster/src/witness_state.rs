@@ -1,7 +1,14 @@
 //! A witness's [`WitnessState`], in memory and on its disk. Two files take turns, as a power cut may tear the one that
 //! is being written.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use baton_host::{Disk, Shared, is_stall};
 use baton_protocol::{
@@ -19,11 +26,13 @@ pub(crate) struct StoredState {
     written: tokio::sync::Mutex<(u64, WitnessState)>,
     /// Whether [`WitnessState::is_enrolled`] is on disk, or the disk has failed to take it.
     is_enrolled: Shared<bool>,
+    has_stored_members: AtomicBool,
 }
 
 impl StoredState {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, newest: Shared::default(), written: Default::default(), is_enrolled: Shared::default() }
+        let (newest, written, is_enrolled, has_stored_members) = Default::default();
+        Self { disk, newest, written, is_enrolled, has_stored_members }
     }
 
     /// Recalls what an earlier process wrote. This comes before all else.
@@ -40,6 +49,7 @@ impl StoredState {
                 *written = found;
             }
         }
+        self.has_stored_members.store(!written.1.members.is_empty(), Relaxed);
         self.newest.update(|newest| *newest = (true, written.1.clone()));
         self.is_enrolled.update(|is_enrolled| *is_enrolled = written.1.is_enrolled);
         // What could not be fsynced does not count as written, so the next update writes it again.
@@ -61,6 +71,11 @@ impl StoredState {
 
     pub async fn until_enrolled(&self) {
         self.is_enrolled.until(|is_enrolled| *is_enrolled).await;
+    }
+
+    /// Whether the disk has been found with, or has taken, the names of some members.
+    pub fn has_stored_members(&self) -> bool {
+        self.has_stored_members.load(Relaxed)
     }
 
     /// See [`WitnessState::promised`]. It is 0 until the disk has been read.
@@ -107,6 +122,7 @@ impl StoredState {
         let path = path(next.0);
         let outcome = self.disk.write_durably(&path, codec::seal(&next)).await;
         self.is_enrolled.update(|is_enrolled| *is_enrolled = next.1.is_enrolled);
+        self.has_stored_members.fetch_or(outcome.is_ok() && !next.1.members.is_empty(), Relaxed);
         outcome.map(|()| *written = next)
     }
 

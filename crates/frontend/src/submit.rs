@@ -85,6 +85,9 @@ impl Worker {
         record.note_command(quote.command);
         record.real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
         self.check_access(&record)?;
+        if let Some(deleted) = &entry.record {
+            parts.registry.prepare_successor(deleted).await.map_err(unavailable)?;
+        }
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
         drop((bytes, turn));
         if let Err(refusal) = self.check_permission().await {

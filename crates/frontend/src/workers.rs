@@ -47,6 +47,9 @@ impl Worker {
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
+                    Ok(Reply::Alive { awaited: Some(names), .. }) => Some(format!(
+                        "it keeps its files until the catalog has heard from {names}. Start them, or run `baton forget WORKER`"
+                    )),
                     Ok(Reply::No) => Some("it cannot read its records from its disk".into()),
                     reply => reply.err().map(|error| error.to_string()),
                 },

@@ -10,7 +10,7 @@
 use crate::{
     Digest,
     checkpoint::RunKey,
-    record::RunRecord,
+    record::{Facts, RunRecord},
     view::{Control, Phase},
 };
 
@@ -22,6 +22,11 @@ const RECOVERED: &str = "-recovered-";
 /// Whether this has the form of a [`RunRecord::recovered_id`].
 pub fn is_recovered_id(id: &str) -> bool {
     id.rsplit_once(RECOVERED).is_some_and(|(_, uid)| uid.len() == 8 && uid.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
+/// How the [`RunRecord::recovered_id`] of any run with this id begins.
+pub fn recovered_prefix(id: &str) -> String {
+    format!("{id:.KEPT_ID_BYTES$}{RECOVERED}")
 }
 
 impl RunRecord {
@@ -49,16 +54,44 @@ impl RunRecord {
         self.may_have_displaced(late) && (late.acknowledged > 0 || late.is_deleted())
     }
 
-    /// As much of that as a worker can tell that was not the other's witness. Not if this one has followed the other's
-    /// delete, nor if the other has followed a delete that this one has missed.
+    /// The same, whatever the other has saved. Not if this one has followed the other's delete, nor if the other has followed a
+    /// delete that this one has missed.
     pub fn may_have_displaced(&self, late: &Self) -> bool {
         late.facts.submission != self.facts.submission && !self.follows(late) && self.with_order_of(late).is_none()
     }
 
     /// The id under which this run returns if it is displaced.
     pub fn recovered_id(&self) -> String {
-        let (id, uid) = (&self.run.id, self.facts.submission.to_string());
-        format!("{id:.KEPT_ID_BYTES$}{RECOVERED}{uid:.8}")
+        format!("{}{:.8}", recovered_prefix(&self.run.id), self.facts.submission.to_string())
+    }
+
+    /// Whether this is a live run that may have been [set aside](Self::set_aside) from that name.
+    pub fn may_have_been(&self, run: &RunKey) -> bool {
+        !self.is_deleted()
+            && self.run.generation == run.generation
+            && self.run.id.starts_with(&recovered_prefix(&run.id))
+    }
+
+    /// Tombstones for those of its predecessors that the other run knows nothing of. This record has taken the place of their own,
+    /// so it is all that can keep a witness that missed their deletes from bringing them back.
+    pub fn tombstones_unknown_to(&self, other: &Self) -> Vec<Self> {
+        let is_unknown = |it: &&Digest| **it != other.facts.submission && !other.predecessors.contains(it);
+        self.predecessors.iter().filter(is_unknown).map(|&submission| self.tombstone_of(submission)).collect()
+    }
+
+    /// The tombstone of the predecessor that this run's successor has no room to name.
+    pub fn tombstone_to_leave(&self) -> Option<Self> {
+        self.predecessors.get(KEPT_PREDECESSORS - 1).map(|&submission| self.tombstone_of(submission))
+    }
+
+    /// That of a predecessor, under the id that it would return with.
+    fn tombstone_of(&self, submission: Digest) -> Self {
+        let mut record = Self::new(self.run.id.clone(), Facts { submission, ..self.facts.clone() }, None);
+        record.run = RunKey { id: record.recovered_id(), ..self.run };
+        // Its delete cannot have been a later order than this.
+        (record.orders, record.ordered_in) = (self.first_order - 1, self.ordered_in);
+        record.delete(self.facts.submitted_at_ms);
+        record
     }
 
     /// A displaced run under an id of its own, on which all workers agree. It does not go on by itself, as the run that has
@@ -85,7 +118,7 @@ impl RunRecord {
         if !self.has_missed_order(late) {
             return None;
         } else if late.facts.submission != self.facts.submission {
-            return late.follows(self).then(|| self.replaced_by(late));
+            return late.may_follow(self).then(|| self.replaced_by(late));
         } else if late.is_deleted() || self.is_deleted() {
             return late.is_deleted().then(|| self.replaced_by(late));
         }
@@ -94,10 +127,14 @@ impl RunRecord {
         ordered.control(late.last_control()).is_ok().then_some(ordered)
     }
 
-    /// Whether it was submitted after the other's delete. Beyond the runs that it remembers, the count of orders must do.
+    /// Whether it was submitted after the other's delete. Earlier runs than it remembers have [left tombstones](Self::tombstone_to_leave).
     fn follows(&self, other: &Self) -> bool {
-        let may_have_forgotten = self.predecessors.len() == KEPT_PREDECESSORS && other.first_order < self.first_order;
-        self.predecessors.contains(&other.facts.submission) || may_have_forgotten
+        self.predecessors.contains(&other.facts.submission)
+    }
+
+    /// The same, or it may have been. If not, the other's witnesses find it displaced, so a mistake loses nothing.
+    fn may_follow(&self, other: &Self) -> bool {
+        self.follows(other) || (self.predecessors.len() == KEPT_PREDECESSORS && other.first_order < self.first_order)
     }
 
     /// The [predecessors](Self::predecessors) of a run that follows this one's delete.
@@ -194,10 +231,27 @@ mod tests {
     fn the_delete_of_another_run_does_not_count_for_one_that_was_missed() {
         let (missed, mut later) = (submitted(Digest(1), None), submitted(Digest(3), Some(&submitted(Digest(2), None))));
         assert!(later.has_displaced(&missed) && missed.has_displaced(&later) && missed.with_missed(&later).is_none());
-        let deleted = later.clone();
+        let (deleted, mut tombstones) = (later.clone(), Vec::new());
         for submission in 4..20 {
+            tombstones.extend(later.tombstone_to_leave());
             later = submitted(Digest(submission), Some(&later));
-            assert!(!later.has_displaced(&deleted));
+            let is_buried = |it: &RunRecord| {
+                (&it.run.id, &it.facts) == (&deleted.recovered_id(), &deleted.facts)
+                    && it.with_missed(&deleted).is_none()
+            };
+            assert!(later.has_displaced(&missed) && later.has_displaced(&deleted) == tombstones.iter().any(is_buried));
         }
+    }
+
+    #[test]
+    fn a_successor_deletes_its_recovered_predecessor_unless_that_has_had_an_order_since() {
+        let mut deleted = submitted(Digest(1), None);
+        let recovered = deleted.set_aside();
+        deleted.take_order(Quote::default()).unwrap();
+        let successor = submitted(Digest(2), Some(&deleted));
+        assert!(successor.tombstones_unknown_to(&submitted(Digest(3), Some(&deleted))).is_empty());
+        let [tombstone] = &successor.tombstones_unknown_to(&submitted(Digest(3), None))[..] else { panic!() };
+        assert!(tombstone.run.id == recovered.run.id && recovered.with_missed(tombstone).unwrap().is_deleted());
+        assert_eq!(ordered(recovered, Control::Resume, 1).with_missed(tombstone), None);
     }
 }

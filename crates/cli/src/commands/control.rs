@@ -81,7 +81,7 @@ pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
             client.drain(name).await?;
         }
         let obstacle = obstacle(worker, &workers);
-        if said.replace(obstacle) != Some(obstacle) {
+        if said.replace(obstacle.clone()).as_ref() != Some(&obstacle) {
             show::note(format_args!("waiting for {name} to hand over{obstacle}"));
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
@@ -98,14 +98,14 @@ pub async fn forget(args: ForgetArgs, format: Format) -> Result<()> {
 }
 
 /// What keeps `draining` from handing over, if anything, as the end of a sentence.
-fn obstacle(draining: &WorkerStatus, workers: &[WorkerStatus]) -> &'static str {
+fn obstacle(draining: &WorkerStatus, workers: &[WorkerStatus]) -> String {
     let others = workers.iter().filter(|worker| worker.up && !worker.draining);
     let machines = BTreeSet::from_iter(others.map(|worker| &worker.machine));
     if !draining.up {
-        ", but it does not answer"
+        ", but it does not answer".into()
     } else if machines.len() < DURABLE_COPIES {
-        ", which needs two other machines to be up"
+        ", which needs two other machines to be up".into()
     } else {
-        ""
+        draining.reason.as_ref().map_or_else(String::new, |reason| format!(", but {reason}"))
     }
 }

@@ -1,0 +1,100 @@
+//! Tells whether the catalog has heard every member.
+//!
+//! A recovery can miss witnesses, as a backup may be older than their names. So each worker *checks in*: it gives the catalog
+//! the members that it knows of and its [late records](crate::late_records), and then leaves a note. The note goes back in time
+//! with the catalog, but outlives its worker, so a machine that is merely dead holds nothing up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    copies::Member,
+    recovery::TermNumber,
+    standing::{Stage, Standing},
+};
+use tokio::time::sleep;
+
+use crate::{
+    Registry,
+    registry::{parse, restarted},
+};
+
+const PREFIX: &str = "checked-in/";
+const PAUSE: Duration = Duration::from_millis(250);
+/// In a large fleet the pause is up to this long for each member, so that not all check in at once.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(20);
+/// The note is read again after so many pauses, as a slow call of a recovery may have withdrawn it.
+const PAUSES_PER_READ: u64 = 32;
+
+pub(crate) async fn run(registry: Arc<Registry>) {
+    let fleet = &registry.fleet;
+    fleet.until_listed().await;
+    let mut done_as = None;
+    for round in 0.. {
+        done_as.take_if(|_| round % PAUSES_PER_READ == 0);
+        let _ = stay_checked_in(&registry, &mut done_as).await;
+        let spread = PAUSE_PER_MEMBER * (fleet.host.runtime.random() % fleet.known().len() as u64) as u32;
+        sleep(PAUSE + spread).await;
+    }
+}
+
+/// Takes back the note of a worker that takes part in a recovery, as that may supersede its records.
+pub(crate) async fn withdraw(registry: &Registry, name: &str) -> Result<(), Unavailable> {
+    registry.catalog.remove(&key(name)).await
+}
+
+/// The members that have not checked in and are not gone. If there are none, the catalog has all that any witness has.
+pub(crate) async fn absent(registry: &Registry, term: TermNumber) -> Result<Vec<Member>, Unavailable> {
+    // The notes are written last, so they are read first.
+    let notes = registry.catalog.list(PREFIX).await?;
+    let notes: BTreeMap<String, Standing> = notes.iter().map(parse).collect::<Result<_, _>>()?;
+    let standings = registry.exchange_standings().await?;
+    let is_absent = |member: &&Member| {
+        let standing = standings.of(&member.name);
+        standing.stage != Stage::Gone && !notes.get(&member.name).is_some_and(|noted| noted.is_in_turn_of(standing))
+    };
+    let absent = registry.fleet.read_all().await?.iter().filter(is_absent).cloned().collect();
+    if registry.term() == Some(term) { Ok(absent) } else { Err(restarted()) }
+}
+
+/// Asks no one if the note was seen in this term, under this standing.
+async fn stay_checked_in(registry: &Registry, done_as: &mut Option<(TermNumber, Standing)>) -> Result<(), Unavailable> {
+    let (term, name) = (registry.recovery.trust().await?.term, &registry.fleet.me.name);
+    let standing = registry.witness.state.peek(|state| state.standings.of(name)).await.at(Stage::Witness);
+    if *done_as == Some((term.number, standing)) {
+        return Ok(());
+    }
+    let note = serde_json::to_vec(&(name, standing)).expect("a note is plain data");
+    let found = registry.catalog.get(&key(name)).await?;
+    if found.as_ref().is_none_or(|found| found.value != note) {
+        list_members(registry).await?;
+        registry.compare_kept(&term).await?;
+        registry.witness.late_records.until_empty().await;
+        let revision = found.map(|found| found.revision);
+        if registry.term() != Some(term.number)
+            || registry.catalog.swap(&key(name), revision, note.into()).await?.is_none()
+        {
+            return Err(restarted());
+        }
+    }
+    *done_as = Some((term.number, standing));
+    Ok(())
+}
+
+/// So that whoever waits for this worker also waits for those that only it knows of.
+async fn list_members(registry: &Registry) -> Result<(), Unavailable> {
+    let fleet = &registry.fleet;
+    let listed = BTreeSet::from_iter(fleet.listed().await?.into_iter().map(|member| member.name));
+    for member in fleet.known().iter().filter(|member| !listed.contains(&member.name)) {
+        fleet.list_failures(member).await?;
+    }
+    registry.exchange_standings().await.map(drop)
+}
+
+fn key(name: &str) -> String {
+    format!("{PREFIX}{name}")
+}
