@@ -78,6 +78,50 @@ def test_an_open_ended_date_works_in_subqueries_and_lists(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, POLICY, conditions)
 
 
+def test_an_outer_column_keeps_its_type_beside_a_subquery_with_the_same_names(cluster, tmp_path):
+    def beside(value, other):
+        own = f"(SELECT max((SELECT u.x)) FROM (SELECT {value} AS x FROM t) u) AS own"
+        return f"(SELECT own FROM (SELECT {own}, (SELECT count(*) FROM (SELECT {other} AS x FROM t) u) AS n))"
+
+    conditions = [
+        f"{beside('filed_ns', 'ends')} = filed_ns",
+        f"{beside('CAST(ends AS TIMESTAMP)', 'filed_ns')} = ends_at",
+    ]
+    assert_all_true(cluster, tmp_path, POLICY, conditions)
+
+
+def test_an_instant_keeps_its_zone_where_it_meets_a_date(cluster, tmp_path):
+    # New York's clocks show 01:30 at both instants.
+    instants = [datetime.datetime(2024, 11, 3, hour, 30) for hour in (5, 6)]
+    columns = {
+        "x": pa.array(instants, pa.timestamp("us", NEW_YORK)),
+        "x_ns": pa.array(instants, pa.timestamp("ns", NEW_YORK)),
+        "utc": pa.array(instants, pa.timestamp("us", "UTC")),
+        "day": [datetime.date(2024, 11, 3)] * 2,
+    }
+    conditions = [
+        "coalesce(x, DATE '9999-12-31') = utc AND greatest(day, x_ns) = utc",
+        "CASE WHEN x < day THEN day ELSE x END = utc AND least(x, day) = date_trunc('day', x)",
+        "x IN (utc, day) AND x NOT BETWEEN day AND '2024-11-03T05:00:00Z'",
+        "(SELECT count(*) FROM (SELECT x FROM t UNION SELECT day FROM t)) = 3",
+        "(SELECT bool_and((SELECT u.y) = u.utc) FROM (SELECT coalesce(x_ns, day) AS y, utc FROM t) u)",
+        "array_append([x], day)[1] = utc AND (x, 1) IN ((utc, 1), (day, 1))",
+        f"(SELECT min(v) FROM (VALUES (TIMESTAMP '2024-11-03' AT TIME ZONE '{NEW_YORK}'), (DATE '2025-01-01')) u(v))"
+        " = TIMESTAMPTZ '2024-11-03T04:00:00Z'",
+        # A cast that is written still gives the time on the clock.
+        "CAST(coalesce(CAST(x AS TIMESTAMP), day) AS VARCHAR) = '2024-11-03T01:30:00'",
+        "CAST(coalesce(CAST([x] AS TIMESTAMP[]), [day])[1] AS VARCHAR) = '2024-11-03T01:30:00'",
+    ]
+    assert_all_true(cluster, tmp_path, columns, conditions)
+
+
+def test_a_date_begins_at_the_first_of_two_midnights(cluster, tmp_path):
+    first = datetime.datetime(2024, 10, 27, 0, 30)
+    columns = {"x": pa.array([first], pa.timestamp("us", "Atlantic/Azores")), "day": [first.date()]}
+    conditions = ["x >= day AND x BETWEEN day AND day + 1 AND x BETWEEN DATE '2024-10-27' AND DATE '2024-10-28'"]
+    assert_all_true(cluster, tmp_path, columns, conditions)
+
+
 def test_nanoseconds_are_kept_wherever_they_are(cluster, tmp_path):
     conditions = [
         "DATE '2024-03-01' + TIME '00:00:00.000000001' = filed_ns AND ends + TIME '12:00:00' > ends_at",

@@ -91,14 +91,14 @@ pub fn unlisted_offsets(timestamps: &ArrayRef) -> Result<Option<Vec<Option<i32>>
 }
 
 /// Corrects what Arrow has made of `source` in a cast to timestamps with a zone, where it has read a time on the clock
-/// with a wrong offset.
+/// with a wrong offset. A date becomes the first instant of its day, also where midnight repeats.
 pub fn correct_cast_to_zone(source: &ArrayRef, made: ArrayRef) -> Result<ArrayRef, ArrowError> {
     use DataType::*;
     let (Some(zone), Timestamp(unit, _)) = (Zone::with_rules(made.data_type()), made.data_type()) else {
         return Ok(made);
     };
-    if !matches!(source.data_type(), Date32 | Date64 | Timestamp(_, None) | Utf8) || unlisted_offsets(&made)?.is_none()
-    {
+    let is_date = matches!(source.data_type(), Date32 | Date64);
+    if !is_date && (!matches!(source.data_type(), Timestamp(_, None) | Utf8) || unlisted_offsets(&made)?.is_none()) {
         return Ok(made);
     }
     // A text that has an offset of its own gives one instant in any zone.
@@ -107,7 +107,7 @@ pub fn correct_cast_to_zone(source: &ArrayRef, made: ArrayRef) -> Result<ArrayRe
     let per_second = SECOND / nanoseconds(unit);
     let correct = |(row, value): (usize, Option<i64>)| {
         let (seconds, rest) = (i128::from(value?) / per_second, i128::from(value?) % per_second);
-        if seconds < END_OF_LISTS.into() || in_utc.value(row) == elsewhere.value(row) {
+        if !is_date && (seconds < END_OF_LISTS.into() || in_utc.value(row) == elsewhere.value(row)) {
             return value;
         }
         i64::try_from(zone.first_instant_of(in_utc.value(row).into()) * per_second + rest).ok()

@@ -143,7 +143,7 @@ fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Resul
     }
     if !is_float_to_decimal(&known.data_type(), to, false) {
         let made = known.cast_to(to)?;
-        if !is_past_its_zones_list(&made) {
+        if !matches!(to, DataType::Timestamp(_, Some(_))) {
             return Ok(made);
         }
         return ScalarValue::try_from_array(&correct_cast_to_zone(&known.to_array()?, made.to_array()?)?, 0);

@@ -80,6 +80,9 @@ fn misfit(from: &DataType, to: &DataType) -> Option<&'static str> {
         _ if from.is_numeric() && to.is_temporal() => {
             Some("a number is no date or time; write DATE '2024-01-31', or convert it with a function")
         }
+        _ if from.is_temporal() && to.is_numeric() => {
+            Some("a date or a time is no number; give `start` the type, as in `CAST(NULL AS DATE)`, or use `date_part`")
+        }
         _ if can_cast_types(from, to) => None,
         _ => Some("columns go by position, and keep the types that `start` gave them"),
     }

@@ -148,6 +148,13 @@ impl Site<'_, '_> {
         {
             return self.cast(text, data_type);
         }
+        // A date or a text that meets an instant is read in its zone, and not by way of a timestamp without one.
+        if let (Some((inner, own)), DataType::Timestamp(_, Some(_))) = (ToTimestamp::of(value), data_type)
+            && inner.keeps_zone
+            && matches!(inner.wanted, DataType::Timestamp(_, None))
+        {
+            return self.cast(own, data_type);
+        }
         let (value, data_type) = (self.uncast(value)?, in_plan(data_type));
         check_cast(&value.data_type, &data_type)?;
         Ok(cast(value, &data_type))

@@ -72,7 +72,7 @@ impl Binder {
 fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
     let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
     let mut plan = time_units::in_plan(analyze(plan)?)?;
-    // Each further round takes some outer references out of nanoseconds, so there are only a few.
+    // Each further round takes some outer references out of nanoseconds or into a zone, so there are only a few.
     while plan.transformed {
         plan = time_units::in_outer_references(analyze(plan.data)?)?;
         if plan.transformed {

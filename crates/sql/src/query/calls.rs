@@ -33,7 +33,7 @@ impl Calls {
         }
         parts.extend(filter.as_deref_mut());
         if let Some(ast::WindowType::WindowSpec(window)) = over {
-            parts.extend(window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)));
+            parts.extend(first_key(window));
         }
         // An `unnest` of an `unnest` must stay one, and the inner has a number already.
         if let Some(first) = parts.into_iter().next().filter(|first| !is_unnest(first)) {
@@ -48,6 +48,13 @@ impl Calls {
         }
     }
 
+    /// The same for a window of a `WINDOW` clause, which becomes part of the name of each call over it.
+    pub fn tell_window_apart(&mut self, window: &mut ast::WindowSpec) {
+        if let Some((own, key)) = self.number_for(window).zip(first_key(window)) {
+            disguise(key, own);
+        }
+    }
+
     fn number_for(&mut self, syntax: &(impl Visit + ToString)) -> Option<ast::Expr> {
         let check =
             |part: &ast::Expr| if shows_in_name(part) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
@@ -55,6 +62,10 @@ impl Calls {
         let count = self.0.len();
         Some(number(*self.0.entry(syntax.to_string()).or_insert(count)))
     }
+}
+
+fn first_key(window: &mut ast::WindowSpec) -> Option<&mut ast::Expr> {
+    window.partition_by.first_mut().or(window.order_by.first_mut().map(|key| &mut key.expr))
 }
 
 /// Whether DataFusion's name is known to say all that this part does, what is below it aside. Calls of such parts alone

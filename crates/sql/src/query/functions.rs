@@ -67,6 +67,7 @@ impl Registry {
             planners: vec![
                 Arc::new(super::long_sums::LongSums),
                 Arc::new(super::frames::ExactOffsets),
+                Arc::new(super::rows::PaddedRows),
                 Arc::new(datafusion_functions::core::planner::CoreFunctionPlanner::default()),
                 Arc::new(datafusion_functions_nested::planner::NestedFunctionPlanner),
                 Arc::new(datafusion_functions_nested::planner::FieldAccessPlanner),

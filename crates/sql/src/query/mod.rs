@@ -15,6 +15,7 @@ mod parts;
 mod relations;
 mod rewrite;
 mod rounding;
+mod rows;
 mod series;
 mod steady;
 mod survey;

@@ -1,5 +1,7 @@
 //! Parsing, within bounds that keep every later pass off the end of its stack.
 
+use std::ops::ControlFlow;
+
 use datafusion_sql::sqlparser::{
     ast,
     dialect::GenericDialect,
@@ -10,7 +12,9 @@ use datafusion_sql::sqlparser::{
 use super::{
     Survey,
     ignored::{refuse_ignored_syntax, refuse_misleading_tokens},
+    path_of,
     rewrite::rewrite,
+    separate_path,
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -27,9 +31,10 @@ pub struct Query {
 
 impl Query {
     pub fn parse(sql: &str) -> Result<Self, Vec<SqlError>> {
-        let syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
+        let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
         let survey = Survey::of(&syntax)?;
         refuse_ignored_syntax(&syntax)?;
+        restore_names(&mut syntax);
         Ok(Self { syntax, survey })
     }
 }
@@ -39,8 +44,34 @@ pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<SqlError>> 
     let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
     let survey = Survey::of(&syntax)?;
     refuse_ignored_syntax(&syntax)?;
+    restore_names(&mut syntax);
     rewrite(&mut syntax);
     Ok((syntax, survey))
+}
+
+/// The parser takes `user` and a few other words for calls without parentheses. The survey has refused those that are
+/// functions, such as `current_date`. The rest are names, and must be bound like any other.
+fn restore_names(syntax: &mut impl ast::VisitMut) {
+    _ = ast::visit_expressions_mut(syntax, |expr| {
+        match expr {
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::None, .. })
+                if let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] =>
+            {
+                *expr = ast::Expr::Identifier(name.clone());
+            }
+            // So `user.id` was no dotted name.
+            ast::Expr::CompoundFieldAccess { root, access_chain }
+                if path_of(root).is_some()
+                    && access_chain
+                        .iter()
+                        .all(|step| matches!(step, ast::AccessExpr::Dot(ast::Expr::Identifier(_)))) =>
+            {
+                separate_path(expr);
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// Runs `work` with room for the deepest tree that so many bytes of SQL can make. Unused stack costs no memory.

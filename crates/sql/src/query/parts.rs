@@ -67,6 +67,12 @@ impl Visitor for Parts {
     }
 }
 
+/// Whether `holds` is true of `expr` or of anything in it, also in its subqueries.
+pub fn any_part(expr: &ast::Expr, holds: impl Fn(&ast::Expr) -> bool) -> bool {
+    let check = |part: &ast::Expr| if holds(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    ast::visit_expressions(expr, check).is_break()
+}
+
 /// Whether it is the call of an aggregate or of a window function.
 pub fn spans_rows(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Function(function)

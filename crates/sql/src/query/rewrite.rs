@@ -9,8 +9,9 @@ use super::{
     calls::{Calls, disguise},
     folded_path,
     functions::REGISTRY,
-    names::dotted,
-    number, take,
+    number,
+    rows::pad_row,
+    take,
 };
 
 pub fn rewrite(syntax: &mut impl VisitMut) {
@@ -37,6 +38,15 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let ast::NamedWindowExpr::WindowSpec(window) = window {
+                self.calls.tell_window_apart(window);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<()> {
         if let ast::TableFactor::UNNEST { array_exprs: lists, .. } = table
             && lists.len() > 1
@@ -56,11 +66,7 @@ impl VisitorMut for Rewriter {
             ast::Expr::Array(list) => {
                 *expr = call(Ident::new("make_array"), list.elem.drain(..).map(argument).collect())
             }
-            ast::Expr::Tuple(values) => {
-                if let Some(row) = row_for_planner(values) {
-                    *expr = row;
-                }
-            }
+            ast::Expr::Tuple(fields) if !fields.is_empty() => pad_row(fields),
             // Over a list, DataFusion's `ANY` is false where a NULL makes it unknown. Its `ALL` is right.
             ast::Expr::AnyOp { left, compare_op, right, .. }
                 if !matches!(**right, ast::Expr::Subquery(_))
@@ -72,6 +78,12 @@ impl VisitorMut for Rewriter {
             // This type has a mark, which `VALUES` would demand of every row. A function's result has none.
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. })
                 if matches!(data_type, ast::DataType::Timestamp(Some(9), _)) =>
+            {
+                disguise(expr, number(0));
+            }
+            // Nothing else would tell it from a cast that coercion has made, which keeps the zones.
+            ast::Expr::Cast { data_type: nested @ (ast::DataType::Array(_) | ast::DataType::Struct(..)), .. }
+                if nested.to_string().contains("TIMESTAMP") =>
             {
                 disguise(expr, number(0));
             }
@@ -90,16 +102,6 @@ impl VisitorMut for Rewriter {
         }
         ControlFlow::Continue(())
     }
-}
-
-/// DataFusion takes `(a, b)` only if it begins with a dotted name or a constant, and binding may have made the name an
-/// item's expression or a struct's field. `IN (SELECT ...)` in turn takes no other form of a row.
-fn row_for_planner(values: &mut Vec<ast::Expr>) -> Option<ast::Expr> {
-    if let Some(path) = dotted(values.first()?) {
-        values[0] = ast::Expr::CompoundIdentifier(path);
-    }
-    let is_refused = matches!(values[0], ast::Expr::Nested(_) | ast::Expr::CompoundFieldAccess { .. });
-    is_refused.then(|| ast::Expr::Struct { values: std::mem::take(values), fields: vec![] })
 }
 
 fn opposite(comparison: &ast::BinaryOperator) -> Option<ast::BinaryOperator> {

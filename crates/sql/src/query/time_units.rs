@@ -3,21 +3,28 @@
 //! To DataFusion `TIMESTAMP` means nanoseconds, and it also casts to them wherever a date or a text meets a timestamp.
 //! So 9999-12-31 would be an error. Once it has coerced a plan, each such cast becomes a [`ToTimestamp`], whose unit
 //! follows its argument's type, and the plan is coerced again. What then meets real nanoseconds is still cast to them.
+//!
+//! Where a date meets a timestamp, coercion also drops the zone. That does no harm in a comparison of the two, but a
+//! `coalesce` or a `UNION` would give a time on a clock for an instant, and a `BETWEEN` may have a third value in another
+//! zone. So there the timestamp keeps its zone, and the next coercion reads the others on its clock.
 
 use std::{collections::HashMap, convert::Infallible};
 
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use baton_types::map_leaves;
 use datafusion_common::{
-    Result, ScalarValue, internal_err,
-    tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    Column, Result, ScalarValue, internal_err,
+    tree_node::{Transformed, TreeNode, TreeNodeContainer, TreeNodeRecursion},
 };
 use datafusion_expr::{
     Cast, ColumnarValue, Expr, LogicalPlan, LogicalPlanBuilder, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TryCast, Volatility, lit,
 };
 
-use super::written_types::is_written_in_full;
+use super::{
+    FIRST,
+    written_types::{is_written, is_written_in_full},
+};
 
 /// The plan says whether it has changed, and so must be coerced again.
 pub fn in_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -26,40 +33,59 @@ pub fn in_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         match changed.data {
             // Coercion leaves their types as they are.
             LogicalPlan::Values(rows) if changed.transformed => {
-                Ok(Transformed::yes(LogicalPlanBuilder::values(rows.values)?.build()?))
+                let rows = rows.values.map_elements(keep_zone)?.data;
+                Ok(Transformed::yes(LogicalPlanBuilder::values(rows)?.build()?))
             }
+            LogicalPlan::Union(_) => changed.transform_data(|union| {
+                union.map_children(|side| {
+                    side.map_expressions(|item| match item {
+                        Expr::Alias(_) => item.map_children(keep_zone),
+                        _ => keep_zone(item),
+                    })
+                })
+            }),
             _ => Ok(changed),
         }
     })
 }
 
 /// A subquery's reference to an outer column has a copy of the type that the column had at first. This corrects those
-/// whose column is no longer in nanoseconds. It goes by the aliases of tables, which are unique.
+/// whose column is no longer in nanoseconds, or has got a zone.
 pub fn in_outer_references(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let mut fields = HashMap::new();
-    plan.apply_with_subqueries(|operator| {
+    in_query(plan, &[])
+}
+
+/// `outer` has the columns of each query around this one, the innermost last. An alias is unique only among those that
+/// one place can see: two subqueries side by side may each have an `x.day`, of different types.
+fn in_query(plan: LogicalPlan, outer: &[&HashMap<Column, FieldRef>]) -> Result<Transformed<LogicalPlan>> {
+    let mut own = HashMap::new();
+    plan.apply(|operator| {
         if let LogicalPlan::SubqueryAlias(table) = operator {
-            fields.extend(table.schema.columns().into_iter().zip(table.schema.fields().iter().cloned()));
+            own.extend(table.schema.columns().into_iter().zip(table.schema.fields().iter().cloned()));
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
+    let scopes = [outer, &[&own]].concat();
     let correct = |expr| match expr {
         Expr::OuterReferenceColumn(copy, column)
-            if let Some(field) = fields.get(&column)
+            if let Some(field) = scopes.iter().rev().find_map(|scope| scope.get(&column))
                 && has_nanoseconds(copy.data_type())
-                && !has_nanoseconds(field.data_type()) =>
+                && copy.data_type() != field.data_type() =>
         {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), column)))
         }
         other => Ok(Transformed::no(other)),
     };
-    plan.transform_up_with_subqueries(|operator| operator.map_expressions(|expr| expr.transform_up(correct)))
+    plan.transform_up(|operator| {
+        let operator = operator.map_subqueries(|subquery| in_query(subquery, &scopes))?;
+        operator.transform_data(|operator| operator.map_expressions(|expr| expr.transform_up(correct)))
+    })
 }
 
 pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
-    let call = |value, wanted: &DataType, is_try| {
+    let call = |value, wanted: &DataType, is_try, is_written| {
         let signature = Signature::any(1, Volatility::Immutable);
-        let function = ToTimestamp { wanted: wanted.clone(), is_try, signature };
+        let function = ToTimestamp { wanted: wanted.clone(), is_try, is_written, keeps_zone: false, signature };
         Ok(Transformed::yes(ScalarUDF::from(function).call(vec![value])))
     };
     expr.transform_up(|expr| {
@@ -69,11 +95,14 @@ pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
                 if is_unasked(&field) && !needs_nanoseconds(&value) =>
             {
                 let is_repeated = ToTimestamp::of(&value).is_some_and(|(cast, _)| cast.wanted == *field.data_type());
-                if is_repeated { Ok(Transformed::yes(*value)) } else { call(*value, field.data_type(), is_try) }
+                match is_repeated {
+                    true => Ok(Transformed::yes(*value)),
+                    false => call(*value, field.data_type(), is_try, is_written(&field)),
+                }
             }
             // Coercion has given a NULL this type.
             Expr::Literal(known, _) if known.is_null() && has_nanoseconds(&known.data_type()) => {
-                call(lit(ScalarValue::Null), &known.data_type(), false)
+                call(lit(ScalarValue::Null), &known.data_type(), false, false)
             }
             Expr::BinaryExpr(mut sum) if is_fine_time(&sum.left) || is_fine_time(&sum.right) => {
                 for side in [&mut sum.left, &mut sum.right] {
@@ -83,8 +112,22 @@ pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
                 }
                 Ok(Transformed::yes(Expr::BinaryExpr(sum)))
             }
+            Expr::ScalarFunction(ref call) if call.name() == FIRST => Ok(Transformed::no(expr)),
+            Expr::Between(_) | Expr::InList(_) | Expr::Case(_) | Expr::ScalarFunction(_) => {
+                expr.map_children(keep_zone)
+            }
             other => Ok(Transformed::no(other)),
         }
+    })
+}
+
+fn keep_zone(operand: Expr) -> Result<Transformed<Expr>> {
+    Ok(match ToTimestamp::of(&operand) {
+        Some((cast, value)) if !cast.is_written && !cast.keeps_zone => {
+            let cast = ToTimestamp { keeps_zone: true, ..cast.clone() };
+            Transformed::yes(ScalarUDF::from(cast).call(vec![value.clone()]))
+        }
+        _ => Transformed::no(operand),
     })
 }
 
@@ -117,6 +160,23 @@ fn in_microseconds(data_type: &DataType) -> DataType {
     coarser
 }
 
+/// The type `wanted`, in which each timestamp without a zone has the one that it has in `own`.
+fn with_zones(wanted: &DataType, own: &DataType) -> DataType {
+    use DataType::*;
+    let child = |wanted: &FieldRef, own: &FieldRef| -> FieldRef {
+        wanted.as_ref().clone().with_data_type(with_zones(wanted.data_type(), own.data_type())).into()
+    };
+    match (wanted, own) {
+        (Timestamp(unit, None), Timestamp(_, zone)) => Timestamp(*unit, zone.clone()),
+        (List(wanted), List(own)) => List(child(wanted, own)),
+        (Struct(wanted), Struct(own)) => {
+            let field = |it: &FieldRef| own.find(it.name()).map_or_else(|| it.clone(), |(_, own)| child(it, own));
+            Struct(wanted.iter().map(field).collect())
+        }
+        _ => wanted.clone(),
+    }
+}
+
 /// Whether it is what coercion makes of a time of day that is added to a date, and that time may have nanoseconds.
 fn is_fine_time(value: &Expr) -> bool {
     let Expr::Cast(Cast { expr: count, field }) = value else { return false };
@@ -136,11 +196,15 @@ fn needs_nanoseconds(value: &Expr) -> bool {
 
 /// A cast to a timestamp in microseconds, or in nanoseconds if its argument may count them. The timestamps may be inside
 /// a list or a struct.
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ToTimestamp {
     /// In nanoseconds.
     pub wanted: DataType,
     pub is_try: bool,
+    /// Whether it is a cast to `TIMESTAMP` in the query's text. One to a list or a struct is under a [`FIRST`] instead.
+    is_written: bool,
+    /// Whether an argument that has a zone keeps it, although none is `wanted`.
+    pub keeps_zone: bool,
     signature: Signature,
 }
 
@@ -168,7 +232,8 @@ impl ScalarUDFImpl for ToTimestamp {
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
         let is_fine = has_nanoseconds(&arguments[0]) || is_count(&arguments[0]);
-        Ok(if is_fine { self.wanted.clone() } else { in_microseconds(&self.wanted) })
+        let wanted = if self.keeps_zone { with_zones(&self.wanted, &arguments[0]) } else { self.wanted.clone() };
+        Ok(if is_fine { wanted } else { in_microseconds(&wanted) })
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {

@@ -9,6 +9,8 @@ use datafusion_sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 
 /// A key in a field's metadata.
 const IN_FULL: &str = "baton.unit_is_written";
+/// A field's name. Unlike metadata, it does not reach the column that a cast makes.
+const WRITTEN: &str = "written";
 
 #[derive(Debug)]
 pub struct WrittenTypes;
@@ -26,9 +28,17 @@ impl TypePlanner for WrittenTypes {
                 let field = Field::new("", DataType::Timestamp(TimeUnit::Nanosecond, zone), true);
                 Ok(Some(Arc::new(field.with_metadata(HashMap::from([(IN_FULL.to_owned(), String::new())])))))
             }
+            Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                Ok(Some(Arc::new(Field::new(WRITTEN, DataType::Timestamp(TimeUnit::Nanosecond, None), true))))
+            }
             _ => Ok(None),
         }
     }
+}
+
+/// Whether the target of a cast was written as `TIMESTAMP`, and is not one that coercion chose.
+pub fn is_written(target: &Field) -> bool {
+    target.name() == WRITTEN
 }
 
 /// Whether it was written as `TIMESTAMP(9)`, and not as `TIMESTAMP`.

@@ -24,7 +24,7 @@ use datafusion_sql::sqlparser::ast;
 
 use self::scope::{Column, Scope};
 pub use self::{
-    path::{dotted, path_of, separate_path, with_fields},
+    path::{path_of, separate_path, with_fields},
     sets::SetOperation,
 };
 use super::{folded, quoted};

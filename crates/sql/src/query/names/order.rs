@@ -15,7 +15,7 @@ use datafusion_sql::sqlparser::{
 use super::{
     Resolver, Result,
     items::Item,
-    scope::{Column, Scope},
+    scope::{Column, Scope, is_reference},
     select::item_meant_by,
     spelling::Spelling,
     syntax,
@@ -107,8 +107,7 @@ struct Splitter<'a, 'b> {
 impl Splitter<'_, '_> {
     /// The subquery's column for `part`, unless that is to be computed outside.
     fn column_for(&mut self, part: &mut ast::Expr) -> Result<Option<Column>> {
-        let is_of_from = matches!(part, ast::Expr::CompoundIdentifier(path)
-            if self.from.iter().any(|column| column.unique_table == path[0].value));
+        let is_of_from = is_reference(part, self.from);
         if let ast::Expr::Identifier(name) = part {
             return Ok(self.items.iter().map(|item| &item.output).find(|it| it.unique == name.value).cloned());
         }

@@ -2,7 +2,7 @@
 
 use datafusion_sql::sqlparser::ast::{self, AccessExpr, Ident};
 
-use crate::query::{folded, quoted, take};
+use crate::query::{folded, take};
 
 /// The parts of a name, if `expr` is one.
 pub fn path_of(expr: &ast::Expr) -> Option<&[Ident]> {
@@ -37,16 +37,6 @@ pub fn with_fields(value: ast::Expr, fields: &[Ident]) -> ast::Expr {
         [] => value,
         _ => ast::Expr::CompoundFieldAccess { root: Box::new(value), access_chain: fields.iter().map(field).collect() },
     }
-}
-
-/// The parts of what [`with_fields`] has made of a name.
-pub fn dotted(expr: &ast::Expr) -> Option<Vec<Ident>> {
-    let ast::Expr::CompoundFieldAccess { root, access_chain } = expr else { return None };
-    let fields = access_chain.iter().map(|step| match step {
-        AccessExpr::Dot(ast::Expr::Value(name)) => name.value.clone().into_string().as_deref().map(quoted),
-        _ => None,
-    });
-    path_of(root)?.iter().cloned().map(Some).chain(fields).collect()
 }
 
 fn field(name: &Ident) -> AccessExpr {

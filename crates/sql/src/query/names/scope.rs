@@ -49,6 +49,11 @@ impl Column {
     }
 }
 
+/// Whether `expr` is a [reference](Column::reference) to a table that one of `columns` is of.
+pub fn is_reference(expr: &ast::Expr, columns: &[Column]) -> bool {
+    matches!(expr, ast::Expr::CompoundIdentifier(path) if columns.iter().any(|it| it.unique_table == path[0].value))
+}
+
 /// The position of the column that `name` means without a table.
 pub fn find_bare(columns: &[Column], name: &Ident) -> Result<Option<usize>> {
     let wanted = folded(name);

@@ -1,17 +1,20 @@
 //! One `SELECT`, clause by clause.
 
-use std::ops::ControlFlow;
-
 use datafusion_sql::sqlparser::ast::{self, GroupByExpr};
 
 use super::{
     Resolver, Result,
     items::Item,
-    scope::{Clause, Column, Scope, find_bare},
+    scope::{Clause, Column, Scope, find_bare, is_reference},
     spelling::Spelling,
 };
 use crate::{
-    query::{bare, folded, group_keys::tell_group_keys_apart, number, parts::Parts},
+    query::{
+        bare, folded,
+        group_keys::tell_group_keys_apart,
+        number,
+        parts::{Parts, any_part},
+    },
     sql_error::SqlError,
 };
 
@@ -39,7 +42,7 @@ impl Resolver<'_> {
 
         let scope = scope.with_items(&items, Clause::Plain);
         match &mut select.group_by {
-            GroupByExpr::All(_) => select.group_by = GroupByExpr::Expressions(all_keys(&items), vec![]),
+            GroupByExpr::All(_) => select.group_by = GroupByExpr::Expressions(all_keys(&items, &columns), vec![]),
             GroupByExpr::Expressions(keys, _) => {
                 let equals = selected_equals(keys, &items);
                 keys.iter_mut().try_for_each(|key| self.group_key(key, &items, &columns, scope))?;
@@ -134,15 +137,17 @@ fn selected_equals(keys: &[ast::Expr], items: &[Item]) -> Vec<usize> {
 }
 
 fn has_part(keys: &[ast::Expr], wanted: &ast::Expr) -> bool {
-    let check =
-        |part: &ast::Expr| if part == bare(wanted) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    keys.iter().any(|key| ast::visit_expressions(key, check).is_break())
+    keys.iter().any(|key| any_part(key, |part| part == bare(wanted)))
 }
 
-/// The keys of `GROUP BY ALL`. Constants alone are none: `SELECT 5, count(*)` has one row even for no rows.
-fn all_keys(items: &[Item]) -> Vec<ast::Expr> {
+/// The keys of `GROUP BY ALL`. Items that are the same in all rows of the `from` are none if they are alone:
+/// `SELECT 5, (SELECT cutoff FROM limits), count(*)` has one row even for no rows.
+fn all_keys(items: &[Item], from: &[Column]) -> Vec<ast::Expr> {
     let (totals, keys): (Vec<_>, Vec<_>) =
-        items.iter().map(|item| Parts::of(&item.value)).zip(1..).partition(|(parts, _)| parts.has_aggregate);
-    let are_constants = keys.iter().all(|(parts, _)| !parts.has_column && !parts.has_rule && !parts.has_unnest);
+        items.iter().map(|item| &item.value).zip(1..).partition(|(value, _)| Parts::of(*value).has_aggregate);
+    let are_constants = keys.iter().all(|(value, _)| {
+        let parts = Parts::of(*value);
+        !parts.has_rule && !parts.has_unnest && !any_part(value, |part| is_reference(part, from))
+    });
     if are_constants && !totals.is_empty() { vec![] } else { keys.into_iter().map(|(_, at)| number(at)).collect() }
 }
