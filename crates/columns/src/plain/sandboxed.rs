@@ -124,7 +124,10 @@ fn call(name: &str, request: &[u8], rows: usize) -> Result<Batch, EvalError> {
     })?;
     Supervisor::account(earned(request.len() + reply.bytes.len()), reply.processor_time);
     match unpack(reply.bytes) {
-        (values, Outcome::Values) => Ok(decode(values)),
+        // This same program has encoded them, so only room can be lacking.
+        (values, Outcome::Values) => {
+            Batch::decode_spilled(values).map_err(|_| EvalError::NoRoom(format!("the result of {name} is too large")))
+        }
         (_, Outcome::Invalid(cause)) => Err(EvalError::Invalid(cause)),
         (_, Outcome::NoRoom(cause)) => Err(EvalError::NoRoom(cause)),
     }
@@ -140,7 +143,7 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
             Function::Scalar(LIBRARY.get().and_then(|library| library(&name)).expect("the worker has found it"))
         }
     };
-    let batch = decode(columns);
+    let batch = Batch::decode_spilled(columns).expect("this same program has encoded it");
     let (result, arguments) = batch.columns().split_last().expect("the result's type is sent");
     let call = Call { function: &function, is_literal: &is_literal, data_type: result.data_type() };
     let apply = |rows: &Batch| call.apply_here(rows.columns(), rows.rows());
@@ -154,10 +157,6 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
         Err(error) if error.is_of_workflow() => pack(Vec::new(), &Outcome::Invalid(error.to_string())),
         Err(error) => pack(Vec::new(), &Outcome::NoRoom(error.to_string())),
     }
-}
-
-fn decode(bytes: Vec<u8>) -> Batch {
-    Batch::decode_spilled(bytes).expect("this same program has encoded it")
 }
 
 /// The small part goes last, followed by where it begins, so that the batch need not be moved.

@@ -213,7 +213,9 @@ impl<'a> Reader<'a> {
     fn lists(&mut self, rows: usize, depth: usize) -> Result<ArrayRef> {
         let (nulls, offsets) = (self.nulls(rows)?, self.offsets(rows)?);
         let items = self.column(offsets[rows] as usize, depth + 1)?;
-        let items = items.to_arrow().map_err(|_| DecodeError("a list is too long"))?;
+        // Work that has been stopped for lack of memory ends here, and does not take the bytes for damaged.
+        let items = items.to_arrow().inspect_err(|_| baton_sandbox::ensure_memory(0));
+        let items = items.map_err(|_| DecodeError("a list is too long"))?;
         let item = Arc::new(Field::new_list_field(items.data_type().clone(), true));
         Ok(Arc::new(ListArray::new(item, offsets, items, nulls)))
     }
