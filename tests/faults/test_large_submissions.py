@@ -1,17 +1,18 @@
 """What the catalog keeps of runs with long lists of pinned files."""
 
 import base64
+import itertools
 import os
 import random
 
 import pyarrow
 import pyarrow.parquet
-import pytest
 
 from harness import wait_for
+from harness.feed import FedRun
 
 from .fleet import Fleet, kill, start
-from .test_large_fleet import call_etcd
+from .test_large_fleet import call_etcd, write_entries
 
 WORKFLOW = """
 # {comment}
@@ -82,14 +83,49 @@ def test_a_submission_that_was_put_back_only_in_part_is_completed(tmp_path):
         wait_for("the pieces", lambda: catalog_bytes(fleet) > 2 << 20)
 
 
-class KeepsGrowing(Exception):
-    pass
+def submit_unless_full(fleet, data, run):
+    """Whether it was accepted, and whether it was refused for lack of room."""
+    workflow = data / "run.yaml"
+    workflow.write_text(WORKFLOW.format(comment=""))
+    done = fleet.command("submit", workflow, "--data", data, "--id", run, "--timeout", 1, check=False)
+    return done.returncode == 0, "the catalog has no room for another run" in done.stderr
 
 
-@pytest.mark.xfail(raises=KeepsGrowing, reason="O3, a known issue")
-def test_an_ended_run_over_other_files_keeps_little_in_the_catalog(tmp_path):
-    with Fleet(tmp_path, 2, members=1) as fleet:
-        for number in range(2):
-            finish_a_run(fleet, make_input(tmp_path / f"data-{number}"), 0)
-        if (size := catalog_bytes(fleet)) > 4 << 20:
-            raise KeepsGrowing(size)
+def is_accepted(fleet, data, run):
+    return wait_for("an answer", lambda: any(it := submit_unless_full(fleet, data, run)) and it)[0]
+
+
+def fill_up(fleet, tmp_path):
+    """Submits runs over other files until one is refused. Gives all their ids, and the last one's data."""
+    runs = []
+    for number in range(4):
+        runs.append(f"large-{number}")
+        data = make_input(tmp_path / f"data-{number}")
+        if not is_accepted(fleet, data, runs[-1]):
+            return runs, data
+    raise AssertionError(f"the catalog has taken {catalog_bytes(fleet)} bytes")
+
+
+def test_a_catalog_that_is_filling_up_refuses_new_runs_while_others_save_and_deletes_free_it(tmp_path):
+    with Fleet(tmp_path, 2, members=1, BATON_CATALOG_BYTES="4MiB") as fleet:
+        going = FedRun(fleet, tmp_path / "run")
+        going.advance(1)
+        (*accepted, refused), data = fill_up(fleet, tmp_path)
+        going.finish()
+        for run in accepted:
+            fleet.command("delete", run)
+        wait_for("room", lambda: submit_unless_full(fleet, data, refused)[0])
+        fleet.wait_for_phase(refused, "finished")
+
+
+def test_what_no_run_names_does_not_keep_the_catalog_full(tmp_path):
+    with Fleet(tmp_path, 2, members=1, BATON_CATALOG_BYTES="4MiB") as fleet:
+        kept = finish_a_run(fleet, data := make_input(tmp_path / "data"), 0)
+        before, numbers = catalog_bytes(fleet), itertools.count()
+        # What workers leave that die in the middle of a submission, or of a delete.
+        for number, family in enumerate(["submissions", "pieces", "readings"] * 4):
+            write_entries(fleet, {f"{family}/{number:032x}": "x" * 300_000})
+        wait_for("a refusal", lambda: submit_unless_full(fleet, data, f"early-{next(numbers)}")[1])
+        wait_for("room", lambda: submit_unless_full(fleet, data, "next")[0])
+        assert before <= catalog_bytes(fleet) < 4 << 20
+        fleet.command("results", kept, "--out", tmp_path / "out")

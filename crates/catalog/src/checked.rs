@@ -45,6 +45,14 @@ impl<C: Catalog + 'static> Catalog for Checked<C> {
         self.client.list(prefix).await
     }
 
+    async fn revisions(&self, prefix: &str) -> Result<Vec<(String, Revision)>, Unavailable> {
+        self.client.revisions(prefix).await
+    }
+
+    async fn used_bytes(&self) -> Result<u64, Unavailable> {
+        self.client.used_bytes().await
+    }
+
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
         tracing::trace!(key, bytes = value.len(), "writing to the catalog");
         let outcome = match value.len() {

@@ -59,13 +59,21 @@ impl Unavailable {
     }
 }
 
-/// Every call is linearizable, and ends within a few seconds.
+/// Every call ends within a few seconds, and is linearizable unless it says otherwise.
 #[async_trait]
 pub trait Catalog: Send + Sync {
     /// The entry at `key`.
     async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable>;
     /// The entries whose keys begin with `prefix`, in order.
     async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable>;
+    /// The same without the values. This one may be out of date, or lack some.
+    async fn revisions(&self, prefix: &str) -> Result<Vec<(String, Revision)>, Unavailable> {
+        Ok(self.list(prefix).await?.into_iter().map(|entry| (entry.key, entry.revision)).collect())
+    }
+    /// About how much of its quota it uses, with what it has yet to compact. One without a quota gives 0.
+    async fn used_bytes(&self) -> Result<u64, Unavailable> {
+        Ok(0)
+    }
     /// Writes `value` if the key is at the `expected` revision, or is absent and none is expected. Gives the new
     /// revision, or `None` if the key was otherwise, in which case this call certainly wrote nothing.
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable>;

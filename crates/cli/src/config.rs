@@ -59,6 +59,11 @@ pub struct Config {
     /// leave a quarter of the disk free, up to 16 GiB. Left out, it is four times `--memory`; but `0` in `baton run`
     #[arg(long, env = "BATON_CACHE_DISK", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
     pub cache_disk: Option<u64>,
+    /// No run is accepted while etcd holds more than this, up to 4 GiB. Allow its machines five times as much disk. Give
+    /// every worker the same size
+    #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]
+    #[arg(default_value_t = baton_node::DEFAULT_CATALOG_BYTES, value_parser = parse_catalog_size)]
+    pub catalog_bytes: u64,
     /// When a run changes its plan after counting its rows: never, for a clear gain, or for any gain
     #[arg(long, env = "BATON_REPLAN", default_value = "auto", help_heading = NODES)]
     #[arg(value_parser = one_of(&[
@@ -228,6 +233,11 @@ fn bad_value(command: &Command, mut error: clap::Error) -> anyhow::Error {
 fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(choices.iter().map(|(name, _)| *name))
         .map(|text| choices.iter().find(|(name, _)| *name == text).expect("clap has checked it").1)
+}
+
+fn parse_catalog_size(text: &str) -> Result<u64, String> {
+    let bytes = Some(parse_size(text)?).filter(|&bytes| bytes <= baton_node::MOST_CATALOG_BYTES);
+    bytes.ok_or("give at most 4GiB, which is half of etcd's quota".into())
 }
 
 fn parse_budget(text: &str) -> Result<u64, String> {

@@ -19,6 +19,7 @@
 //! | `recovery`, `evidence`, `late_records` | bringing a restarted catalog up to date from the witnesses |
 //! | `check_in`, `old_files` | which files must stay until it has heard every member |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
+//! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
 mod attest;
@@ -34,6 +35,7 @@ mod fleet;
 mod identity;
 mod kept;
 mod late_records;
+mod leftovers;
 mod message;
 mod old_files;
 pub mod partial_partitions;
@@ -45,6 +47,7 @@ mod repair;
 mod retirement;
 mod revocations;
 mod roll_call;
+mod room;
 pub mod rpc;
 pub mod run_errors;
 mod spares;
@@ -70,6 +73,7 @@ pub use crate::{
     recovery::Recovery,
     registry::{Entry, Registry},
     roll_call::RollCall,
+    room::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES},
     submissions::SubmissionStore,
     witness::Witness,
 };
@@ -93,6 +97,7 @@ pub struct Cluster {
 impl Cluster {
     /// For the worker `me`. Nothing happens until [`Cluster::start`]. If no worker that answers has its disk,
     /// `bootstrap_expect` workers must answer before the catalog is believed. With no number, none are enough.
+    /// No run is accepted while the catalog holds more than `catalog_bytes`.
     pub fn new(
         me: Member,
         host: &Host,
@@ -100,12 +105,14 @@ impl Cluster {
         catalog: Arc<dyn Catalog>,
         bootstrap_expect: Option<usize>,
         memory_bytes: u64,
+        catalog_bytes: u64,
     ) -> Arc<Self> {
         let local_store = Arc::new(LocalStore::new(host.clone(), me.machine.clone(), memory_bytes));
         let fleet = Arc::new(Fleet::new(me, host.clone(), peers, catalog.clone()));
         let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
         let registry = Registry::new(host.clone(), catalog.clone(), fleet.clone());
-        let submissions = Arc::new(SubmissionStore::new(catalog, store.clone(), fleet.clone()));
+        let room = room::Room::new(registry.clone(), catalog_bytes);
+        let submissions = Arc::new(SubmissionStore::new(catalog, store.clone(), fleet.clone(), room));
         Arc::new(Self {
             fleet,
             registry,

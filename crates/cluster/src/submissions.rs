@@ -9,8 +9,9 @@ use baton_store::Store;
 use bytes::Bytes;
 use futures::future::join;
 
-use crate::{Fleet, machines, pieces, witness::WITNESS_TIMEOUT};
+use crate::{Fleet, leftovers, machines, pieces, room::Room, witness::WITNESS_TIMEOUT};
 
+pub(crate) const PREFIX: &str = "submissions/";
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more. Those go in [`pieces`].
 const MOST_WHOLE_BYTES: usize = 512 << 10;
 
@@ -19,16 +20,18 @@ pub struct SubmissionStore {
     catalog: Arc<dyn Catalog>,
     store: Store,
     fleet: Arc<Fleet>,
+    room: Arc<Room>,
 }
 
 impl SubmissionStore {
-    pub(crate) fn new(catalog: Arc<dyn Catalog>, store: Store, fleet: Arc<Fleet>) -> Self {
-        Self { catalog, store, fleet }
+    pub(crate) fn new(catalog: Arc<dyn Catalog>, store: Store, fleet: Arc<Fleet>, room: Arc<Room>) -> Self {
+        Self { catalog, store, fleet, room }
     }
 
     /// Writes a submission for the record that is about to name it. The spare
     /// copies come before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
     pub async fn save(&self, record: &RunRecord, bytes: &Bytes) -> Result<(), String> {
+        self.room.check().await.map_err(|error| error.to_string())?;
         let digest = record.facts.submission;
         let (run, file) = (&record.run, record.submission_file());
         let is_one_machine = || machines(self.fleet.known().iter().filter(|member| !member.gone)) < DURABLE_COPIES;
@@ -42,7 +45,7 @@ impl SubmissionStore {
                 false => self.store.put(run, file, bytes.clone()).await,
             }
         };
-        let (written, spare) = join(self.write(digest, bytes), spare).await;
+        let (written, spare) = join(self.write_while_it_fits(digest, bytes), spare).await;
         written.map_err(|error| error.to_string())?;
         if spare.is_err() {
             let _ = self.remove(digest).await;
@@ -73,6 +76,7 @@ impl SubmissionStore {
     /// Puts the spare copy into the catalog, if that lacks any of the submission. An earlier attempt may have stopped halfway.
     pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
         let digest = record.facts.submission;
+        leftovers::fence(&*self.catalog, digest).await?;
         if self.read(digest).await?.is_none()
             && let Ok(spare) = self.store.get(&record.run, record.submission_file()).await
         {
@@ -87,6 +91,16 @@ impl SubmissionStore {
         pieces::remove(&*self.catalog, digest).await
     }
 
+    async fn write_while_it_fits(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
+        let refusal = tokio::select! {
+            biased;
+            written = self.write(digest, bytes) => return written,
+            refusal = self.room.until_full() => refusal,
+        };
+        let _ = self.remove(digest).await;
+        Err(refusal)
+    }
+
     async fn write(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
         match bytes.len() {
             ..=MOST_WHOLE_BYTES => self.catalog.swap(&key(digest), None, bytes.clone()).await.map(drop),
@@ -96,5 +110,5 @@ impl SubmissionStore {
 }
 
 fn key(digest: Digest) -> String {
-    format!("submissions/{digest}")
+    format!("{PREFIX}{digest}")
 }

@@ -23,7 +23,7 @@ use baton_submission::{Plans, Submissions};
 
 use crate::dispatch::{Dispatcher, Services};
 
-pub use baton_cluster::report_crash;
+pub use baton_cluster::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES, report_crash};
 pub use baton_optimizer::Replanning;
 pub use baton_runtime::CacheBudgets;
 
@@ -45,6 +45,8 @@ pub struct Config {
     pub bootstrap_expect: Option<usize>,
     /// Its memory budget.
     pub memory_bytes: u64,
+    /// It accepts no run while the catalog holds more than this.
+    pub catalog_bytes: u64,
     /// How much its cache may keep.
     pub cache: CacheBudgets,
     /// The names of the database connections that it has been given.
@@ -79,7 +81,15 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let dispatcher = Arc::new(Dispatcher::default());
     let peers = Peers::start(host.clone(), peer_id(&me.name, &me.address), dispatcher.clone());
 
-    let cluster = Cluster::new(me, &host, peers, catalog.clone(), config.bootstrap_expect, config.memory_bytes);
+    let cluster = Cluster::new(
+        me,
+        &host,
+        peers,
+        catalog.clone(),
+        config.bootstrap_expect,
+        config.memory_bytes,
+        config.catalog_bytes,
+    );
     let Cluster { fleet, registry, store, .. } = &*cluster;
     let inputs = Inputs::new(host.clone(), fleet.clone());
     let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));

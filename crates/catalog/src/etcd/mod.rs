@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use self::{
     confirm::{Claim, Seen, writes},
     failover::Members,
-    gateway::{FULL, Failure, Gateway, encode, prefix_end},
+    gateway::{FULL, Failure, Gateway, encode, number, prefix_end},
     incarnation::{ObservedStamp, read_stamp},
     record::{REVISIONS, VALUES, seal},
 };
@@ -130,8 +130,24 @@ impl Catalog for Client {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
-        let range = |start: &str| json!({ "key": encode(start), "range_end": encode(prefix_end(start)) });
-        self.read(|family| range(&[family, prefix].concat())).await
+        self.read(|family| range(family, prefix)).await
+    }
+
+    async fn revisions(&self, prefix: &str) -> Result<Vec<(String, Revision)>, Unavailable> {
+        let transaction = json!({ "success": [{ "request_range": range(REVISIONS, prefix) }] });
+        let answer =
+            self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", &transaction)).await?;
+        let entries = answers::revisions(&answer.value, 0).unwrap_or_default();
+        Ok(entries.into_iter().map(|entry| (entry.key, entry.revision)).collect())
+    }
+
+    async fn used_bytes(&self) -> Result<u64, Unavailable> {
+        let nothing = json!({});
+        let status = self
+            .members
+            .ask(Instant::now() + CALL_WITHIN, |member| member.call("maintenance/status", &nothing))
+            .await?;
+        Ok(number(&status.value["dbSizeInUse"]))
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
@@ -171,6 +187,12 @@ impl Catalog for Client {
     fn era(&self) -> Era {
         *self.era.lock()
     }
+}
+
+/// The keys of a family that begin with `prefix`.
+fn range(family: &str, prefix: &str) -> Value {
+    let start = [family, prefix].concat();
+    json!({ "key": encode(&start), "range_end": encode(prefix_end(&start)) })
 }
 
 /// The conditions that `key` is at this revision, or is absent.

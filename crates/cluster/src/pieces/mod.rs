@@ -2,7 +2,8 @@
 //!
 //! Nearly all of a large submission is its pinned files, which many runs have in common. It is cut where its contents say,
 //! so that equal parts give equal pieces whatever comes before them. A piece is named by its digest, and stays for as long
-//! as the list of some submission names it.
+//! as the list of some submission names it. Most pieces are stored compressed, as the digests of blocks that a run never
+//! reads are zeros, and files have much alike in their names and layouts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,20 +12,24 @@ use baton_protocol::{Digest, codec};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-const LISTS: &str = "piece-lists/";
-/// The pieces that are being removed, by the submission that named them last.
+pub(crate) const LISTS: &str = "piece-lists/";
+const PIECES: &str = "pieces/";
+/// Notices of the pieces that are being removed, and of [leftover](crate::leftovers) submissions.
 const REMOVALS: &str = "piece-removals/";
-const LEAST_BYTES: usize = 32 << 10;
-const MOST_BYTES: usize = 256 << 10;
+/// So many names fit in one value of the catalog.
+pub(crate) const MOST_IN_A_NOTICE: usize = 60_000;
+const LEAST_BYTES: usize = 8 << 10;
+/// etcd keeps its last 5,000 writes in its log, whatever their size.
+const MOST_BYTES: usize = 32 << 10;
 /// The embedded catalog holds only so much of unfinished requests.
-const PIECES_AT_ONCE: usize = 16;
+const PIECES_AT_ONCE: usize = 32;
 
 /// The list comes first, so that later removals spare the pieces. Those that an earlier one may yet remove get a new revision.
 pub(crate) async fn write(catalog: &dyn Catalog, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
     let pieces = Vec::from_iter(cut(bytes).into_iter().map(|piece| (Digest::of(&piece), piece)));
     let list = Vec::from_iter(pieces.iter().map(|(name, _)| *name));
     catalog.swap(&list_key(digest), None, codec::encode(&list)).await?;
-    let doomed = named_under(catalog, REMOVALS).await?;
+    let doomed = doomed(catalog).await?;
     let write = async |(name, piece): (Digest, Bytes)| {
         let key = piece_key(name);
         let revision = async || Ok::<_, Unavailable>(catalog.get(&key).await?.map(|found| found.revision));
@@ -32,6 +37,7 @@ pub(crate) async fn write(catalog: &dyn Catalog, digest: Digest, bytes: &Bytes) 
         if expected.is_some() && !doomed.contains(&name) {
             return Ok(());
         }
+        let piece = pack(piece);
         while catalog.swap(&key, expected, piece.clone()).await?.is_none() {
             expected = revision().await?;
             // Another writer's revision does as well.
@@ -47,18 +53,29 @@ pub(crate) async fn write(catalog: &dyn Catalog, digest: Digest, bytes: &Bytes) 
 /// As much of it as the catalog has.
 pub(crate) async fn read(catalog: &dyn Catalog, digest: Digest) -> Result<Bytes, Unavailable> {
     let list = catalog.get(&list_key(digest)).await?;
-    let read = async |name| catalog.get(&piece_key(name)).await;
+    let read = async |name| Ok(catalog.get(&piece_key(name)).await?.map(|found| unpack(name, found.value)));
     let pieces = all(list.iter().flat_map(names).map(read).collect()).await?;
-    Ok(Vec::from_iter(pieces.iter().flatten().map(|piece| &piece.value[..])).concat().into())
+    Ok(Vec::from_iter(pieces.iter().flatten().map(|piece| &piece[..])).concat().into())
 }
 
 /// Removes the list, and the pieces that no other names. It may stop at any point, and no other submission is the worse.
 pub(crate) async fn remove(catalog: &dyn Catalog, digest: Digest) -> Result<(), Unavailable> {
     let Some(list) = catalog.get(&list_key(digest)).await? else { return Ok(()) };
     catalog.remove(&list.key).await?;
-    let unneeded = Vec::from_iter(&BTreeSet::from_iter(names(&list)) - &named_under(catalog, LISTS).await?);
-    let notice = format!("{REMOVALS}{digest}");
-    if catalog.swap(&notice, None, codec::encode(&unneeded)).await?.is_none() {
+    remove_pieces(catalog, digest, names(&list).into_iter().collect()).await
+}
+
+/// Removes the pieces that no list names. The `notice` must be a new number.
+pub(crate) async fn remove_unlisted(catalog: &dyn Catalog, notice: Digest) -> Result<(), Unavailable> {
+    let found = catalog.revisions(PIECES).await?;
+    remove_pieces(catalog, notice, found.iter().filter_map(|(key, _)| key[PIECES.len()..].parse().ok()).collect()).await
+}
+
+/// Those of the `candidates` that no list names.
+async fn remove_pieces(catalog: &dyn Catalog, notice: Digest, candidates: BTreeSet<Digest>) -> Result<(), Unavailable> {
+    let unneeded = &candidates - &named_under(catalog, LISTS).await?;
+    let unneeded = Vec::from_iter(unneeded.into_iter().take(MOST_IN_A_NOTICE));
+    if !post_notice(catalog, notice, &unneeded).await? {
         return Ok(());
     }
     let find = async |name| Ok(catalog.get(&piece_key(name)).await?.map(|piece| (name, piece.revision)));
@@ -67,7 +84,22 @@ pub(crate) async fn remove(catalog: &dyn Catalog, digest: Digest) -> Result<(), 
     let needed = named_under(catalog, LISTS).await?;
     let remove = async |(name, revision)| catalog.remove_at(&piece_key(name), revision).await;
     all(found.into_iter().flatten().filter(|(name, _)| !needed.contains(name)).map(remove).collect()).await?;
-    catalog.remove(&notice).await
+    withdraw_notice(catalog, notice).await
+}
+
+/// Says that these may be removed. Gives `false` if there are none, or if another has posted this notice.
+pub(crate) async fn post_notice(catalog: &dyn Catalog, notice: Digest, names: &[Digest]) -> Result<bool, Unavailable> {
+    Ok(!names.is_empty() && catalog.swap(&format!("{REMOVALS}{notice}"), None, codec::encode(&names)).await?.is_some())
+}
+
+/// Only once no removal that it has announced can land any more.
+pub(crate) async fn withdraw_notice(catalog: &dyn Catalog, notice: Digest) -> Result<(), Unavailable> {
+    catalog.remove(&format!("{REMOVALS}{notice}")).await
+}
+
+/// All that the notices name.
+pub(crate) async fn doomed(catalog: &dyn Catalog) -> Result<BTreeSet<Digest>, Unavailable> {
+    named_under(catalog, REMOVALS).await
 }
 
 async fn named_under(catalog: &dyn Catalog, prefix: &str) -> Result<BTreeSet<Digest>, Unavailable> {
@@ -90,6 +122,20 @@ fn cut(bytes: &Bytes) -> Vec<Bytes> {
     pieces
 }
 
+/// Compresses a piece, if that saves at least a quarter.
+fn pack(piece: Bytes) -> Bytes {
+    let packed = snap::raw::Encoder::new().compress_vec(&piece).ok();
+    packed.filter(|packed| packed.len() <= piece.len() / 4 * 3).map_or(piece, Bytes::from)
+}
+
+/// Its name tells whether it was compressed. Damage shows in the digest of the whole submission.
+fn unpack(name: Digest, stored: Bytes) -> Bytes {
+    if Digest::of(&stored) == name {
+        return stored;
+    }
+    snap::raw::Decoder::new().decompress_vec(&stored).unwrap_or_default().into()
+}
+
 async fn all<T>(calls: Vec<impl Future<Output = Result<T, Unavailable>>>) -> Result<Vec<T>, Unavailable> {
     stream::iter(calls).buffered(PIECES_AT_ONCE).try_collect().await
 }
@@ -103,7 +149,7 @@ fn list_key(digest: Digest) -> String {
 }
 
 fn piece_key(name: Digest) -> String {
-    format!("pieces/{name}")
+    format!("{PIECES}{name}")
 }
 
 #[cfg(test)]

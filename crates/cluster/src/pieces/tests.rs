@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use tokio::task::yield_now;
 
 use super::*;
+use crate::leftovers;
 
 /// A catalog in memory, as a caller sees it that dies after so many calls.
 struct Mortal<'a> {
@@ -56,17 +57,18 @@ impl Catalog for Mortal<'_> {
     }
 }
 
+async fn wait(turns: i32) {
+    for _ in 0..turns {
+        yield_now().await;
+    }
+}
+
 #[tokio::test]
 async fn a_removal_that_dies_at_any_point_takes_no_piece_from_a_submission_that_is_being_written() {
     let (old, new, bytes) = (Digest(1), Digest(2), Bytes::from("one piece"));
     for (head_start, calls) in (-10..10).flat_map(|head_start: i32| (0..10).map(move |calls| (head_start, calls))) {
         let entries = &Mutex::default();
         let [sound, dying] = [usize::MAX, calls].map(|calls| Mortal { entries, calls_left: calls.into() });
-        let wait = async |turns| {
-            for _ in 0..turns {
-                yield_now().await;
-            }
-        };
         write(&sound, old, &bytes).await.unwrap();
         let removal = async {
             wait(-head_start).await;
@@ -79,4 +81,46 @@ async fn a_removal_that_dies_at_any_point_takes_no_piece_from_a_submission_that_
         futures::join!(removal, submission).1.unwrap();
         assert_eq!(read(&sound, new).await.unwrap(), bytes, "a head start of {head_start}, and {calls} calls");
     }
+}
+
+#[tokio::test]
+async fn a_removal_of_leftovers_that_dies_at_any_point_takes_nothing_from_a_submission_that_is_accepted_late() {
+    let (late, bytes) = (Digest(1), Bytes::from("one piece"));
+    for (head_start, calls) in (-20..10).flat_map(|head_start: i32| (0..16).map(move |calls| (head_start, calls))) {
+        let (entries, live) = (&Mutex::default(), &Mutex::new(BTreeSet::new()));
+        let [sound, dying] = [usize::MAX, calls].map(|calls| Mortal { entries, calls_left: calls.into() });
+        write(&sound, late, &bytes).await.unwrap();
+        let removal = async {
+            let found = dying.revisions(LISTS).await?;
+            wait(head_start).await;
+            let read_records = || async {
+                let records = live.lock().clone();
+                wait(5).await;
+                Ok(records)
+            };
+            leftovers::remove_unnamed(&dying, Digest(2), found, read_records).await?;
+            remove_unlisted(&dying, Digest(3)).await
+        };
+        // Its record is written, and then a worker with a spare copy looks after it, once.
+        let acceptance = async {
+            wait(-head_start).await;
+            live.lock().insert(late);
+            leftovers::fence(&sound, late).await.unwrap();
+            if read(&sound, late).await.unwrap() != bytes {
+                write(&sound, late, &bytes).await.unwrap();
+            }
+        };
+        let _ = futures::join!(removal, acceptance);
+        assert_eq!(read(&sound, late).await.unwrap(), bytes, "a head start of {head_start}, and {calls} calls");
+    }
+}
+
+#[tokio::test]
+async fn the_digests_of_blocks_that_were_left_out_take_little_room() {
+    let digest = |block: u32| if block.is_multiple_of(20) { Digest::of(&block.to_le_bytes()).0 } else { 0 };
+    let bytes = Bytes::from_iter((0..1 << 18).flat_map(|block| digest(block).to_le_bytes()));
+    let catalog = Mortal { entries: &Mutex::default(), calls_left: usize::MAX.into() };
+    write(&catalog, Digest(1), &bytes).await.unwrap();
+    assert_eq!(read(&catalog, Digest(1)).await.unwrap(), bytes);
+    assert!(catalog.entries.lock().values().map(|entry| entry.value.len()).sum::<usize>() < bytes.len() / 6);
 }

@@ -1,0 +1,87 @@
+//! Keeps new runs out of a catalog that is filling up.
+//!
+//! At its quota etcd takes no write at all: no run can save, and none can be deleted. So only submissions are refused, and
+//! long before that. They are also nearly all that the catalog holds.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use baton_catalog::Unavailable;
+use tokio::{sync::Mutex, time::sleep};
+
+use crate::{Registry, leftovers};
+
+/// With so much, an etcd member needs under 1 GB of disk: about as much again for its log, and as much as both for `etcd.old`.
+pub const DEFAULT_CATALOG_BYTES: u64 = 224 << 20;
+/// Half of etcd's quota. The rest is for the runs that there are.
+pub const MOST_CATALOG_BYTES: u64 = 4 << 30;
+/// An empty entry that is written after each tidying.
+const TIDIED: &str = "tidied";
+/// etcd counts its pages about this often.
+const WATCH_GAP: Duration = Duration::from_millis(100);
+
+pub(crate) struct Room {
+    registry: Arc<Registry>,
+    limit_bytes: u64,
+    /// What the tombstones took at the last look. No delete frees that, so it is allowed on top.
+    tombstone_bytes: AtomicU64,
+    tidying: Mutex<()>,
+}
+
+impl Room {
+    pub fn new(registry: Arc<Registry>, limit_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { registry, limit_bytes, tombstone_bytes: AtomicU64::default(), tidying: Mutex::default() })
+    }
+
+    /// Fails if there is no room for a new run. It then sees to it that nothing is in the way but runs that can be deleted.
+    pub async fn check(self: &Arc<Self>) -> Result<(), Unavailable> {
+        self.refusal(self.registry.catalog.used_bytes().await?).map_or(Ok(()), Err)
+    }
+
+    /// For a write that takes long, as any number of others may have passed the check with it.
+    pub async fn until_full(self: &Arc<Self>) -> Unavailable {
+        loop {
+            sleep(WATCH_GAP).await;
+            if let Some(refusal) = self.registry.catalog.used_bytes().await.ok().and_then(|used| self.refusal(used)) {
+                return refusal;
+            }
+        }
+    }
+
+    fn refusal(self: &Arc<Self>, used_bytes: u64) -> Option<Unavailable> {
+        let allowed_bytes = MOST_CATALOG_BYTES.min(self.limit_bytes + self.tombstone_bytes.load(Relaxed));
+        if used_bytes <= allowed_bytes {
+            return None;
+        }
+        let this = self.clone();
+        self.registry.fleet.host.spawn(async move {
+            if let Err(error) = this.tidy().await {
+                tracing::warn!(%error, "cannot remove what no run needs from the catalog");
+            }
+        });
+        Some(Unavailable(format!(
+            "the catalog has no room for another run, as it would hold over {} MiB. Delete runs that are no longer needed, \
+             or give it more disk and raise the workers' BATON_CATALOG_BYTES",
+            allowed_bytes >> 20
+        )))
+    }
+
+    async fn tidy(&self) -> Result<(), Unavailable> {
+        let Ok(_turn) = self.tidying.try_lock() else { return Ok(()) };
+        let records = self.registry.list().await?;
+        let lengths =
+            records.iter().filter(|it| it.is_deleted()).flat_map(serde_json::to_vec).map(|it| it.len() as u64);
+        // Each has a watermark too, and etcd's pages may be half empty.
+        self.tombstone_bytes.store(lengths.map(|bytes| 2 * (bytes + 512)).sum(), Relaxed);
+        drop(records);
+        leftovers::remove(&self.registry).await?;
+        // etcd counts the pages that it has freed only at its next write, and an idle cluster makes none.
+        let catalog = &self.registry.catalog;
+        catalog.swap(TIDIED, catalog.get(TIDIED).await?.map(|entry| entry.revision), Default::default()).await.map(drop)
+    }
+}
