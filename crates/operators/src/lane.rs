@@ -442,10 +442,8 @@ impl Downstream<'_, '_> {
         }
         self.position.inspect(|&position| self.ledger.charge(position));
         (0..self.readers.nodes.len()).try_for_each(|reader| {
-            self.run(
-                reader,
-                |operation, next| if operation.punctuate(next)? { next.punctuate_readers() } else { Ok(()) },
-            )
+            let holds_nothing = self.run(reader, |operation, next| operation.punctuate(next))?;
+            if holds_nothing { self.run(reader, |_, next| next.punctuate_readers()) } else { Ok(()) }
         })
     }
 
@@ -456,17 +454,17 @@ impl Downstream<'_, '_> {
             None => self.position.into_iter().for_each(|position| self.ledger.charge(position)),
         }
         (0..self.readers.nodes.len()).try_fold(true, |have_finished, reader| {
-            let had_ended = std::mem::replace(&mut self.readers.nodes[reader].has_ended, true);
-            let has_finished = self.run(reader, |operation, next| {
-                if !had_ended {
-                    operation.finish(next)?;
-                }
-                Ok(!operation.has_rows_to_resume() && next.finish_readers()?)
-            })?;
+            if !std::mem::replace(&mut self.readers.nodes[reader].has_ended, true) {
+                self.run(reader, |operation, next| operation.finish(next))?;
+            }
+            let has_finished =
+                self.run(reader, |operation, next| Ok(!operation.has_rows_to_resume() && next.finish_readers()?))?;
             Ok(have_finished && has_finished)
         })
     }
 
+    /// What the operator holds is counted anew only at the end. So work that empties it has a call of its own, or it
+    /// would still count while all the operators below it finish.
     fn run<T>(
         &mut self,
         reader: usize,

@@ -1,4 +1,4 @@
-# Each window has 800 kB of rows. Workers with a far larger budget finish it in under 300 MiB.
+# Each window has 800 kB of rows. Those that have finished hold nothing, and must claim nothing.
 inputs: {claims: claims/}
 loop: {iterations: 1}
 steps:
@@ -13,4 +13,3 @@ repeat:
   chain: ["  s{next}: SELECT lag(k) OVER (ORDER BY k) AS k FROM s{n}\n", 900]
 outcome: finished
 expect: {sinks/o: [[1, 100000]]}
-known_bug: N-memory-a-chain-of-windows-claims-too-much
