@@ -46,7 +46,7 @@ impl Evaluator {
     /// memory at once, so a caller that can take them a few at a time uses [`Self::each_piece`].
     pub fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
         if batch.rows() > MOST_ROWS_AT_ONCE {
-            return self.evaluate_by_batches(batch, iteration);
+            return self.evaluate_by_batches(batch, |rows| self.evaluate(rows, iteration));
         }
         match self.at_once(batch, iteration) {
             Err(EvalError::NoRoom(_)) if batch.rows() > 1 => self.evaluate_in_pieces(batch, iteration),
@@ -59,11 +59,22 @@ impl Evaluator {
         Supervisor::without_yielding(|| self.evaluate(batch, iteration))
     }
 
+    /// The same, for a caller that can come back with fewer rows. If their values are too large for one step, it gives
+    /// [`EvalError::NoRoom`] before they take the memory.
+    pub fn evaluate_unless_wide(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+        let at_once = |rows: &Batch| self.at_once(rows, iteration);
+        if batch.rows() > MOST_ROWS_AT_ONCE { self.evaluate_by_batches(batch, at_once) } else { at_once(batch) }
+    }
+
     /// For a window's partition or a join's table. Only the results are there for all rows at once.
-    fn evaluate_by_batches(&self, all: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+    fn evaluate_by_batches(
+        &self,
+        all: &Batch,
+        evaluate: impl Fn(&Batch) -> Result<Vec<Column>, EvalError>,
+    ) -> Result<Vec<Column>, EvalError> {
         let mut pieces = vec![Vec::new(); self.roots.len()];
         for first in (0..all.rows()).step_by(BATCH_ROWS) {
-            let results = self.evaluate(&all.slice(first, BATCH_ROWS.min(all.rows() - first)), iteration)?;
+            let results = evaluate(&all.slice(first, BATCH_ROWS.min(all.rows() - first)))?;
             pieces.iter_mut().zip(results).for_each(|(pieces, result)| pieces.push(result));
         }
         let whole = |(&root, pieces): (&NodeId, Vec<Column>)| match self.dag.nodes[root].form.step {

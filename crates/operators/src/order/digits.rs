@@ -12,6 +12,9 @@ use baton_plan::SortKey;
 
 use crate::{Result, keys::KeyTable};
 
+/// Texts that are longer on average are compared where they lie. A table of the distinct ones would copy them twice.
+const LONG_TEXT_BYTES: usize = 256;
+
 /// How one column is compared.
 #[derive(Clone, Copy)]
 pub(crate) struct Direction {
@@ -67,8 +70,13 @@ impl Digits {
     }
 }
 
-/// Compares each distinct text only once.
+/// Compares each distinct text only once, unless they are long.
 fn text_ranks(column: &Column) -> Result<Ints> {
+    if let Values::Text(texts) = column.values()
+        && column.bytes() > LONG_TEXT_BYTES * column.rows()
+    {
+        return Ok(ranks_by(texts.len(), |a, b| texts.value(a).cmp(texts.value(b))));
+    }
     let (table, ids) = KeyTable::of(std::slice::from_ref(column), column.rows(), Kernels::Fast)?;
     let Some(texts) = table.into_keys()?[0].text() else { unreachable!("the keys of a text column are texts") };
     let mut rank_of = vec![0; texts.len()];
@@ -82,15 +90,18 @@ fn text_ranks(column: &Column) -> Result<Ints> {
 fn ranks(array: &ArrayRef, direction: Direction) -> Result<Ints> {
     let comparator = |array: &ArrayRef| make_comparator(array, array, SortOptions::default().nulls_last());
     let (by_value, by_bits) = (comparator(&canonical(array))?, comparator(array)?);
-    let compare = |a, b| match by_value(a, b) {
+    Ok(ranks_by(array.len(), |a, b| match by_value(a, b) {
         Ordering::Equal if direction.splits_zeros => by_bits(a, b),
         order => order,
-    };
-    let mut order: Vec<usize> = (0..array.len()).collect();
+    }))
+}
+
+fn ranks_by(rows: usize, compare: impl Fn(usize, usize) -> Ordering) -> Ints {
+    let mut order: Vec<usize> = (0..rows).collect();
     order.sort_unstable_by(|&a, &b| compare(a, b));
-    let mut ranks = vec![0i32; array.len()];
+    let mut ranks = vec![0i32; rows];
     for pair in order.windows(2) {
         ranks[pair[1]] = ranks[pair[0]] + i32::from(compare(pair[0], pair[1]).is_ne());
     }
-    Ok(Ints::new(ranks))
+    Ints::new(ranks)
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::compute::SortOptions;
 use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_functions::Earlier;
-use baton_plan::{AggregateCall, EvalError, Expr, WindowCall, WindowFunction};
+use baton_plan::{AggregateCall, EvalError, Expr, WindowCall, WindowFunction, has_floats};
 
 use self::{
     frame::{Frames, RangeKey},
@@ -24,6 +24,10 @@ use crate::{
     lane::{Downstream, Operation},
     order::{Digits, Direction, Presorted},
 };
+
+/// The results of several partitions may take so much together, or so much for each row if that is more.
+const MOST_RESULT_BYTES: usize = 32 << 20;
+const MOST_RESULT_BYTES_PER_ROW: usize = 1 << 10;
 
 pub(crate) struct WindowSpec {
     window: baton_plan::Window,
@@ -53,10 +57,21 @@ impl WindowSpec {
         Held::new(self.window.partition_by.iter().map(|key| &key.data_type), self.kernels)
     }
 
+    /// Emits the rows of `piece` with their results. Only a partition needs all its keys and arguments at once, and
+    /// their size is not known before they are evaluated. So a piece for which they are too large is halved.
+    fn give(&self, piece: Piece, next: &mut Downstream) -> Result<()> {
+        match self.evaluate(&piece, next) {
+            Err(EvalError::NoRoom(_)) if piece.can_be_halved() => {
+                piece.into_halves().into_iter().try_for_each(|half| self.give(half, next))
+            }
+            rows => next.emit(rows?),
+        }
+    }
+
     /// The rows of `piece`, with the results beside them.
     fn evaluate(&self, piece: &Piece, next: &mut Downstream) -> Result<Batch> {
         let iteration = next.iteration;
-        let (batch, order_by) = (&piece.rows, self.order_by.evaluate(&piece.rows, iteration)?);
+        let (batch, order_by) = (&piece.rows, piece.evaluate(&self.order_by, &piece.rows, iteration)?);
         let (order, layout) = self.sort(piece, &order_by, iteration)?;
         let arranged = |column: &Column| order.as_ref().map_or_else(|| column.clone(), |order| column.take(order));
         let first_key = order_by.first().map(arranged);
@@ -64,10 +79,13 @@ impl WindowSpec {
         let sorted = Batch::new(columns.clone(), batch.rows());
         let mut result_bytes = 0;
         for (call, arguments) in self.window.calls.iter().zip(&self.arguments) {
-            let arguments = arguments.evaluate(&sorted, iteration)?;
+            let arguments = piece.evaluate(arguments, &sorted, iteration)?;
             let results = self.compute(call, &arguments, first_key.as_ref(), &layout)?;
             // A piece is at least a partition, and there may be hundreds of calls.
             result_bytes += results.bytes();
+            if piece.can_be_halved() && result_bytes > MOST_RESULT_BYTES.max(MOST_RESULT_BYTES_PER_ROW * batch.rows()) {
+                return Err(EvalError::NoRoom("the results of its window are too large".into()));
+            }
             next.reserve(result_bytes)?;
             columns.push(results);
         }
@@ -88,7 +106,9 @@ impl WindowSpec {
                 if let Some(column) = &self.window.pruned {
                     return Err(EvalError::UnbrokenTie(column.clone()));
                 }
-                let partition_by = self.partition_by.evaluate(&piece.rows, iteration)?;
+                let has_floats = self.window.partition_by.iter().any(|key| has_floats(&key.data_type));
+                let partition_by =
+                    if has_floats { piece.evaluate(&self.partition_by, &piece.rows, iteration)? } else { Vec::new() };
                 order.split_zeros(partition_by.iter().chain(order_by).chain(tie_breakers()))?;
             }
         }
@@ -200,6 +220,6 @@ impl Operation for Window {
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         let rows = std::mem::replace(&mut self.rows, self.spec.hold());
-        rows.into_pieces(|piece| self.spec.evaluate(&piece, next).and_then(|rows| next.emit(rows)))
+        rows.into_pieces(|piece| self.spec.give(piece, next))
     }
 }

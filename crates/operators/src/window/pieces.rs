@@ -2,7 +2,7 @@
 //! in the cache.
 
 use arrow::datatypes::DataType;
-use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, simd};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Ints, Iteration, Kernels, Selection, simd};
 
 use super::layout::look_up;
 use crate::{
@@ -13,6 +13,8 @@ use crate::{
 
 /// A piece has at most so many rows, unless it is one partition.
 const PIECE_ROWS: usize = BATCH_ROWS / 2;
+/// Wide rows fill a piece sooner, as its rows are copied. No more than this is dealt out at a time either.
+const PIECE_BYTES: usize = 16 << 20;
 /// Rows are dealt out only when each piece will get about this many, because every slice has a fixed cost.
 const SLICE_ROWS: usize = 512;
 
@@ -66,15 +68,16 @@ impl Held {
 
     /// Gives every row to `take`, once.
     pub fn into_pieces(self, mut take: impl FnMut(Piece) -> Result<()>) -> Result<()> {
-        let Self { partitions, batches, is_clustered, rows, kernels, .. } = self;
+        let Self { partitions, batches, is_clustered, rows, bytes, kernels } = self;
+        let piece_rows = (PIECE_BYTES / (bytes / rows.max(1)).max(1)).clamp(1, PIECE_ROWS);
         let count = partitions.len();
         drop(partitions);
         let pieces = match () {
-            () if rows <= PIECE_ROWS || (is_clustered && batches.len() == 1) || kernels == Kernels::Plain => {
+            () if rows <= piece_rows || (is_clustered && batches.len() == 1) || kernels == Kernels::Plain => {
                 vec![batches]
             }
             () if is_clustered => cut(batches),
-            () => deal(batches, count),
+            () => deal(batches, count, piece_rows),
         };
         pieces.into_iter().filter(|parts| !parts.is_empty()).try_for_each(|parts| take(Piece::of(parts)))
     }
@@ -88,6 +91,31 @@ impl Piece {
         let (first, partitions) = (ids.min() as i32, (ids.max() - ids.min()) as usize + 1);
         let rows = Batch::new(all.columns()[..all.columns().len() - 1].to_vec(), all.rows());
         Self { rows, ids: simd::map(&ids.to_buffer::<i32>(), move |id| (id - first) as Id), partitions }
+    }
+
+    pub fn can_be_halved(&self) -> bool {
+        self.partitions > 1
+    }
+
+    /// Its earlier partitions, and its later ones. Both have rows, as the first and the last number are in use.
+    pub fn into_halves(self) -> [Self; 2] {
+        let middle = (self.partitions / 2) as Id;
+        let is_early = simd::bits(&self.ids, move |id| id < middle);
+        [is_early.clone(), !&is_early].map(|mask| {
+            let ids = Vec::from_iter(mask.set_indices().map(|row| self.ids[row]));
+            let (first, last) = ids.iter().fold((Id::MAX, 0), |(first, last), &id| (first.min(id), last.max(id)));
+            let partitions = (last - first) as usize + 1;
+            Self { rows: self.rows.filter(&mask), ids: simd::map(&ids, move |id| id - first), partitions }
+        })
+    }
+
+    /// The values of `rows`, which are its own in some order. Only a single partition gets room for wide ones.
+    pub fn evaluate(&self, values: &Evaluator, rows: &Batch, iteration: &Iteration) -> Result<Vec<Column>> {
+        if self.can_be_halved() {
+            values.evaluate_unless_wide(rows, iteration)
+        } else {
+            values.evaluate(rows, iteration)
+        }
     }
 }
 
@@ -114,18 +142,20 @@ fn cut(batches: Vec<Batch>) -> Vec<Vec<Batch>> {
 }
 
 /// The parts of each piece, from rows in any order. A few batches at a time are sorted by piece, within the cache.
-fn deal(batches: Vec<Batch>, partitions: usize) -> Vec<Vec<Batch>> {
-    let piece_of = assign_pieces(&batches, partitions);
+fn deal(batches: Vec<Batch>, partitions: usize, most_rows: usize) -> Vec<Vec<Batch>> {
+    let piece_of = assign_pieces(&batches, partitions, most_rows);
     let count = piece_of[partitions - 1] as usize + 1;
     if count == 1 {
         return vec![batches];
     }
-    let (mut pieces, mut waiting, mut waiting_rows) = (vec![Vec::new(); count], Vec::new(), 0);
+    let (mut pieces, mut waiting) = (vec![Vec::new(); count], Vec::new());
+    let (mut waiting_rows, mut waiting_bytes) = (0, 0);
     let mut batches = batches.into_iter();
     while let Some(batch) = batches.next() {
         waiting_rows += batch.rows();
+        waiting_bytes += batch.bytes();
         waiting.push(batch);
-        if waiting_rows < SLICE_ROWS * count && batches.len() > 0 {
+        if waiting_rows < SLICE_ROWS * count && waiting_bytes < PIECE_BYTES && batches.len() > 0 {
             continue;
         }
         let all = Batch::concat(&std::mem::take(&mut waiting));
@@ -135,18 +165,18 @@ fn deal(batches: Vec<Batch>, partitions: usize) -> Vec<Vec<Batch>> {
         for (piece, ends) in pieces.iter_mut().zip(starts.windows(2)).filter(|(_, ends)| ends[0] < ends[1]) {
             piece.push(sorted.slice(ends[0] as usize, (ends[1] - ends[0]) as usize));
         }
-        waiting_rows = 0;
+        (waiting_rows, waiting_bytes) = (0, 0);
     }
     pieces
 }
 
 /// The piece of each partition. They ascend.
-fn assign_pieces(batches: &[Batch], partitions: usize) -> Vec<u32> {
+fn assign_pieces(batches: &[Batch], partitions: usize, most_rows: usize) -> Vec<u32> {
     let mut sizes = vec![0u32; partitions];
     batches.iter().for_each(|batch| ids_of(batch).to_buffer::<i32>().iter().for_each(|&id| sizes[id as usize] += 1));
     let (mut piece, mut piece_rows) = (0, 0);
     for size in &mut sizes {
-        if piece_rows > 0 && piece_rows + *size as usize > PIECE_ROWS {
+        if piece_rows > 0 && piece_rows + *size as usize > most_rows {
             (piece, piece_rows) = (piece + 1, 0);
         }
         piece_rows += std::mem::replace(size, piece) as usize;

@@ -1,4 +1,4 @@
-# The keys take 400 MB in all, and 10 kB in each partition. From 40 files the same rows finish.
+# The keys take 400 MB in all, and 10 kB in each partition.
 inputs: {claims: claims/}
 loop: {iterations: 1}
 steps:
@@ -11,4 +11,3 @@ sinks:
 make: optimizing.longer_coded_terms
 outcome: finished
 expect: {sinks/o: [[1, 40000]]}
-known_bug: N-memory-files-decide-whether-a-window-pauses
