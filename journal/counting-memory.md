@@ -23,8 +23,8 @@ holds, and the entry of the first of those names the payer. For large blocks tha
 and most of them cost one comparison. The table takes a thousandth of the heap.
 
 **The size of the process decides when, and the accounts decide who** (`sandbox/guard.rs`). An account also counts capacity
-that was never touched, so it would stop runs that fit. The limit is the budget plus 96 MiB. A budget under 64 MiB counts
-as 512 MiB here, as it does for claims: so tiny a budget sends all rows at rest to disk, but leaves operators room to work.
+that was never touched, so it would stop runs that fit. The limit is the budget plus 96 MiB. So a tiny budget sends all rows
+at rest to disk, and leaves operators about 40 MiB.
 Past the limit, the worker
 
 1. drops its caches, sends rows to disk, and returns free memory to the system;
@@ -36,7 +36,8 @@ It stops no one while all accounts together hold less than a quarter of the limi
 **Work stops at checks.** An allocator may not unwind, and a failed allocation ends a Rust process. So there are checks at the
 places that all work passes: between batches, after each step of an expression, and before a column is written out or joined to
 others. A check looks at the process once its thread has grown by 2 MiB. A step that knows its size says so beforehand, and
-large steps take turns if there is no room for all of them. A thread of its own sheds, because a check may hold any lock.
+other work waits for a large step if there is no room for both, as it does for a stopped run to free its memory.
+A thread of its own sheds, because a check may hold any lock.
 It also looks every 10 to 100 ms, for memory that grows between checks.
 
 Claims remain. They stop a run before it has filled the worker, and they are all that the simulator has: it starts no guard,

@@ -1,18 +1,28 @@
-# N: A small budget counted as 512 MiB
+# N: A small budget counted as 512 MiB, and a run that was being stopped passed the margin
 
-**State:** open. **Against:** P75.
+**State:** fixed. **Against:** P75.
 
-**How it showed.** A run that grows without end took a worker with `--memory 128MiB` to about 610 MiB.
+**How it showed.** A run that grows without end took a worker with `--memory 128MiB` to about 610 MiB. After a first fix, that was still
+so for budgets under 64 MiB. And at any budget a run that was being stopped could pass the promised 130 MiB, by up to 7.
 
-**Cause.** The guard took any budget under 512 MiB for 512 MiB.
+**Cause.** The guard took a small budget for 512 MiB. It acts at 96 MiB over the budget, and these came on top of that:
 
-**Fix, in part.** A budget of 64 MiB or more is taken as it is (`runtime/memory/guard.rs`). Eight such runs on workers with 128 MiB
-peaked at 236 to 265 MiB.
+- Functions, `||`, the encoding of lists as keys, and the encoding and decoding of batches took tens of MiB without a check.
+- A buffer of texts that was filled, but did not grow, came to no check.
+- Small steps took the room that a large one had been given.
+- What a stopped run still held, or had freed but not yet given back to the system, counted as room.
 
-**What is left.** A budget under 64 MiB still counts as 512 MiB. An idle worker takes 46 MiB, and tests use such budgets to send
-every row to disk. Also, a run that is being stopped can pass the promised 130 MiB by a few: two of the eight did, by 5 and 7.
-That is not confined to small budgets: `max` of a shared text took a worker with 512 MiB to 646, which is 4 too many.
+**Fix.** Every budget is taken as it is (`runtime/memory/guard.rs`). Those steps say their size first. Other work waits for a large step,
+for shedding, and for a stopped run to free its memory (`sandbox/guard.rs`). Five kinds of run that grow without end, on workers with
+two threads and six budgets from 1 to 512 MiB, came to at most 107 MiB over the budget.
 
-**Test.** `test_a_run_that_grows_without_end_is_stopped_at_a_small_budget` in `tests/test_memory.py`. Its case with 16 MiB is expected to fail.
+**Test.** `test_a_run_that_grows_without_end_is_stopped_at_a_small_budget` in `tests/test_memory.py`, which now allows only the promised
+130 MiB. Four tests in `crates/sandbox/tests/accounts.rs` cover the waits and the buffer.
 
-**Cost.** On a worker with 64 to 512 MiB, a run whose operators need more than the budget and 96 MiB is now paused. It used to finish.
+**Cost.** On a worker with less than 512 MiB, a run whose operators need more than the budget and about 40 MiB is now paused. It used to
+finish. On a worker that is at its limit, work may wait 1 s for a large step, and 2 s for a stopped run. `||` reads the lengths of its
+texts once more. Time was not measured.
+
+**Attempts that failed.** Taking the budget as it is, with checks before functions alone, left peaks of up to 172 MiB over the budget.
+
+**What it assumes.** An allocation still cannot be refused. Code that takes tens of MiB in one step must say so first.

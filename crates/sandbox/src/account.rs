@@ -13,6 +13,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     pin::pin,
     sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -45,7 +46,7 @@ pub struct Account {
     id: u32,
     limit_bytes: usize,
     pub(crate) is_optional: bool,
-    shortage: OnceLock<Shortage>,
+    shortage: OnceLock<(Shortage, Instant)>,
     on_stop: OnceLock<OnStop>,
 }
 
@@ -92,7 +93,11 @@ impl Account {
 
     /// Why it has been stopped, if it has. That is final.
     pub fn shortage(&self) -> Option<Shortage> {
-        self.shortage.get().cloned()
+        self.shortage.get().map(|(shortage, _)| shortage.clone())
+    }
+
+    pub(crate) fn stopped_at(&self) -> Option<Instant> {
+        self.shortage.get().map(|(_, at)| *at)
     }
 
     /// For an owner that may hold memory while none of its work comes to a check. `tell` is called on any thread, and
@@ -116,7 +121,7 @@ impl Account {
     }
 
     pub(crate) fn stop(&self, shortage: Shortage) {
-        if self.shortage.set(shortage.clone()).is_ok() {
+        if self.shortage.set((shortage.clone(), Instant::now())).is_ok() {
             counter(self.id).is_stopped.store(true, Relaxed);
             self.on_stop.get().inspect(|tell| tell(&shortage));
         }
@@ -201,6 +206,14 @@ pub fn ensure_memory(more_bytes: usize) {
     {
         resume_unwind(Box::new(shortage));
     }
+}
+
+/// The same, before `more_bytes` are appended to a buffer. If it has to move, it is there twice for a moment. If not,
+/// nothing is allocated, but the process still grows as the buffer fills.
+#[inline]
+pub fn ensure_memory_to_append(length: usize, capacity: usize, more_bytes: usize) {
+    pages::add_growth(more_bytes);
+    ensure_memory(if length + more_bytes > capacity { length + more_bytes } else { more_bytes });
 }
 
 #[cold]

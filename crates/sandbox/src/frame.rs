@@ -33,6 +33,7 @@ pub fn read(socket: &mut impl Read) -> io::Result<Frame> {
     let mut header = [[0; 8]; 4];
     socket.read_exact(header.as_flattened_mut())?;
     let [kind, first, second, length] = header.map(u64::from_le_bytes);
+    crate::ensure_memory(length as usize);
     let mut body = vec![0; length as usize];
     socket.read_exact(&mut body)?;
     Ok(Frame { kind, numbers: [first, second], body })

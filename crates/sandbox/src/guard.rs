@@ -24,10 +24,12 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 const CLOSE_LOOK_GAP: Duration = Duration::from_millis(10);
 /// Work waits no longer for room. The disk may have stalled, or the work may hold a lock that shedding needs.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// A step that allocates this much waits for other such steps, if there may be no room for all of them.
+/// Other work waits for a step that allocates this much, if there may be no room for both.
 const LARGE_STEP_BYTES: usize = 8 << 20;
 /// It is taken to be over when its thread next asks, or after so long.
 const STEP_TIME: Duration = Duration::from_secs(1);
+/// Work waits no longer for a stopped account to free its memory, which may need the very thread that waits.
+const LEAVING_TIME: Duration = Duration::from_secs(2);
 /// If all accounts together hold less than this part of the limit, then they are not why the process is over it.
 const LEAST_SHARE_DIVISOR: usize = 4;
 
@@ -93,11 +95,14 @@ pub(crate) fn review(asker: &Account, more_bytes: usize) {
     }
     let before = Census::take(Some(asker), more_bytes);
     if asker.is_optional {
-        asker.stop(Shortage(guard.process.reason(asker.bytes().saturating_add(more_bytes))));
-    } else if guard.must_stop_one(&before, before.leaving_bytes) {
+        return asker.stop(Shortage(guard.process.reason(asker.bytes().saturating_add(more_bytes))));
+    }
+    // Whoever is the cause, a large step must not come on top of what can be shed.
+    if more_bytes >= LARGE_STEP_BYTES || guard.must_stop_one(&before, before.leaving_bytes) {
         guard.await_shedding(more_bytes);
         guard.stop_largest(Some(asker), &before);
     }
+    guard.await_leaving(asker, more_bytes, &before);
 }
 
 impl Guard {
@@ -125,20 +130,41 @@ impl Guard {
     }
 
     /// The process's size does not show what other threads are about to allocate, so they could all be given the same room.
+    /// Small steps wait too, as many of them fit into the time of a large one.
     fn begin_step(&self, asker: &Account, bytes: usize) {
         let (this_thread, deadline) = (thread::current().id(), Instant::now() + LONGEST_WAIT);
         loop {
             let mut steps = self.steps.lock();
             steps.retain(|(thread, _, began)| *thread != this_thread && began.elapsed() < STEP_TIME);
-            if bytes < LARGE_STEP_BYTES || asker.shortage().is_some() {
+            if asker.shortage().is_some() {
                 return;
             }
             let all_bytes = steps.iter().fold(bytes, |sum, (_, bytes, _)| sum.saturating_add(*bytes));
             if steps.is_empty() || !self.is_over(all_bytes, 0) || Instant::now() > deadline {
-                return steps.push((this_thread, bytes, Instant::now()));
+                return steps.extend((bytes >= LARGE_STEP_BYTES).then(|| (this_thread, bytes, Instant::now())));
             }
             drop(steps);
             thread::sleep(CLOSE_LOOK_GAP);
+        }
+    }
+
+    /// Memory that is about to be freed spares other accounts, but is no room until the system has it back.
+    fn await_leaving(&self, asker: &Account, more_bytes: usize, before: &Census) {
+        let deadline = Instant::now() + LEAVING_TIME;
+        let is_leaving = |account: &Arc<Account>| {
+            account.stopped_at().is_some_and(|at| at.elapsed() < LEAVING_TIME) && account.bytes() >= LARGE_STEP_BYTES
+        };
+        let mut was_leaving = before.leaving_bytes >= LARGE_STEP_BYTES;
+        while asker.shortage().is_none() && self.is_over(more_bytes, 0) && Instant::now() < deadline {
+            let is_leaving = Account::all().iter().any(is_leaving);
+            if is_leaving {
+                thread::sleep(CLOSE_LOOK_GAP);
+            } else if was_leaving {
+                self.await_shedding(more_bytes);
+            } else {
+                return;
+            }
+            was_leaving = is_leaving;
         }
     }
 

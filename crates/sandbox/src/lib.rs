@@ -30,7 +30,7 @@ use std::{
     time::Duration,
 };
 
-pub use account::{Account, Payer, Shortage, check_memory, ensure_memory};
+pub use account::{Account, Payer, Shortage, check_memory, ensure_memory, ensure_memory_to_append};
 pub use child::{ask, init, is_available, report_progress};
 pub use guard::{Guarded, start_guard};
 pub use job::{Event, Job, Reply, call, call_with_progress};

@@ -69,6 +69,12 @@ pub(crate) fn growth_bytes() -> usize {
     GROWTH_BYTES.get()
 }
 
+/// For memory that was allocated earlier, and is touched only now.
+#[inline]
+pub(crate) fn add_growth(bytes: usize) {
+    GROWTH_BYTES.set(GROWTH_BYTES.get().saturating_add(bytes));
+}
+
 pub(crate) fn forget_growth() {
     settle();
     GROWTH_BYTES.set(0);

@@ -12,7 +12,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_sandbox::{Account, Charging, Guarded, catch_panic, check_memory, ensure_memory, start_guard};
+use baton_sandbox::{
+    Account, Charging, Guarded, catch_panic, check_memory, ensure_memory, ensure_memory_to_append, start_guard,
+};
 use parking_lot::{Mutex, MutexGuard};
 
 #[global_allocator]
@@ -106,6 +108,42 @@ fn two_threads_are_not_given_the_same_room_at_once() {
     ask();
     thread::scope(|scope| scope.spawn(ask).join().unwrap());
     assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
+fn a_small_step_does_not_take_the_room_that_a_large_one_was_given() {
+    let _alone = alone();
+    let (account, began) = (counted(Account::open()), Instant::now());
+    let ask = |mib| account.run(|| ensure_memory(mib * MIB)).unwrap();
+    ask(98);
+    thread::scope(|scope| scope.spawn(|| ask(4)).join().unwrap());
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
+fn a_large_step_waits_for_the_cache_to_go_even_if_its_account_is_small() {
+    let _alone = alone();
+    CACHE_BYTES.store(95 * MIB, SeqCst);
+    counted(Account::open()).run(|| ensure_memory(20 * MIB)).unwrap();
+    assert_eq!(CACHE_BYTES.load(SeqCst), 0);
+}
+
+#[test]
+fn what_a_stopped_account_still_holds_is_no_room_yet() {
+    let _alone = alone();
+    let ([large, small], began) = ([Account::open(), Account::open()].map(counted), Instant::now());
+    let _held = allocate(&large, 90);
+    small.run(|| ensure_memory(20 * MIB)).unwrap();
+    assert!(large.shortage().is_some() && began.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
+fn filling_a_buffer_comes_to_a_check_although_it_allocates_nothing() {
+    let _alone = alone();
+    let account = Account::limited(10 * MIB);
+    let _held = allocate(&account, 10);
+    assert_eq!(account.run(|| ()), Ok(()));
+    assert!(account.run(|| (0..4).for_each(|filled| ensure_memory_to_append(filled * MIB, 10 * MIB, MIB))).is_err());
 }
 
 #[test]

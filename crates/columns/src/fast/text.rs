@@ -5,6 +5,7 @@ use arrow::{
     buffer::Buffer,
     datatypes::DataType,
 };
+use baton_sandbox::ensure_memory;
 
 use super::both_valid;
 use crate::{Column, Int, Values, column::width::most_bytes, with_ints};
@@ -15,7 +16,11 @@ const INLINE_BYTES: usize = 12;
 /// `left || right`.
 pub(super) fn concat(left: &Column, right: &Column) -> Option<Column> {
     let (firsts, seconds) = (left.text()?, right.text()?);
-    let (mut texts, most_bytes) = (Texts::with_room(firsts.len(), 0), most_bytes(firsts.len()));
+    let lengths = firsts.lengths().zip(seconds.lengths()).map(|(first, second)| first as usize + second as usize);
+    let long_bytes: usize = lengths.filter(|&length| length > INLINE_BYTES).sum();
+    (long_bytes <= most_bytes(firsts.len())).then_some(())?;
+    // A short part is copied with all of its view.
+    let mut texts = Texts::with_room(firsts.len(), long_bytes + size_of::<u128>());
     for (row, (&first, &second)) in firsts.views().iter().zip(seconds.views()).enumerate() {
         let lengths = [first, second].map(|view| view as u32 as usize);
         if lengths[0] + lengths[1] <= INLINE_BYTES {
@@ -32,7 +37,7 @@ pub(super) fn concat(left: &Column, right: &Column) -> Option<Column> {
                 texts.long.extend_from_slice(array.value(row).as_bytes());
             }
         }
-        texts.end_long(start).filter(|()| texts.long.len() <= most_bytes)?;
+        texts.end_long(start)?;
     }
     Some(Column::new(DataType::Utf8, texts.finish(), both_valid(left, right)))
 }
@@ -52,6 +57,7 @@ pub(super) struct Texts {
 
 impl Texts {
     pub fn with_room(rows: usize, long_bytes: usize) -> Self {
+        ensure_memory(long_bytes);
         Self { views: Vec::with_capacity(rows), long: Vec::with_capacity(long_bytes) }
     }
 

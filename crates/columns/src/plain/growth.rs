@@ -9,6 +9,7 @@ use arrow::{
     datatypes::DataType,
 };
 use baton_expr::EvalError;
+use baton_sandbox::check_memory;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ColumnarValue;
 
@@ -36,11 +37,13 @@ impl Call<'_> {
             true => 0,
             false => column.written_bytes(),
         };
-        if grows || rows > 1 {
-            check_total(arguments.iter().zip(self.is_literal).map(bytes).sum(), rows)
-        } else {
-            Ok(())
+        if !grows && rows <= 1 {
+            return Ok(());
         }
+        let bytes = arguments.iter().zip(self.is_literal).map(bytes).sum();
+        check_total(bytes, rows)?;
+        // The arguments are written out, and the result is there beside them.
+        Ok(check_memory(if grows { 2 * bytes } else { bytes })?)
     }
 }
 
@@ -59,7 +62,10 @@ pub(super) fn check_result(name: &str, arguments: &[ColumnarValue], rows: usize)
         }
         total += bytes as usize;
     }
-    if rows > 1 { check_total(total, rows) } else { Ok(()) }
+    if rows > 1 {
+        check_total(total, rows)?;
+    }
+    Ok(check_memory(total)?)
 }
 
 fn check_total(bytes: usize, rows: usize) -> Result<(), EvalError> {

@@ -196,8 +196,9 @@ impl<'a> Reader<'a> {
 
     fn strings(&mut self, rows: usize) -> Result<(OffsetBuffer<i32>, Buffer)> {
         let offsets = self.offsets(rows)?;
-        let bytes = Buffer::from(self.bytes(offsets[rows] as usize)?);
-        Ok((offsets, bytes))
+        let bytes = self.bytes(offsets[rows] as usize)?;
+        baton_sandbox::ensure_memory(bytes.len());
+        Ok((offsets, Buffer::from(bytes)))
     }
 
     fn offsets(&mut self, rows: usize) -> Result<OffsetBuffer<i32>> {

@@ -41,6 +41,7 @@ impl Batch {
     }
 
     fn write(&self, likely_bytes: usize, layout: Layout) -> Vec<u8> {
+        baton_sandbox::ensure_memory(likely_bytes);
         let mut out = Writer(Vec::with_capacity(64 + likely_bytes), layout);
         out.count(self.rows());
         out.count(self.columns().len());

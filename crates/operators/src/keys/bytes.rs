@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::make_view;
-use baton_sandbox::ensure_memory;
+use baton_sandbox::{ensure_memory, ensure_memory_to_append};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{CACHED_SLOTS, Id, MISSING, STEP_ROWS, next_id};
@@ -122,10 +122,7 @@ impl BytesIds {
 
     #[inline(always)]
     fn append(&mut self, string: &[u8]) {
-        if self.long.len() + string.len() > self.long.capacity() {
-            // All of them are there twice while they move.
-            ensure_memory(self.long.len() + string.len());
-        }
+        ensure_memory_to_append(self.long.len(), self.long.capacity(), string.len());
         self.long.extend_from_slice(string);
     }
 

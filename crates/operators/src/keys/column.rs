@@ -8,7 +8,9 @@ use arrow::{
     datatypes::{DataType, UInt64Type},
     row::{RowConverter, Rows, SortField},
 };
-use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, canonical_bits, is_stored_as_ints, with_ints};
+use baton_columns::{
+    Batch, Column, Int, Ints, Kernels, Selection, Values, canonical_bits, is_stored_as_ints, with_ints,
+};
 use baton_functions::ordering::{bools_as_ints, canonical};
 use baton_sandbox::ensure_memory;
 
@@ -19,6 +21,9 @@ use super::{
     text::TextIds,
 };
 use crate::Result;
+
+/// Arrow's row format first makes a row of each item of a list, with an offset, and then copies those with padding.
+const NESTED_ENCODING_FACTOR: usize = 4;
 
 pub(crate) struct ColumnIds {
     data_type: DataType,
@@ -132,7 +137,7 @@ impl ColumnIds {
     /// The value of each id.
     pub fn values(&self) -> Result<Column> {
         let count = self.len();
-        if let Table::Text(TextIds { texts: strings, .. }) | Table::Encoded(strings) = &self.table {
+        if let Table::Encoded(strings) = &self.table {
             ensure_memory(strings.bytes());
         }
         let nulls = self.null.map(|null| NullBuffer::new(BooleanBuffer::collect_bool(count, |id| id != null as usize)));
@@ -183,6 +188,7 @@ fn converter(data_type: &DataType) -> Result<RowConverter> {
 
 fn encode(column: &Column) -> Result<Rows> {
     let values = canonical(&column.to_arrow()?);
-    ensure_memory(column.bytes());
+    let arrow_bytes = || Batch::new(vec![column.clone()], column.rows()).arrow_bytes();
+    ensure_memory(if column.data_type().is_nested() { NESTED_ENCODING_FACTOR * arrow_bytes() } else { column.bytes() });
     Ok(converter(column.data_type())?.convert_columns(&[values])?)
 }

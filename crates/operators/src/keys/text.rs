@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::{Array, StringViewArray};
 use baton_columns::{Column, Dictionary, Int, Ints, Values, with_ints};
+use baton_sandbox::ensure_memory;
 use parking_lot::Mutex;
 
 use super::{
@@ -95,6 +96,7 @@ impl TextIds {
             // SAFETY: only texts are inserted, and each of these is all in its view.
             return unsafe { StringViewArray::new_unchecked(views.into(), [].into(), None) };
         }
+        ensure_memory(self.texts.bytes());
         let text = |id| std::str::from_utf8(self.texts.value(id as Id)).expect("only texts are inserted");
         StringViewArray::from_iter_values((0..self.texts.len()).map(text))
     }

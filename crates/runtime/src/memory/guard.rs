@@ -3,23 +3,17 @@
 use std::sync::Arc;
 
 use baton_sandbox::{Guarded, start_guard};
-use baton_submission::Tuning;
 
 use crate::Executors;
 
 /// What a worker may have beyond its budget, for its code and its connections.
 const OWN_BYTES: u64 = 96 << 20;
-/// A smaller budget would leave operators no room to work. It only makes all rows at rest go to disk.
-const LEAST_KEPT_BYTES: u64 = 64 << 20;
 
 struct Worker(Arc<Executors>);
 
 /// Does nothing where the system does not tell the process's size, as in the simulator.
 pub(crate) fn guard(executors: &Arc<Executors>) {
-    let limit_bytes = match executors.memory.budget_bytes {
-        ..LEAST_KEPT_BYTES => Tuning::default().least_operator_bytes + OWN_BYTES,
-        budget_bytes => budget_bytes.saturating_add(OWN_BYTES),
-    };
+    let limit_bytes = executors.memory.budget_bytes.saturating_add(OWN_BYTES);
     if executors.host.runtime.resident_bytes().is_some()
         && let Err(error) = start_guard(Worker(executors.clone()), limit_bytes as usize)
     {

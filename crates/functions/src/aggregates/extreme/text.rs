@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrow::{array::StringViewArray, buffer::NullBuffer, datatypes::DataType};
 use baton_columns::{Column, Values};
-use baton_sandbox::ensure_memory;
+use baton_sandbox::{ensure_memory, ensure_memory_to_append};
 
 use super::Extremes;
 use crate::{Grouping, Result};
@@ -44,8 +44,7 @@ impl TextExtremes {
 
 /// One text that the rows share may be copied for every group.
 fn append(texts: &mut String, text: &str) -> Range<usize> {
-    let moved_bytes = if texts.len() + text.len() > texts.capacity() { texts.len() } else { 0 };
-    ensure_memory(moved_bytes + text.len());
+    ensure_memory_to_append(texts.len(), texts.capacity(), text.len());
     texts.push_str(text);
     texts.len() - text.len()..texts.len()
 }
