@@ -13,6 +13,8 @@ from hostile.make.optimizing import write
 from hostile.watch import Watch
 
 BUDGET_MIB = 128
+# What a worker may take beyond its budget.
+OWN_MIB = 130
 
 ONE_STEP = """
 name: one_step
@@ -172,24 +174,71 @@ def test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it(claims
         assert max(sizes_mib(cluster, "VmHWM")) < 800
 
 
-@pytest.mark.parametrize(
-    "budget_mib",
-    [128, pytest.param(16, marks=pytest.mark.xfail(reason="N-memory-a-small-budget-is-not-kept", strict=False))],
-)
-def test_a_run_that_grows_without_end_is_stopped_at_a_small_budget(tmp_path, budget_mib):
-    """The bound leaves room for the last step. Operators that may have 512 MiB take a worker to 600."""
-    lists = "SELECT DISTINCT range(k, k + 200) FROM (SELECT claim_id * 5 + value AS k FROM claims CROSS JOIN range(5))"
+GROWING = {
+    "lists": "SELECT DISTINCT range(k, k + 200) FROM (SELECT claim_id * 5 + value k FROM claims CROSS JOIN range(5))",
+    "texts": "SELECT DISTINCT repeat('x', 20000) || claim_id FROM claims",
+}
+
+
+@pytest.mark.parametrize("budget_mib", [128, 16])
+@pytest.mark.parametrize("what", GROWING)
+def test_a_run_that_grows_without_end_is_stopped_at_a_small_budget(tmp_path, what, budget_mib):
+    workflow = one_step(tmp_path, f"SELECT count(*) AS n FROM ({GROWING[what]})")
     with Cluster(tmp_path / "cluster", 2, "--memory", f"{budget_mib}MiB") as cluster, Watch(cluster, 1536 << 20):
-        run = cluster.submit(one_step(tmp_path, f"SELECT count(*) AS n FROM ({lists})"), "synthetic:claims=1000000")
+        run = cluster.submit(workflow, "synthetic:claims=1000000")
         assert "too little room" in cluster.wait_for_phase(run, "paused")["reason"]
-        assert max(sizes_mib(cluster, "VmHWM")) < budget_mib + 256
+        assert max(sizes_mib(cluster, "VmHWM")) <= budget_mib + OWN_MIB
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-memory-wide-rows-of-a-window-pass-the-budget")
-def test_wide_rows_in_a_window_stay_within_the_budget(tmp_path):
-    write(tmp_path / "claims", {"id": range(40_000), "terms": ["a" * 10_000, "b" * 10_000] * 20_000}, files=40)
-    places = "SELECT row_number() OVER (PARTITION BY id % 5000 ORDER BY terms || id) AS place FROM claims"
-    with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB") as cluster, Watch(cluster, 1536 << 20):
-        run = cluster.submit(one_step(tmp_path, f"SELECT sum(place) AS n FROM ({places})"), tmp_path)
-        wait_for("the run to end or pause", lambda: cluster.status(run)["phase"] in ("paused", "finished"), timeout=30)
-        assert max(sizes_mib(cluster, "VmHWM")) <= 512 + 130
+def over(call):
+    return f"SELECT sum(place) AS n FROM (SELECT {call} AS place FROM claims)"
+
+
+def first_ten(order):
+    return f"SELECT sum(id) AS n FROM (SELECT id FROM claims ORDER BY {order} LIMIT 10)"
+
+
+# Each evaluates 400 MB of texts or more, and needs few of them at once. With the number of workers, and the answer.
+WIDE = {
+    "the order of a window": (over("row_number() OVER (PARTITION BY id % 5000 ORDER BY terms || id)"), 2, 180_000),
+    "the argument of a window": (
+        over("length(lag(terms || id) OVER (PARTITION BY id % 5000 ORDER BY id))"),
+        2,
+        350_163_890,
+    ),
+    "a top-k": (first_ten("repeat(terms, 3) || id"), 2, 61_140),
+    "a top-k of each group": (
+        "SELECT sum(id) AS n FROM "
+        "(SELECT id, row_number() OVER (PARTITION BY id % 5000 ORDER BY terms || id) AS place FROM claims) "
+        "WHERE place <= 2",
+        2,
+        139_090_000,
+    ),
+    "distinct": ("SELECT count(*) AS n FROM (SELECT DISTINCT terms || id FROM claims)", 4, 40_000),
+    "groups": ("SELECT max(n) AS n FROM (SELECT count(*) AS n FROM claims GROUP BY terms || id)", 4, 1),
+}
+
+
+def run_wide(folder, query, files, workers):
+    """Gives the sink's rows, once it has checked that the run has finished within the budget."""
+    write(folder / "claims", {"id": range(40_000), "terms": ["a" * 10_000, "b" * 10_000] * 20_000}, files=files)
+    with Cluster(folder / "cluster", workers, "--memory", "512MiB") as cluster, Watch(cluster, 1536 << 20):
+        run = cluster.submit(one_step(folder, query), folder)
+        status = cluster.wait_for_status(run, "an end", lambda status: status["phase"] in ("finished", "paused"))
+        assert status["phase"] == "finished", status["reason"]
+        assert max(sizes_mib(cluster, "VmHWM")) <= 512 + OWN_MIB
+        cluster.command("results", run, "--out", folder / "got")
+    return oracle.read_output(folder / "got")["sinks/out"]
+
+
+@pytest.mark.parametrize("files", [1, 40])
+@pytest.mark.parametrize("what", WIDE)
+def test_wide_keys_stay_within_the_budget_however_the_files_are_split(tmp_path, what, files):
+    query, workers, answer = WIDE[what]
+    assert run_wide(tmp_path, query, files, workers)["n"].to_pylist() == [answer]
+
+
+@pytest.mark.parametrize("files", [1, 40])
+def test_a_sink_of_wide_texts_stays_within_the_budget_however_the_files_are_split(tmp_path, files):
+    rows = run_wide(tmp_path, "SELECT id, terms || id AS text FROM claims", files, 2)
+    assert rows["id"].to_pylist() == list(range(40_000))

@@ -2,7 +2,13 @@
 
 use arrow::datatypes::DataType;
 
-use crate::{Batch, Column, Values};
+use crate::{
+    Batch, Column, Values,
+    column::width::{most_bytes, text_bytes_over},
+};
+
+/// A piece's texts may take this many times what the whole batch does. Fewer rows would not keep its dictionaries.
+const REPETITION_FACTOR: usize = 4;
 
 impl Batch {
     /// What its rows take once they are in Arrow, where numbers have their full width and each row has its own texts.
@@ -19,6 +25,15 @@ impl Batch {
             None => arrow_bytes(column),
         };
         self.columns().iter().map(unshared).sum()
+    }
+
+    /// Its rows in order, in slices whose texts are few enough to be copied for each row. Mostly that is the whole batch,
+    /// but one from a large file may repeat long texts thousands of times.
+    pub fn cut_repeated_texts(self) -> impl Iterator<Item = Self> {
+        let text_bytes = |batch: &Self| text_bytes_over(batch.columns(), most_bytes(batch.rows())).unwrap_or(0);
+        let own_bytes = if text_bytes(&self) > 0 { self.bytes() } else { 0 };
+        let most_bytes = most_bytes(self.rows()).max(REPETITION_FACTOR * own_bytes);
+        self.cut(most_bytes, text_bytes)
     }
 
     /// Its rows in order, in slices that each have one row, or take no more than `most_bytes` by this measure.

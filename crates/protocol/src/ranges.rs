@@ -15,6 +15,9 @@ const SAMPLED_ROWS_PER_OWNER: u64 = 128;
 const SAMPLE_DIVISOR: u64 = 4;
 /// Nor more rows than this. It is still enough for 320 owners if that worker has all the rows.
 const MOST_SAMPLED_ROWS: u64 = 16 << 10;
+/// Of wide rows it has about this much, as the coordinator sorts all samples at once; but so many rows for each range.
+const WIDE_SAMPLE_BYTES: u64 = 16 << 20;
+const WIDE_ROWS_PER_RANGE: u64 = 8;
 
 /// What all workers of an epoch go by.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +50,9 @@ impl Sizes {
     /// How many of a worker's rows go into the sample.
     pub fn sampled_rows(&self, rows: u64, bytes: u64) -> u64 {
         let wanted = (bytes * SAMPLED_ROWS_PER_OWNER).div_ceil(self.owner_bytes);
-        wanted.min(rows.div_ceil(SAMPLE_DIVISOR)).min(MOST_SAMPLED_ROWS)
+        let fitting = WIDE_SAMPLE_BYTES / (bytes / rows.max(1)).max(1);
+        let most_if_wide = fitting.max((bytes * WIDE_ROWS_PER_RANGE).div_ceil(self.range_bytes));
+        wanted.min(rows.div_ceil(SAMPLE_DIVISOR)).min(MOST_SAMPLED_ROWS).min(most_if_wide)
     }
 
     /// Whether a sink of this size is one range, which the coordinator sorts and keeps.
@@ -118,6 +123,13 @@ mod tests {
             assert_eq!((BTreeSet::from_iter(&assignment.owners).len(), assignment.ranges_each), (owners, ranges_each));
         }
         assert_eq!(SIZES.assign(1, 7, &[], 300).owners, [7]);
+    }
+
+    #[test]
+    fn a_sample_of_wide_rows_has_few_bytes_but_some_rows_for_each_range() {
+        assert_eq!(SIZES.sampled_rows(4 << 20, 400 << 20), 12_800);
+        assert_eq!(SIZES.sampled_rows(40 << 10, 400 << 20), 1638);
+        assert_eq!(SIZES.sampled_rows(3200, 3200 << 20), 800);
     }
 
     #[test]

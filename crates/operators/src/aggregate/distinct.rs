@@ -75,7 +75,7 @@ impl Operation for Distinct {
         }
         let new = self.seen.insert(batch.columns(), batch.rows())?;
         self.long_bytes += long_bytes(batch.columns(), new.len());
-        if let Some(passing_rows) = self.spec.verdict(self.seen.len(), self.rows) {
+        if let Some(passing_rows) = self.spec.verdict(self.seen.len(), self.rows, self.held_bytes()) {
             self.forget();
             self.passing_rows = passing_rows;
         }

@@ -152,7 +152,7 @@ impl Aggregate {
         };
         self.rows += rows;
         let Some(groups) = groups else { return Ok(()) };
-        if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
+        if let Some(passing_rows) = self.spec.verdict(groups, self.rows, self.held_bytes()) {
             self.flush(next)?;
             (self.passing_rows, self.is_whole_lane) = (passing_rows, false);
         } else if self.partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {

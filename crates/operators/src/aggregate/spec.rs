@@ -7,7 +7,7 @@ use baton_plan::{AggregateCall, Aggregation, Expr, has_floats};
 
 use super::{
     call::Call,
-    trial::{TRIAL_GROUPS, Trials, pays},
+    trial::{TRIAL_GROUPS, Trials, is_full_of_wide, pays},
 };
 use crate::Result;
 
@@ -98,8 +98,9 @@ impl AggregateSpec {
     }
 
     /// See [`Trials::verdict`]. Only a partial half ever starts afresh.
-    pub(super) fn verdict(&self, groups: usize, rows: usize) -> Option<usize> {
-        if self.phase == Phase::Partial { self.trials.verdict(groups, rows) } else { None }
+    pub(super) fn verdict(&self, groups: usize, rows: usize, held_bytes: usize) -> Option<usize> {
+        let verdict = || self.trials.verdict(groups, rows).or_else(|| is_full_of_wide(groups, held_bytes).then_some(0));
+        if self.phase == Phase::Partial { verdict() } else { None }
     }
 
     /// The trials by which whole lanes are judged. The stretches of a streaming aggregate are not whole lanes.

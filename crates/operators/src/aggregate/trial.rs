@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use baton_columns::BATCH_ROWS;
+use baton_sandbox::Supervisor;
 
 /// A partial aggregate with this many groups asks itself whether it still pays.
 pub(super) const TRIAL_GROUPS: usize = 3 * BATCH_ROWS;
@@ -11,6 +12,10 @@ const SHORT_TRIALS: usize = 63;
 const SHORT_TRIAL_GROUPS: usize = BATCH_ROWS / 2;
 /// It gives its groups and starts afresh when it has this many.
 const MOST_GROUPS: usize = 32 * BATCH_ROWS;
+/// Groups of over so many bytes each may take this part of a thread's memory, or this much if that is more.
+const WIDE_GROUP_BYTES: usize = 512;
+const MEMORY_DIVISOR: usize = 4;
+const LEAST_FULL_BYTES: usize = 32 << 20;
 /// After a trial that did not pay, this many rows pass unaggregated before the next.
 const PASSING_ROWS: usize = 64 * BATCH_ROWS;
 /// A lane that ends with so many rows, in nearly as many groups, shows that the operator does not pay.
@@ -57,6 +62,13 @@ impl Trials {
 /// Four new groups from five rows, this far in, means that there are too many groups for any to fill up.
 pub(super) fn pays(groups: usize, rows: usize) -> bool {
     groups < TRIAL_GROUPS || 5 * groups < 4 * rows
+}
+
+/// Whether it should start afresh long before it has [`MOST_GROUPS`]. One lane may see all the groups of a run, which
+/// fit only once they are spread over the workers.
+pub(super) fn is_full_of_wide(groups: usize, held_bytes: usize) -> bool {
+    held_bytes > LEAST_FULL_BYTES.max(WIDE_GROUP_BYTES * groups)
+        && held_bytes > Supervisor::memory_bytes() / MEMORY_DIVISOR
 }
 
 #[cfg(test)]

@@ -7,13 +7,19 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Dictionary, Ints, Values, simd};
+use baton_sandbox::{Supervisor, ensure_memory};
 use parking_lot::Mutex;
 
 use super::{MISSING, text::TextIds};
 
+/// The texts may take this part of a thread's memory, or this much if that is more. Each edition copies them twice, and
+/// they cannot be spilled.
+const MEMORY_DIVISOR: usize = 8;
+const LEAST_FULL_BYTES: usize = 16 << 20;
+
 /// The texts that lanes have met so far. It soon stops growing, and from then on all batches get the same dictionary.
 pub(crate) struct SharedDictionary {
-    /// `None` once there have been too many.
+    /// `None` once there have been too many, or too long ones.
     latest: Mutex<Option<Arc<Edition>>>,
     most_texts: usize,
 }
@@ -57,12 +63,14 @@ impl SharedDictionary {
         const STEP_ROWS: usize = 4096;
         let mut latest = self.latest.lock();
         let known = latest.take()?;
+        let most_bytes = LEAST_FULL_BYTES.max(Supervisor::memory_bytes() / MEMORY_DIVISOR);
+        ensure_memory(known.ids.texts.bytes());
         let mut texts = known.ids.clone_texts();
         for (ids, start) in ids.chunks_mut(STEP_ROWS).zip((0..).step_by(STEP_ROWS)) {
             texts.insert(&column.slice(start, ids.len()), ids);
             let looks_unique =
                 known.dictionary.is_none() && start == 0 && texts.texts.len() > STEP_ROWS - STEP_ROWS / 32;
-            if looks_unique || texts.texts.len() > self.most_texts {
+            if looks_unique || texts.texts.len() > self.most_texts || texts.texts.bytes() > most_bytes {
                 return None;
             }
         }

@@ -13,7 +13,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection};
-use baton_plan::{Expr, Limit, SortKey};
+use baton_plan::{Expr, ExprKind, Limit, SortKey};
 
 pub(crate) use self::thresholds::standings;
 use self::{piece::Piece, thresholds::Thresholds};
@@ -28,6 +28,11 @@ use crate::{
 const FEW_ROWS: usize = 4096;
 /// The operator gives its candidates and starts afresh when it has kept this many.
 const MOST_KEPT_ROWS: usize = 16 * BATCH_ROWS;
+/// The same two bounds for wide rows. The values of the order count too, as a sort needs all of them at once.
+const FEW_BYTES: usize = 16 << 20;
+const MOST_KEPT_BYTES: usize = 32 << 20;
+/// Rows that are narrower than this are bounded by their number.
+const WIDE_ROW_BYTES: usize = 512;
 /// If so many rows of a batch pass the threshold, most of them probably tie with it, as scores do.
 const MANY_TIES: usize = 64;
 /// Each unread piece keeps a whole batch alive.
@@ -40,7 +45,8 @@ const ROWS_PER_COUNTED_GROUP: usize = 8;
 pub(crate) struct PartialTopKSpec {
     /// The keys, then the values of the order.
     pub values: Evaluator,
-    /// The keys and the order's first value, which decide about most rows; and any later value that can fail.
+    /// The keys and the order's first value, which decide about most rows; and any later value that can fail,
+    /// or whose size is not known before it is evaluated.
     leading: Evaluator,
     key_types: Vec<DataType>,
     pub directions: Vec<Direction>,
@@ -51,7 +57,8 @@ pub(crate) struct PartialTopKSpec {
 impl PartialTopKSpec {
     pub fn new(keys: &[Expr], order_by: &[SortKey], limit: Limit, kernels: Kernels) -> Self {
         let values: Vec<Expr> = keys.iter().chain(order_by.iter().map(|key| &key.value)).cloned().collect();
-        let leading = values.iter().enumerate().filter(|(at, value)| *at <= keys.len() || value.can_fail());
+        let leading =
+            values.iter().enumerate().filter(|(at, value)| *at <= keys.len() || value.can_fail() || may_be_wide(value));
         Self {
             leading: Evaluator::with_kernels(&Vec::from_iter(leading.map(|(_, value)| value.clone())), kernels),
             values: Evaluator::with_kernels(&values, kernels),
@@ -74,12 +81,20 @@ impl PartialTopKSpec {
     }
 }
 
+fn may_be_wide(value: &Expr) -> bool {
+    let data_type = &value.data_type;
+    !matches!(value.kind, ExprKind::Column(_))
+        && (data_type.is_string() || data_type.is_binary() || data_type.is_nested())
+}
+
 pub(crate) struct PartialTopK {
     spec: Arc<PartialTopKSpec>,
     groups: KeyTable,
     pieces: Vec<Piece>,
     /// How many candidates the last pruning left.
     kept_rows: usize,
+    /// The [`Self::wide_bytes`] of those.
+    kept_bytes: usize,
     thresholds: Thresholds,
     most_unread_pieces: usize,
 }
@@ -88,7 +103,15 @@ impl PartialTopK {
     pub fn new(spec: Arc<PartialTopKSpec>) -> Self {
         let groups = KeyTable::new(&spec.key_types, spec.kernels);
         let thresholds = Thresholds::new(if spec.kernels == Kernels::Fast { &spec.directions } else { &[] });
-        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, thresholds, most_unread_pieces: MOST_UNREAD_PIECES }
+        Self {
+            spec,
+            groups,
+            pieces: Vec::new(),
+            kept_rows: 0,
+            kept_bytes: 0,
+            thresholds,
+            most_unread_pieces: MOST_UNREAD_PIECES,
+        }
     }
 
     pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
@@ -126,7 +149,12 @@ impl PartialTopK {
                 piece = piece.filter(&has_chance);
             }
         }
+        let row_bytes = (rows.bytes() + values.iter().map(Column::bytes).sum::<usize>()) / rows.rows();
+        piece.wide_row_bytes = if row_bytes < WIDE_ROW_BYTES { 0 } else { row_bytes };
         self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
+        if self.wide_bytes() >= FEW_BYTES + 2 * self.kept_bytes {
+            self.prune(iteration)?;
+        }
         let room = self.kept_rows.max(limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
         if self.rows() >= FEW_ROWS + 2 * room {
             self.drop_overtaken();
@@ -167,6 +195,11 @@ impl PartialTopK {
 
     fn rows(&self) -> usize {
         self.pieces.iter().map(|piece| piece.groups.len()).sum()
+    }
+
+    /// What the wide candidates take together with their values.
+    fn wide_bytes(&self) -> usize {
+        self.pieces.iter().map(Piece::wide_bytes).sum()
     }
 
     /// Keeps the first rows of each group, and those that tie with them. Tightens the thresholds.
@@ -211,7 +244,7 @@ impl PartialTopK {
             }
         }
         self.pieces.retain(|piece| !piece.groups.is_empty());
-        self.kept_rows = self.rows();
+        (self.kept_rows, self.kept_bytes) = (self.rows(), self.wide_bytes());
     }
 }
 
@@ -224,8 +257,12 @@ impl Operation for PartialTopK {
         if !next.lasting().is_empty() {
             self.most_unread_pieces = MOST_LASTING_PIECES;
         }
-        self.add(batch, next.iteration)?;
-        if self.kept_rows >= MOST_KEPT_ROWS { self.finish(next) } else { Ok(()) }
+        let (spec, iteration) = (self.spec.clone(), next.iteration);
+        spec.leading.each_piece(&batch, iteration, |rows, values| {
+            self.add_piece(rows, values.columns(), iteration)?;
+            let is_full = self.kept_rows >= MOST_KEPT_ROWS || self.kept_bytes >= MOST_KEPT_BYTES;
+            if is_full { self.finish(next) } else { Ok(()) }
+        })
     }
 
     fn held_bytes(&self) -> usize {

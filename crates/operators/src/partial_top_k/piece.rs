@@ -12,11 +12,13 @@ pub(super) struct Piece {
     /// By the order's first column, if the rows were counted.
     pub standings: Option<Vec<i64>>,
     pub is_materialised: bool,
+    /// About what a row takes together with its values, or zero if that is little.
+    pub wide_row_bytes: usize,
 }
 
 impl Piece {
     pub fn new(rows: Batch, groups: Vec<Id>) -> Self {
-        Self { rows, groups, standings: None, is_materialised: false }
+        Self { rows, groups, standings: None, is_materialised: false, wide_row_bytes: 0 }
     }
 
     /// Without `groups` there is only one.
@@ -28,17 +30,24 @@ impl Piece {
 
     pub fn filter(&self, mask: &BooleanBuffer) -> Self {
         let kept = Self::of(&self.rows, Some(&self.groups), mask);
-        Self { standings: self.standings.as_ref().map(|own| filtered(own, mask, kept.groups.len())), ..kept }
+        let standings = self.standings.as_ref().map(|own| filtered(own, mask, kept.groups.len()));
+        Self { standings, wide_row_bytes: self.wide_row_bytes, ..kept }
+    }
+
+    pub fn wide_bytes(&self) -> usize {
+        self.wide_row_bytes * self.groups.len()
     }
 
     /// A copy of all their rows. There is at least one piece.
     pub fn concat(pieces: &[Self]) -> Self {
         let standings: Option<Vec<&[i64]>> = pieces.iter().map(|piece| piece.standings.as_deref()).collect();
+        let rows: usize = pieces.iter().map(|piece| piece.groups.len()).sum();
         Self {
             rows: Batch::concat(&Vec::from_iter(pieces.iter().map(|piece| piece.rows.clone()))),
             groups: pieces.iter().flat_map(|piece| &piece.groups).copied().collect(),
             standings: standings.map(|all| all.concat()),
             is_materialised: true,
+            wide_row_bytes: pieces.iter().map(Self::wide_bytes).sum::<usize>() / rows.max(1),
         }
     }
 }

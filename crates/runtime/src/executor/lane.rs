@@ -2,7 +2,10 @@
 //!
 //! A compute thread never waits. Waiting for rows, for credit or for answers happens between steps, where it holds up no one else.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use baton_columns::{BATCH_ROWS, Batch};
 use baton_operators::{Destinations, Directory, Lane, OperatorStats, Output, Remainder};
@@ -81,6 +84,8 @@ struct Running {
     /// Made in the first step, as its tables may have to be read from disk.
     lane: Option<Lane>,
     feed: Feed,
+    /// What is left of the feed's last batch. A step can end only between pieces, and holds all that it sends until then.
+    pieces: VecDeque<Batch>,
     is_last_feed: bool,
     answered: Option<Answered>,
 }
@@ -102,7 +107,8 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
     if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
         return Ok(());
     }
-    let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed, answered: None };
+    let mut running =
+        Running { slot: slot.clone(), part, lane: None, feed, pieces: VecDeque::new(), is_last_feed, answered: None };
     // A lane that waits for an inlet's rows must not keep others from taking theirs.
     let awaits_bucket = super::stage::awaits_bucket(executor, slot.stage);
     let takes_turns =
@@ -318,7 +324,11 @@ impl Running {
                 rows += BATCH_ROWS;
                 continue;
             }
-            match outputs.tally.read(|| self.feed.next().transpose())? {
+            if self.pieces.is_empty() {
+                let batch = outputs.tally.read(|| self.feed.next().transpose())?;
+                self.pieces.extend(batch.into_iter().flat_map(Batch::cut_repeated_texts));
+            }
+            match self.pieces.pop_front() {
                 Some(batch) => {
                     rows += batch.rows();
                     lane.push(batch, &mut outputs)?;

@@ -1,0 +1,11 @@
+# The texts take 400 MB in all, and can be spilled. From 40 files the same rows finish.
+inputs: {claims: claims/}
+loop: {iterations: 1}
+steps:
+  s: SELECT repeat('x', 10000) || id AS text FROM claims
+sinks:
+  o: {from: s}
+---
+data: {claims: SELECT i AS id FROM range(40000) t(i)}
+outcome: finished
+known_bug: N-memory-one-batch-makes-too-much-for-a-step
