@@ -6,6 +6,7 @@ use arrow::{
     datatypes::{DataType, Decimal128Type, Field, ToByteSlice},
     ipc::writer::StreamWriter,
 };
+use baton_sandbox::{ensure_memory, ensure_memory_to_append};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,7 +42,11 @@ impl Batch {
     }
 
     fn write(&self, likely_bytes: usize, layout: Layout) -> Vec<u8> {
-        baton_sandbox::ensure_memory(likely_bytes);
+        // A constant is written once, and the rest of its room is never touched.
+        let written = self.columns().iter().filter(|column| column.as_constant().is_none());
+        if likely_bytes >= CHECKED_BYTES {
+            ensure_memory(likely_bytes.min(written.map(Column::bytes).sum()));
+        }
         let mut out = Writer(Vec::with_capacity(64 + likely_bytes), layout);
         out.count(self.rows());
         out.count(self.columns().len());
@@ -51,6 +56,9 @@ impl Batch {
         out.0
     }
 }
+
+/// Less is not worth a check of memory.
+const CHECKED_BYTES: usize = 1 << 20;
 
 /// Fewer integers than this would not make up for the longer header of the packed form.
 const LEAST_PACKED: usize = 16;
@@ -225,6 +233,7 @@ impl Writer {
     fn text(&mut self, text: &StringViewArray) {
         self.ints(&Ints::new(simd::map(text.views(), |view| i64::from(view as u32))));
         if !text.data_buffers().is_empty() {
+            self.reserve(text.lengths().map(|length| length as usize).sum());
             return text.bytes_iter().for_each(|text| self.0.extend_from_slice(text));
         }
         // Each is all in its view. That is written whole, and the next one overwrites the excess.
@@ -241,7 +250,14 @@ impl Writer {
     fn strings<'a>(&mut self, strings: impl Iterator<Item = &'a [u8]>) {
         let strings: Vec<&[u8]> = strings.collect();
         self.ints(&Ints::new(simd::map(&strings, |string| string.len() as i64)));
+        self.reserve(strings.iter().map(|string| string.len()).sum());
         strings.iter().for_each(|string| self.0.extend_from_slice(string));
+    }
+
+    fn reserve(&mut self, bytes: usize) {
+        ensure_memory_to_append(self.0.len(), self.0.capacity(), bytes);
+        // With room for the checksum, which would otherwise move all of it once more.
+        self.0.reserve(bytes + size_of::<u64>());
     }
 
     fn lists(&mut self, array: &ArrayRef, depth: usize) {

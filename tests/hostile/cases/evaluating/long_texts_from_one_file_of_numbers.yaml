@@ -2,10 +2,10 @@
 inputs: {claims: claims/}
 loop: {iterations: 1}
 steps:
-  s: SELECT repeat('x', 10000) || id AS text FROM claims
+  s: SELECT repeat('x', 10000) || claim_id AS text FROM claims
 sinks:
   o: {from: s}
 ---
-data: {claims: SELECT i AS id FROM range(40000) t(i)}
+make: optimizing.longer_coded_terms
 outcome: finished
 known_bug: N-memory-one-batch-makes-too-much-for-a-step
