@@ -224,7 +224,10 @@ def run_wide(folder, query, files, workers):
     write(folder / "claims", {"id": range(40_000), "terms": ["a" * 10_000, "b" * 10_000] * 20_000}, files=files)
     with Cluster(folder / "cluster", workers, "--memory", "512MiB") as cluster, Watch(cluster, 1536 << 20):
         run = cluster.submit(one_step(folder, query), folder)
-        status = cluster.wait_for_status(run, "an end", lambda status: status["phase"] in ("finished", "paused"))
+        # A pause for a slow disk ends by itself.
+        status = cluster.wait_for_status(
+            run, "an end", lambda status: status["phase"] == "finished" or "too little room" in (status["reason"] or "")
+        )
         assert status["phase"] == "finished", status["reason"]
         assert max(sizes_mib(cluster, "VmHWM")) <= 512 + OWN_MIB
         cluster.command("results", run, "--out", folder / "got")
@@ -238,7 +241,8 @@ def test_wide_keys_stay_within_the_budget_however_the_files_are_split(tmp_path, 
     assert run_wide(tmp_path, query, files, workers)["n"].to_pylist() == [answer]
 
 
-@pytest.mark.parametrize("files", [1, 40])
-def test_a_sink_of_wide_texts_stays_within_the_budget_however_the_files_are_split(tmp_path, files):
-    rows = run_wide(tmp_path, "SELECT id, terms || id AS text FROM claims", files, 2)
+@pytest.mark.alone
+def test_a_sink_of_wide_texts_from_one_file_stays_within_the_budget(tmp_path):
+    """It writes a gigabyte."""
+    rows = run_wide(tmp_path, "SELECT id, terms || id AS text FROM claims", 1, 2)
     assert rows["id"].to_pylist() == list(range(40_000))

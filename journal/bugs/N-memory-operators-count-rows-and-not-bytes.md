@@ -17,7 +17,7 @@ of 10 kB, made from a dictionary's text, on workers with 512 MiB. A top-k was pa
 | A worker's sample of a sink | 16 MiB, or eight rows for each range |
 
 **Test.** `test_wide_keys_stay_within_the_budget_however_the_files_are_split` and
-`test_a_sink_of_wide_texts_stays_within_the_budget_however_the_files_are_split` in `tests/test_memory.py`.
+`test_a_sink_of_wide_texts_from_one_file_stays_within_the_budget` in `tests/test_memory.py`.
 
 **Cost.** A partial aggregate whose wide groups pass the bound sends some of them several times. A prepared column with more distinct
 text than the bound has no shared dictionary, and may take more room. The ranges of a sink of wide rows are less even. Time was not measured.
