@@ -253,7 +253,7 @@ fn utf8(text: &StringViewArray, nulls: Option<NullBuffer>) -> Result<StringArray
     if total > most_bytes {
         return Err(EvalError::NoRoom(format!("one batch of a column holds over {} MiB of text", most_bytes >> 20)));
     }
-    baton_sandbox::check_memory(total)?;
+    baton_sandbox::ensure_memory(total);
     let (mut bytes, mut offsets) = (Vec::with_capacity(total), Vec::with_capacity(text.len() + 1));
     offsets.push(0);
     for (row, value) in text.bytes_iter().enumerate() {
