@@ -5,7 +5,80 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit b9d8254, the last that was checked
+## Commit 24b9b77, the last that was checked
+
+Each scene ran once, to its end, on a host with three to eight times as many runnable threads as cores. **No record showed lost data or a
+wrong answer.** The twelve usual scenes showed no breach. Histories that added the faults behind known bugs found five new bugs, which
+have since been fixed, and met two that were open.
+
+The first five scenes had 150 s of faults. The seventeen staged histories had the seed 277606.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 277101 | 11 | 47 | 7,660 | no breach |
+| `tiny` | 277202 | 13 | 41 | 8,970 | no breach |
+| `fetching` | 277303 | 12 | 56 | 10,370 | no breach |
+| `secured` | 277404 | 10 | 62 | 10,522 | no breach |
+| `wide` | 277505 | 7 | 25 | 7,745 | no breach |
+
+The scenes of `faults.ordeal` had their default seed. A follower may wait 5 s for a version that others have seen.
+
+| scene | faults | runs | operations recorded | a follower's longest wait | result |
+| --- | --- | --- | --- | --- | --- |
+| `secured` | 17 | 54 | 8,935 | 1.25 s | no breach |
+| `spilling` | 9 | 85 | 12,273 | 0.06 s | no breach |
+| `s3` | 12 | 81 | 15,494 | 1.25 s | no breach |
+| `wide` | 14 | 40 | 8,027 | 2.79 s | no breach |
+| `replanning` | 7 | 80 | 7,760 | 1.65 s | no breach |
+| `slow` | 9 | 13 | 4,960 | 0.14 s | no breach |
+
+The added histories had one analyst and a stream as their load. The second, third and fifth used a less optimized build of the commit.
+
+| history | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| logs stall, and a follower's stdout | 277701 | 3 | 16 | 5,314 | **P24 and P29** |
+| all disks are full, alone and with three kinds of cut | 277702 | 4 | 37 | 11,689 | **P44** |
+| sandboxes with large pages and large replies | 277703 | 0 | 34 | 8,741 | **P75** |
+| a paused and a halted run are resumed after a fallback and a power cut | 277704 | 2 | 22 | 5,330 | no breach |
+| 30 `why` requests at once, over rows of 1.5 MB | 277705 | 0 | 14 | 4,611 | refusals, see below |
+| a hung disk, random bytes, a rotting member, a drain, a cut for large packets, and a dead machine at a restart of the catalog and at a power cut | 277706 | 9 | 36 | 11,011 | **P24, P43 and P45** |
+
+The new bugs:
+
+- [A node whose log stalled was frozen](bugs/N-host-a-stalled-log-freezes-a-node.md). With the fix, the same history showed no breach.
+- [With all disks full, a cut was blamed](bugs/N-coordinator-full-disks-are-blamed-on-a-cut.md). With the fix, the same history showed no breach.
+- [Sandboxes that passed the common limit made a run retry for ever](bugs/N-sandbox-the-common-limit-blames-the-machine.md). The recorded
+  history never reached that limit. A case with smaller splits did, with no other load.
+- [A command that failed exited with 0 if its stdout was closed](bugs/N-client-a-closed-stdout-hides-a-failure.md), which was tried by hand.
+- [A large reply from a sandbox passed the budget](bugs/N-memory-a-large-reply-passes-the-budget.md): 679 MiB, where 642 are allowed. With the
+  fix, the same history peaked at 601 MiB.
+
+The bugs that were open at that commit:
+
+- **P43.** After [a power cut from which one machine did not return](bugs/N-catalog-a-power-cut-waits-for-a-dead-machine.md), nothing was saved
+  for the 46 s until it did. For 0.4 s after that a status still had the reason from before the cut, which the checker counted against P45.
+- **P45.** A coordinator that got no large packets [said `too few workers`](bugs/N-pauses-a-cut-off-worker-names-an-outage.md) for 1.2 s, though
+  four other machines worked. This was found by reading the record.
+
+Two complaints were judged by hand to be no breach:
+
+- **The wide `why` requests.** One alone took 8 s. Of 30 at once, 24 got 503 over HTTP. Of 30 commands, 21 gave up at their timeout of 15 s
+  if they knew one worker, and 17 if they knew three. Each said that there was no room, as [documented](../docs/operations.md#sharing-it-between-analysts).
+  No answer was wrong. In a second history, with `--timeout 300`, all 60 commands succeeded.
+- **The cut for large packets** stopped saving for 24 s, where the checker allows 20 (P24). The run paused with the true reason after 6 s.
+  The connection was given up after the 20 s of P69, and another coordinator had begun 4 s later.
+
+**After the fixes.** Two histories were run again on a later build, which had most of the fixes since this commit.
+
+- The last one showed [a new bug, from another fix](bugs/N-client-hedges-keep-each-other-going.md): a command took 54 s (P70). No run's record said
+  `too few workers` any more. The waits after the power cut and the cut for large packets were as before.
+- That of the sandboxes was repeated twice. Both times its two runs passed the 75 s that the history gives each, where they had taken 62 and
+  71 s. The host was busier. Side by side, the builds before and after the fix for the common limit decoded such files in the same time.
+
+**Not covered.** Moved clocks, a failover of PostgreSQL, five members of etcd, bad mounts and the hostile workflows were in no scene. The scripts
+of the fixed bugs were not run again. No write that was not synced was ever dropped.
+
+## Commit b9d8254
 
 Each scene ran once, to its end, with 120 s of faults, on a host that other work loaded. No record showed lost data or a wrong answer.
 The seventeen staged histories, with the seed 276606, showed no breach.

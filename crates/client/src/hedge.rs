@@ -3,10 +3,11 @@
 //! A node that is cut off from the catalog or from the run's replicas takes seconds to say so, and half of a fleet may
 //! be in that state. Trying them in turn would take minutes, and sending every one the whole request would swamp a
 //! fleet that is only busy. So the others are first asked for their [`Role`] in the run, which they answer from memory,
-//! and the request is repeated at a few of the best placed. No attempt is cut short, so a slow node can still win.
+//! and the request is repeated at a few of the best placed. These attempts are never cut short, so a slow node can win.
 //!
-//! A node may also pass its health checks and yet not answer for half a minute. So the hedges never run out while an attempt
-//! is open: they go on slowly, also to nodes that were down, silent or unable when they were first asked.
+//! A node may also pass its health checks and yet not answer for half a minute. So the hedges never run out while one of
+//! those is open: they go on slowly, also to nodes that were down, silent or unable when they were first asked. Such late
+//! hedges end with the last early attempt, or nodes that are slow to refuse would keep the request going for ever.
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
@@ -21,7 +22,7 @@ use crate::{
     transport::{Request, Transport},
 };
 
-/// So many hedges follow a failure at once. Further ones keep their gaps, and are made only while an attempt is open.
+/// So many hedges follow a failure at once. Further ones keep their gaps, and are made only while an early attempt is open.
 const QUICK_HEDGES: u32 = 3;
 /// The request is under way at no more nodes than this.
 const MAX_OPEN_ATTEMPTS: usize = 8;
@@ -44,7 +45,9 @@ pub(crate) struct Hedged<'a> {
     transport: &'a Transport,
     request: &'a Request,
     time_limit: Duration,
-    attempts: FuturesUnordered<BoxFuture<'a, Attempt<'a>>>,
+    /// Each tells whether it is early: the first, or a quick hedge.
+    attempts: FuturesUnordered<BoxFuture<'a, (bool, Attempt<'a>)>>,
+    open_early: usize,
     hedges: u32,
     /// It is put off while an answer is arriving, as a second copy would only share the line with it.
     next_hedge_at: Arc<Mutex<Instant>>,
@@ -62,7 +65,8 @@ impl<'a> Hedged<'a> {
     ) -> Self {
         let role_probe = RoleProbe::new(transport, id, &addresses[1..], time_limit);
         let (attempts, next_hedge_at) = (FuturesUnordered::new(), Arc::new(Mutex::new(Instant::now() + delay)));
-        let mut hedged = Self { transport, request, time_limit, attempts, hedges: 0, next_hedge_at, role_probe };
+        let mut hedged =
+            Self { transport, request, time_limit, attempts, open_early: 0, hedges: 0, next_hedge_at, role_probe };
         hedged.send(&addresses[0]);
         hedged
     }
@@ -74,7 +78,10 @@ impl<'a> Hedged<'a> {
             // Any node with a role will nearly always do. But it may be cut off, and the coordinator of a run that
             // saves is not.
             let wanted = if self.hedges == 0 { Role::Replica } else { Role::Coordinator };
-            let is_open = !self.attempts.is_empty();
+            let is_open = self.open_early > 0;
+            if !is_open {
+                self.attempts.clear();
+            }
             let may_hedge = if is_open { self.attempts.len() < MAX_OPEN_ATTEMPTS } else { self.hedges < QUICK_HEDGES };
             let hedge = async {
                 let due = || *self.next_hedge_at.lock();
@@ -85,7 +92,8 @@ impl<'a> Hedged<'a> {
             };
             tokio::select! {
                 biased;
-                Some(attempt) = self.attempts.next() => {
+                Some((is_early, attempt)) = self.attempts.next() => {
+                    self.open_early -= usize::from(is_early);
                     if self.hedges < QUICK_HEDGES {
                         *self.next_hedge_at.lock() = Instant::now();
                     }
@@ -109,7 +117,9 @@ impl<'a> Hedged<'a> {
             *due = (Instant::now() + HEDGE_GAP).max(*due);
         };
         let answer = self.transport.send(address, self.request, self.time_limit, put_off_hedge);
-        self.attempts.push(answer.map(move |answer| (address, answer)).boxed());
+        let is_early = self.hedges <= QUICK_HEDGES;
+        self.open_early += usize::from(is_early);
+        self.attempts.push(answer.map(move |answer| (is_early, (address, answer))).boxed());
     }
 }
 

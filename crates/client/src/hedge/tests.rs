@@ -17,6 +17,7 @@ const NEVER: Duration = Duration::from_secs(3600);
 enum Answer {
     Gives,
     Refuses,
+    RefusesSlowly,
     Hangs,
 }
 use Answer::*;
@@ -53,6 +54,12 @@ async fn a_frozen_node_does_not_hide_one_that_has_recovered() {
 async fn an_outage_ends_the_request() {
     assert_eq!(ask(&[UNABLE; 6]).await, None);
     assert_eq!(ask(&[DOWN; 6]).await, None);
+}
+
+#[tokio::test]
+async fn hedges_do_not_keep_each_other_going() {
+    let slow: Script = (&[Gives], &[RefusesSlowly]);
+    assert_eq!(ask(&[slow; 6]).await, None);
 }
 
 async fn assert_last_gives_the_page(scripts: &[Script]) {
@@ -98,6 +105,7 @@ async fn serve(socket: TcpStream, (roles, pages): Script, counts: Arc<[AtomicUsi
     let status = match answer {
         Gives => "200 OK",
         Refuses => "503 Service Unavailable",
+        RefusesSlowly => sleep(6 * HEDGE_GAP).map(|()| "503 Service Unavailable").await,
         Hangs => std::future::pending().await,
     };
     socket.write_all(format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n\"replica\"").as_bytes()).await
