@@ -31,7 +31,7 @@ Past the limit, the worker
 2. stops the accounts of optimizations;
 3. stops the account that holds the most. Its run is paused with `too little room` and the size that it had come to.
 
-It stops no one while all accounts together hold less than a quarter of the limit, as they are then not the cause.
+It stops no one while all accounts together hold less than a quarter of the limit, or 40 MiB, as they are then not the cause.
 
 **Work stops at checks.** An allocator may not unwind, and a failed allocation ends a Rust process. So there are checks at the
 places that all work passes: between batches, after each step of an expression, and before a column is written out or joined to

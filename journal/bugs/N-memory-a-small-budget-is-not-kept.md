@@ -24,5 +24,6 @@ finish. On a worker that is at its limit, work may wait 1 s for a large step, an
 texts once more. Time was not measured.
 
 **Attempts that failed.** Taking the budget as it is, with checks before functions alone, left peaks of up to 172 MiB over the budget.
+Without the 40 MiB that operators may always have, one of 69 runs in the scene `spilling`, whose workers have 2 MiB, was paused at 25 MiB.
 
 **What it assumes.** An allocation still cannot be refused. Code that takes tens of MiB in one step must say so first.

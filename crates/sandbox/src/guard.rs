@@ -32,6 +32,8 @@ const STEP_TIME: Duration = Duration::from_secs(1);
 const LEAVING_TIME: Duration = Duration::from_secs(2);
 /// If all accounts together hold less than this part of the limit, then they are not why the process is over it.
 const LEAST_SHARE_DIVISOR: usize = 4;
+/// Nor if they hold less than this. With a tiny budget, a process that has worked for a while is near its limit by itself.
+const LEAST_SHARE_BYTES: usize = 40 << 20;
 
 static GUARD: OnceLock<Guard> = OnceLock::new();
 /// Set while the thread sheds to save an account from being stopped.
@@ -182,7 +184,8 @@ impl Guard {
     }
 
     fn must_stop_one(&self, census: &Census, leaving_bytes: usize) -> bool {
-        census.staying_bytes > self.limit_bytes / LEAST_SHARE_DIVISOR && self.is_over(census.more_bytes, leaving_bytes)
+        let least_bytes = (self.limit_bytes / LEAST_SHARE_DIVISOR).max(LEAST_SHARE_BYTES);
+        census.staying_bytes > least_bytes && self.is_over(census.more_bytes, leaving_bytes)
     }
 
     /// `before` is from before the shedding.
