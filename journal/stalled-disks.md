@@ -51,5 +51,5 @@ pauses the run unless two machines have sound disks (`coordinator/stalled_disks.
 ## What is left
 
 - A call that never returns keeps its worker left out until that is restarted, even if the folder has been mounted anew.
-- The log is written synchronously, because the audit log must be. A worker whose log blocks falls silent, and is taken for lost.
+- A worker whose log blocks serves no request with a token, as it cannot audit that.
 - A worker does not start on a disk that answers nothing.

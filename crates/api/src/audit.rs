@@ -112,7 +112,7 @@ impl Audit {
         if event.by.is_none() {
             return self.record(event);
         }
-        let stalled = "this worker's log is stalled, so it cannot audit requests; see to whatever takes its stderr";
+        let stalled = "this worker's log is stalled or gives errors, so it cannot audit requests; see to whatever takes its stderr";
         baton_host::log::confirmed(|| self.record(event)).await.ok_or_else(|| Refusal::Unavailable(stalled.into()))?
     }
 

@@ -42,6 +42,8 @@ struct Backlog {
     dropped: u64,
     /// From a wait in vain until all is written.
     is_behind: bool,
+    /// Whether the last write gave an error.
+    is_failing: bool,
 }
 
 /// Writes a line, which has its line break, to stderr.
@@ -51,7 +53,7 @@ pub fn write(line: &str) {
     LOG.write(line);
 }
 
-/// Does `work`, and waits for what it has logged. Gives `None` if the log is stalled.
+/// Does `work`, and waits for what it has logged. Gives `None` if the log is stalled or gives errors.
 pub async fn confirmed<T>(work: impl FnOnce() -> T) -> Option<T> {
     LOG.confirmed(work).await
 }
@@ -75,7 +77,10 @@ impl Log {
         let dropped = self.backlog.lock().dropped;
         let result = work();
         let number = Some(self.backlog.lock()).filter(|backlog| backlog.dropped == dropped)?.queued;
-        timeout(MAX_CONFIRMING, self.written.until(|written| *written >= number)).await.ok().map(|()| result)
+        timeout(MAX_CONFIRMING, self.written.until(|written| *written >= number)).await.ok()?;
+        let backlog = self.backlog.lock();
+        // `work` may have logged nothing, as it counts on an earlier line.
+        (backlog.dropped == dropped && !backlog.is_failing).then_some(result)
     }
 
     fn drain(&self, mut sink: impl Write) {
@@ -83,19 +88,21 @@ impl Log {
         loop {
             let mut backlog = self.backlog.lock();
             self.has_lines.wait_while(&mut backlog, |backlog| backlog.text.is_empty());
-            let (text, number, dropped) = (std::mem::take(&mut backlog.text), backlog.queued, backlog.dropped);
+            let (text, number) = (std::mem::take(&mut backlog.text), backlog.queued);
             drop(backlog);
-            if dropped > reported {
-                tracing::warn!(lines = dropped - reported, "lines were lost while the log was stalled");
+            let is_written = sink.write_all(text.as_bytes()).is_ok();
+            let mut backlog = self.backlog.lock();
+            backlog.dropped += if is_written { 0 } else { number - backlog.written };
+            (backlog.written, backlog.is_failing) = (number, !is_written);
+            backlog.is_behind &= !backlog.text.is_empty();
+            let dropped = backlog.dropped;
+            drop(backlog);
+            self.has_written.notify_all();
+            self.written.update(|written| *written = number);
+            if is_written && dropped > reported {
+                tracing::warn!(lines = dropped - reported, "lines were lost while the log was stalled or gave errors");
                 reported = dropped;
             }
-            // A node whose log gives errors goes on without it.
-            _ = sink.write_all(text.as_bytes());
-            self.written.update(|written| *written = number);
-            let mut backlog = self.backlog.lock();
-            backlog.written = number;
-            backlog.is_behind &= !backlog.text.is_empty();
-            self.has_written.notify_all();
         }
     }
 }
