@@ -9,7 +9,14 @@
 //! those is open: they go on slowly, also to nodes that were down, silent or unable when they were first asked. Such late
 //! hedges end with the last early attempt, or nodes that are slow to refuse would keep the request going for ever.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_protocol::view::Role;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -19,13 +26,15 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
     Error,
-    transport::{Request, Transport},
+    transport::{Request, Transport, silent},
 };
 
 /// So many hedges follow a failure at once. Further ones keep their gaps, and are made only while an early attempt is open.
 const QUICK_HEDGES: u32 = 3;
 /// The request is under way at no more nodes than this.
 const MAX_OPEN_ATTEMPTS: usize = 8;
+/// The last of those must begin to answer within this, or stuck nodes could take every place and hide all others.
+const LAST_PLACE_TIME: Duration = Duration::from_secs(1);
 /// The time between the first hedge and the second. Later gaps are twice as long.
 const HEDGE_GAP: Duration = Duration::from_millis(500);
 /// A node that has given no role, or whose attempt has failed, is asked again after this long.
@@ -111,15 +120,30 @@ impl<'a> Hedged<'a> {
     }
 
     fn send(&mut self, address: &'a str) {
-        let next_hedge_at = self.next_hedge_at.clone();
-        let put_off_hedge = move || {
+        let (next_hedge_at, has_begun) = (self.next_hedge_at.clone(), Arc::new(AtomicBool::new(false)));
+        let must_make_way = {
+            let (is_last_place, has_begun) = (self.attempts.len() + 1 == MAX_OPEN_ATTEMPTS, has_begun.clone());
+            async move {
+                sleep(LAST_PLACE_TIME).await;
+                is_last_place && !has_begun.load(Relaxed)
+            }
+        };
+        let on_bytes = move || {
+            has_begun.store(true, Relaxed);
             let mut due = next_hedge_at.lock();
             *due = (Instant::now() + HEDGE_GAP).max(*due);
         };
-        let answer = self.transport.send(address, self.request, self.time_limit, put_off_hedge);
+        let answer = self.transport.send(address, self.request, self.time_limit, on_bytes);
+        let attempt = async move {
+            tokio::select! {
+                biased;
+                answer = answer => (address, answer),
+                true = must_make_way => (address, Err(silent(address, LAST_PLACE_TIME))),
+            }
+        };
         let is_early = self.hedges <= QUICK_HEDGES;
         self.open_early += usize::from(is_early);
-        self.attempts.push(answer.map(move |answer| (is_early, (address, answer))).boxed());
+        self.attempts.push(attempt.map(move |attempt| (is_early, attempt)).boxed());
     }
 }
 

@@ -217,7 +217,7 @@ pub(crate) fn not_a_worker(address: &str) -> Error {
     Error::Unreachable(format!("what answers at {address} is not a worker of this version of Baton; check --cluster"))
 }
 
-fn silent(address: &str, quiet: Duration) -> Error {
+pub(crate) fn silent(address: &str, quiet: Duration) -> Error {
     Error::Unreachable(format!("{address} did not answer for {:.1} s", quiet.as_secs_f64()))
 }
 

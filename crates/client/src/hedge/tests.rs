@@ -45,6 +45,14 @@ async fn four_stuck_nodes_do_not_hide_a_fifth() {
 }
 
 #[tokio::test]
+async fn nor_do_more_stuck_nodes_than_attempts_may_be_open() {
+    let mut scripts = vec![STUCK; MAX_OPEN_ATTEMPTS + 1];
+    // So it has its turn after all the others.
+    scripts.push((&[Gives], &[Refuses, Gives]));
+    assert_last_gives_the_page(&scripts).await;
+}
+
+#[tokio::test]
 async fn a_frozen_node_does_not_hide_one_that_has_recovered() {
     let frozen: Script = (&[Hangs], &[Hangs]);
     assert_last_gives_the_page(&[DOWN, frozen, (&[Refuses, Gives], &[Gives])]).await;
