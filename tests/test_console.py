@@ -12,6 +12,7 @@ import oracle
 from harness import Cluster, baton, load_cases
 from harness.command import ROOT, TIMEOUT_S
 from harness.feed import FedRun
+from harness.postgres import Postgres
 from harness.secured import SecuredCluster
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
@@ -189,6 +190,20 @@ def test_paging_skips_no_row_where_a_worker_cuts_pages_short(page, cluster, tmp_
         expect(first_cells).to_have_text([str(row) for row in range(*rows)])
         page.get_by_role("button", name=button, exact=True).click()
     expect(first_cells.filter(has_text="32")).to_have_count(1)
+
+
+def test_a_view_follows_the_delivery_of_a_run_that_has_ended(page, tmp_path):
+    sinks = {"s": {"from": "s", "postgres": {"connection": "claims"}}}
+    workflow = {"loop": {"iterations": 1}, "steps": {"s": "SELECT 7 AS id"}, "sinks": sinks}
+    (file := tmp_path / "sent.yaml").write_text(json.dumps(workflow))
+    with Postgres() as database, Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        database.kill()
+        cluster.wait_for_phase(run := cluster.submit(file, tmp_path), "finished")
+        page.goto(address(cluster, f"runs/{run}"))
+        expect(page.locator("body")).to_contain_text("s is not being delivered")
+        database.start()
+        expect(page.locator("body")).to_contain_text("through version 1")
+        expect(page.locator("body")).not_to_contain_text("s is not being delivered")
 
 
 def test_a_view_follows_a_run_and_shows_only_what_is_saved(page, cluster, tmp_path):

@@ -21,6 +21,10 @@ const TABS = new Map([
 /** Of the run that was shown last. A worker has to compile the workflow to tell them. */
 let known = {};
 
+/** Delivery may go on long after a run has ended. */
+const isSettled = (status) =>
+  hasEnded(status) && status.deliveries.every(({ version, reason }) => version >= status.saved_version && !reason);
+
 export async function run(page) {
   const { place, signal, draw, drawHeading } = page;
   const tab = TABS.get(place.tab);
@@ -33,7 +37,7 @@ export async function run(page) {
 
   const follow = poll(STATUS_GAP_MS, signal, async () => {
     drawHeading(heading(live.status, place));
-    if (hasEnded(live.status)) return false;
+    if (isSettled(live.status)) return false;
     live.status = await ask();
     if (live.status.uid !== uid) throw new Refusal(`run ${place.run} was deleted, and another has its id now`);
     live.onchange?.();
