@@ -13,12 +13,14 @@ import shutil
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import yaml
 
 import oracle
 from harness import Cluster, Processes, baton, load_case, wait_for
+from harness.breakable import BreakablePath
 from harness.congested import congested_path
 from harness.feed import FedRun
 from harness.narrow import narrow_path
@@ -240,7 +242,7 @@ def wait_for_new_session(database):
 
 
 @contextlib.contextmanager
-def failed_over(database, folder):
+def failed_over(database, folder, version=None):
     """A run has been delivered to `database`, which lives on, read-only. Its successor has none of the rows."""
     with Postgres() as standby:
         standby.query(TABLES)
@@ -248,8 +250,8 @@ def failed_over(database, folder):
         url = database.url.replace("/claims", f",localhost:{standby.port}/claims?target_session_attrs=read-write")
         with Cluster(folder / "cluster", 3, BATON_POSTGRES_CLAIMS=url) as cluster:
             run = fed_run(cluster, folder)
-            run.finish()
-            wait_for_tables(database, cluster, run, run.last)
+            run.advance(version) if version else run.finish()
+            wait_for_tables(database, cluster, run, version or run.last)
             wait_for_new_session(database)
             configure(database, "default_transaction_read_only", "on")
             yield standby, cluster, run
@@ -288,6 +290,21 @@ def test_nor_does_a_follower_return_on_it(database, tmp_path):
         promote(standby)
         uid = json.loads(cluster.command("status", run.id, "--follow", "--json").stdout.splitlines()[-1])["uid"]
         assert check_tables(standby, uid, oracle.read_output(run.want)) == run.last
+
+
+def ask_worker(address, path):
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as worker:
+        worker.request("GET", path)
+        return json.load(worker.getresponse())
+
+
+@pytest.mark.parametrize("asked_for", ["list", "status"])
+def test_nor_is_its_number_shown_in_the_list_or_for_a_run_that_is_going(asked_for, database, tmp_path):
+    with failed_over(database, tmp_path, version=3) as (standby, cluster, run):
+        promote(standby, gate=True)
+        address = cluster.nodes("worker")[0]["address"]
+        status = ask_worker(address, "/v1/runs")[0] if asked_for == "list" else ask_worker(address, f"/v1/runs/{run.id}")
+        assert all(it["version"] == 0 or it["reason"] for it in status["deliveries"])
 
 
 def test_nor_on_that_of_a_read_only_server_which_the_url_still_means(database, cluster, tmp_path):
@@ -344,6 +361,88 @@ def test_the_lease_does_not_go_round_for_ever_if_each_writer_congests_its_own_pa
             run = send(cluster, tmp_path, "slow", "SELECT 7 AS id")
             wait_for("the delivery", lambda: delivery(cluster, run)["version"], 180)
     assert database.query("SELECT id FROM slow") == [(7,)]
+
+
+@contextlib.contextmanager
+def two_paths(database, folder):
+    """A cluster of two workers, and the path of each to the database, by its name."""
+    with BreakablePath(database.port) as one, BreakablePath(database.port) as other:
+        urls = [database.url.replace(f"localhost:{database.port}", f"127.0.0.1:{it.port}") for it in (one, other)]
+        with Cluster(folder / "cluster", 2, BATON_POSTGRES_CLAIMS=urls[0]) as cluster:
+            os.kill(cluster.nodes("worker")[1]["pid"], signal.SIGKILL)
+            cluster.processes.env["BATON_POSTGRES_CLAIMS"] = urls[1]
+            cluster.up()
+            yield cluster, {node["name"]: path for node, path in zip(cluster.nodes("worker"), (one, other), strict=True)}
+
+
+def break_the_writers_path(cluster, paths, fault, seconds):
+    """Until the other worker has taken over, which it must within so many seconds."""
+    writer = sink_writer(cluster)["name"]
+    fault(paths[writer])
+    wait_for("a takeover", lambda: sink_writer(cluster)["name"] != writer, seconds)
+    paths[writer].cut()
+    paths[writer].mend()
+
+
+def test_a_worker_that_has_often_lost_the_lease_still_takes_over(database, tmp_path):
+    def refusals():
+        return (database.folder / "log").read_text().count('violates check constraint "never"')
+
+    database.query("ALTER TABLE queue ADD CONSTRAINT never CHECK (false)")
+    with two_paths(database, tmp_path) as (cluster, paths):
+        fed_run(cluster, tmp_path).advance(1)
+        # The last is to a worker that holds back for a minute.
+        for _ in range(6):
+            wait_for("a transaction in vain", lambda before=refusals(): refusals() > before)  # noqa: B008
+            break_the_writers_path(cluster, paths, BreakablePath.cut, 40)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-a-silent-cut-after-two-lost-leases")
+def test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction(database, tmp_path):
+    at_gate = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
+    with two_paths(database, tmp_path) as (cluster, paths):
+        fed_run(cluster, tmp_path).advance(1)
+        for fault, seconds in [(BreakablePath.cut, 40)] * 3 + [(BreakablePath.silence, 22)]:
+            (copier,) = wait_for("the copy", lambda: database.query(at_gate))
+            break_the_writers_path(cluster, paths, fault, seconds)
+            database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)
+
+
+@contextlib.contextmanager
+def asked_without_pause(address, path, clients):
+    has_ended = threading.Event()
+
+    def keep_asking():
+        while not has_ended.is_set():
+            ask_worker(address, path)
+
+    with ThreadPoolExecutor(clients) as pool:
+        asking = [pool.submit(keep_asking) for _ in range(clients)]
+        try:
+            yield
+        finally:
+            has_ended.set()
+    for client in asking:
+        client.result()
+
+
+def test_many_statuses_neither_flood_the_database_nor_queue_up_when_it_is_silent(database, tmp_path):
+    with two_paths(database, tmp_path) as (cluster, paths):
+        (run := fed_run(cluster, tmp_path)).finish()
+        wait_for_tables(database, cluster, run, run.last)
+        writer = sink_writer(cluster)
+        path, began = paths[writer["name"]], time.monotonic()
+        before = path.connections
+        with asked_without_pause(writer["address"], f"/v1/runs/{run.id}", 16):
+            wait_for("many logins", lambda: path.connections > before + 20)
+            assert path.connections - before <= 5 + 5 * (time.monotonic() - began)
+            path.silence()
+            before = path.connections
+            log = cluster.folder / "logs" / f"{writer['name']}.log"
+            wait_for("its report", lambda: "the database does not answer" in log.read_text())
+            # Each login takes 5 s to fail.
+            assert path.connections - before <= 3
 
 
 def test_a_slow_copy_is_watched_and_told_of_and_keeps_its_writer(database, cluster, tmp_path):

@@ -13,8 +13,7 @@ its place. A `delete` in the next moment succeeded without `--force`, so **the r
 (`frontend/src/sink_writers.rs`). So does the status of one run, before it says that the run has ended and all is delivered. Every
 session needs a server that takes writes. Nothing but `delete` removes a run's saved rows.
 
-The list of runs, and the status of a run that is still going, show the last report as before. Its number may be about 6 s old,
-and no command acts on it.
+The list of runs, and the status of a run that is still going, [are now confirmed too](N-delivery-the-list-showed-the-old-primarys-number.md).
 
 **Test.** In `tests/test_postgres.py`: `test_a_run_is_not_deleted_on_the_word_of_the_old_primary`, `test_nor_does_a_follower_return_on_it`
 and `test_nor_on_that_of_a_read_only_server_which_the_url_still_means`.

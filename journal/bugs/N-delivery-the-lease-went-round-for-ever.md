@@ -14,6 +14,6 @@ That time doubles with each further such loss, and one commit sets it back (`del
 **Test.** `tests/test_postgres.py::test_the_lease_does_not_go_round_for_ever_if_each_writer_congests_its_own_path`, and a unit test in `lease.rs`.
 
 **Cost.** If the new writer really loses the database during that time, and no third worker has the connection, delivery waits for the rest
-of it. A writer that dies is replaced as soon as before.
+of it. That has since been [narrowed](N-delivery-a-worker-held-back-for-no-transaction.md). A writer that dies is replaced as soon as before.
 
 **Attempts that failed.** None.

@@ -2,7 +2,8 @@
 //! again. Being alive does not keep it: the report says what its writer cannot do, and a worker that can takes over.
 //!
 //! A writer may be held up by its own rows, as they fill a slow link. Any idle worker then does better, until it has the
-//! job itself, and each takeover ends the transaction. So a worker that has twice been cut short like that holds back.
+//! job itself, and each takeover ends the transaction. So a worker that has twice been cut short like that holds back
+//! while the writer has a transaction open.
 
 use std::{sync::Arc, time::Duration};
 
@@ -55,7 +56,7 @@ struct Lease {
     restraint: Restraint,
 }
 
-/// Keeps a worker from taking the lease from one that is alive.
+/// Keeps a worker from taking the lease from one that is alive and in mid-transaction.
 #[derive(Default)]
 struct Restraint {
     /// How many of its terms in a row have sent rows, and committed none.
@@ -84,7 +85,7 @@ impl Lease {
             entry = self.catalog.get(&self.key).await?;
             if let Some(tried) = entry.as_ref().filter(|entry| entry.revision != first).map(report) {
                 let candidate = SinkWriter::new(self.worker.clone(), self.connection.clone(), Report::default());
-                if self.restraint.holds() || !candidate.does_better_than(&tried).await {
+                if (tried.is_writing && self.restraint.holds()) || !candidate.does_better_than(&tried).await {
                     return Ok(());
                 }
                 // The trial may have taken longer than the holder does from one report to the next.
@@ -120,8 +121,8 @@ impl Lease {
         loop {
             sleep(REPORT_GAP).await;
             let _ = timeout(HEARTBEAT, reports.changed()).await;
-            let value = codec::encode(&*reports.borrow_and_update());
-            if let Ok(Some(revision)) = self.catalog.swap(&self.key, expected, value).await {
+            let report = Report { is_writing: sink_writer.is_writing(), ..reports.borrow_and_update().clone() };
+            if let Ok(Some(revision)) = self.catalog.swap(&self.key, expected, codec::encode(&report)).await {
                 expected = Some(revision);
                 continue;
             }

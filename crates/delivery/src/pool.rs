@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
+};
 
 use crate::sink::{Result, Session, Sink};
 
 /// After a failover the old server may live on, and answer as if nothing had happened. Only a new session finds the one
 /// that the URL means by now.
 const MAX_AGE: Duration = Duration::from_secs(5);
+/// None is replaced sooner, or clients that ask without pause would flood the database with logins.
+const MIN_AGE: Duration = Duration::from_millis(200);
 
 /// At most so many sessions, handed out in the order of asking.
 pub struct Pool {
@@ -36,10 +41,16 @@ impl Pool {
     {
         let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
         let is_recent = |opened: Instant| opened.elapsed() < MAX_AGE && after.is_none_or(|after| opened > after);
-        let idle = self.idle.lock().pop().filter(|(opened, session)| !session.is_closed() && is_recent(*opened));
+        let idle = self.idle.lock().pop();
         let (opened, session) = match idle {
-            Some(idle) => idle,
-            None => (Instant::now(), sink.connect().await?),
+            Some((opened, session)) if !session.is_closed() && is_recent(opened) => (opened, session),
+            stale => {
+                if let Some((opened, session)) = stale {
+                    drop(session);
+                    sleep_until(opened + MIN_AGE).await;
+                }
+                (Instant::now(), sink.connect().await?)
+            }
         };
         // What broke one session has most likely broken the others.
         let (session, outcome) = work(session).await.inspect_err(|_| self.idle.lock().clear())?;

@@ -52,11 +52,15 @@ pub struct SinkWriter {
     /// Asks for the progress. It has a session of its own, so that the report stays fresh while every writer is busy.
     monitor: Pool,
     writers: Pool,
+    /// When the monitor last failed, and why. It is locked while the monitor is in use.
+    last_failure: tokio::sync::Mutex<Option<(Instant, String)>>,
     /// When an echo last came back from the database.
     echoed_at: Mutex<Option<Instant>>,
     /// How many transactions it has begun, and how many of them it has committed.
     pub begun: AtomicU64,
     pub committed: AtomicU64,
+    /// Each transaction holds a clone for as long as it is open.
+    pub open_transactions: Arc<()>,
 }
 
 impl SinkWriter {
@@ -71,7 +75,13 @@ impl SinkWriter {
             echoed_at: Mutex::default(),
             begun: AtomicU64::default(),
             committed: AtomicU64::default(),
+            open_transactions: Arc::default(),
+            last_failure: Default::default(),
         })
+    }
+
+    pub fn is_writing(&self) -> bool {
+        Arc::strong_count(&self.open_transactions) > 1
     }
 
     /// Whether it has sent rows, and none of them has arrived.
@@ -117,7 +127,14 @@ impl SinkWriter {
             }
             Ok((session, progress))
         };
-        self.monitor.lend(&*self.connection.sink, after, ask).await
+        let asked_at = Instant::now();
+        let mut last_failure = self.last_failure.lock().await;
+        // Or each in the queue would wait for a silent database in turn, and the report for all of them.
+        if let Some((_, reason)) = last_failure.as_ref().filter(|(failed_at, _)| *failed_at > asked_at) {
+            return Err(RetryableFailure::Other(reason.clone()));
+        }
+        let progress = self.monitor.lend(&*self.connection.sink, after, ask).await;
+        progress.inspect_err(|failure| *last_failure = Some((Instant::now(), failure.to_string())))
     }
 
     /// Asks the database, and reports what it says.
@@ -139,14 +156,8 @@ impl SinkWriter {
             let (mut retryable_failures, mut unread) = (report.retryable_failures.clone(), report.unread.clone());
             retryable_failures.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
             unread.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
-            let now = Report {
-                sink_writer: report.sink_writer.clone(),
-                life: report.life,
-                retry_status: None,
-                delivered,
-                retryable_failures,
-                unread,
-            };
+            let sink_writer = report.sink_writer.clone();
+            let now = Report { sink_writer, retry_status: None, delivered, retryable_failures, unread, ..*report };
             std::mem::replace(report, now) != *report
         });
         behind
@@ -206,12 +217,12 @@ impl SinkWriter {
 
 /// Questions that come while a session is being opened all share the next one.
 impl Database for SinkWriter {
-    fn current_progress(&self, uid: Digest) -> BoxFuture<'_, Result<u64, String>> {
-        let (uid, asked_at) = (uid.to_string(), Instant::now());
+    fn current_progress(&self, uids: Vec<Digest>) -> BoxFuture<'_, Result<BTreeMap<String, u64>, String>> {
+        let (uids, asked_at) = (Vec::from_iter(uids.iter().map(Digest::to_string)), Instant::now());
         let ask = async move {
-            let found = timeout(QUESTION_TIME, self.progress(&[&uid], Some(asked_at))).await;
-            let mut found = found.unwrap_or(Err(RetryableFailure::Timeout)).map_err(|failure| failure.to_string())?;
-            Ok(found.remove(&uid).unwrap_or(0))
+            let uids = Vec::from_iter(uids.iter().map(String::as_str));
+            let found = timeout(QUESTION_TIME, self.progress(&uids, Some(asked_at))).await;
+            found.unwrap_or(Err(RetryableFailure::Timeout)).map_err(|failure| failure.to_string())
         };
         ask.boxed()
     }

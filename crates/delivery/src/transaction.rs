@@ -42,6 +42,7 @@ pub async fn write(
             return Err(RetryableFailure::Fenced);
         }
         writer.begun.fetch_add(1, Relaxed);
+        let _open = writer.open_transactions.clone();
         for ((sink, schema), &position) in tables.iter().zip(&positions) {
             for batch in &saved.sinks[position] {
                 let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);

@@ -10,18 +10,20 @@ use baton_catalog::Unavailable;
 use baton_cluster::{Reply, Request};
 use baton_digest::Digest;
 use baton_protocol::{
-    codec,
+    Version, codec,
     copies::Member,
     delivery::{Destination, REPORTS, Report, variable},
     record::RunRecord,
     view::{Diagnostic, Refusal, RunStatus},
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::{Parts, ProgressReply, ProgressRequest, unavailable};
 
 const SINK_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a status waits for the database to confirm a number. Then it says that the number is in doubt.
+const CONFIRMING_TIME: Duration = Duration::from_secs(2);
 
 /// Where a workflow's sinks go, given each with its line and column. A connection that no worker has ever had is an
 /// error.
@@ -43,24 +45,53 @@ pub(crate) async fn destinations(
 
 /// Says how far the sinks of these runs have been delivered. It costs nothing if none goes to a database.
 pub(crate) async fn describe(parts: &Parts, runs: &mut [RunStatus]) {
-    let mut connections = Vec::from_iter(runs.iter().flat_map(|run| &run.deliveries).map(|it| it.connection.clone()));
-    connections.sort();
-    connections.dedup();
-    for connection in connections {
-        let report = current_report(parts, &connection).await;
-        runs.iter_mut().for_each(|run| report.describe(&connection, run));
-    }
+    let reports = describe_as_reported(parts, runs).await;
+    confirm(parts, reports, runs, CONFIRMING_TIME).await;
 }
 
-/// The same for one run. "It has ended, and all is delivered" ends a follower's wait, so that is confirmed first.
-pub(crate) async fn describe_one(parts: &Parts, record: &RunRecord, run: &mut RunStatus) {
-    describe(parts, std::slice::from_mut(run)).await;
-    if !run.is_settled() {
-        return;
+/// The same for one run. "It has ended, and all is delivered" ends a follower's wait, so that must come even from a
+/// database whose logins are slow.
+pub(crate) async fn describe_one(parts: &Parts, run: &mut RunStatus) {
+    let runs = std::slice::from_mut(run);
+    let reports = describe_as_reported(parts, runs).await;
+    let patience = if runs[0].is_settled() { Duration::MAX } else { CONFIRMING_TIME };
+    confirm(parts, reports, runs, patience).await;
+}
+
+async fn describe_as_reported(parts: &Parts, runs: &mut [RunStatus]) -> Vec<(String, Report)> {
+    let deliveries = runs.iter().flat_map(|run| &run.deliveries);
+    let mut reports = Vec::new();
+    for connection in BTreeSet::from_iter(deliveries.map(|it| it.connection.clone())) {
+        let report = current_report(parts, &connection).await;
+        runs.iter_mut().for_each(|run| report.describe(&connection, run));
+        reports.push((connection, report));
     }
-    match confirmed_reports(parts, record).await {
-        Ok(reports) => reports.iter().for_each(|(connection, report)| report.describe(connection, run)),
-        Err(reason) => run.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(reason.to_string())),
+    reports
+}
+
+/// Takes back whatever the reports claim of these runs and the databases do not confirm.
+async fn confirm(parts: &Parts, reports: Vec<(String, Report)>, runs: &mut [RunStatus], patience: Duration) {
+    let confirm_one = async |(connection, mut report): (String, Report)| {
+        let is_claimed = |run: &&RunStatus| report.delivered.get(&run.uid).is_some_and(|&version| version > 0);
+        let uids = Vec::from_iter(runs.iter().filter(is_claimed).filter_map(|run| run.uid.parse().ok()));
+        if report.retry_status.is_some() || uids.is_empty() {
+            return (connection, report);
+        }
+        let found = timeout(patience, ask_database(parts, &connection, &report, uids)).await;
+        let found = found.unwrap_or_else(|_| Ok(Err("the database is slow to confirm what it has".into())));
+        match found.unwrap_or_else(|unasked| Err(unasked.to_string())) {
+            // Never more than the report, or the number would go back when the database cannot be asked.
+            Ok(found) => {
+                for (uid, version) in &mut report.delivered {
+                    *version = found.get(uid).map_or(0, |&found| found.min(*version));
+                }
+            }
+            Err(reason) => report.retry_status = Some(reason.into()),
+        }
+        (connection, report)
+    };
+    for (connection, report) in join_all(reports.into_iter().map(confirm_one)).await {
+        runs.iter_mut().for_each(|run| report.describe(&connection, run));
     }
 }
 
@@ -83,21 +114,34 @@ pub(crate) async fn confirmed_reports(
 
 async fn confirmed_report(parts: &Parts, connection: &str, uid: Digest) -> Result<Report, Unavailable> {
     let mut report = report(parts, connection).await?.unwrap_or_default();
-    let sink_writer = match live_writer(parts, &report).await {
-        Ok(sink_writer) if report.retry_status.is_none() => sink_writer,
+    match live_writer(parts, &report).await {
+        Ok(()) if report.retry_status.is_none() => {}
         Err(silence) if report.delivered.contains_key(&uid.to_string()) => return Err(Unavailable(silence)),
         // It claims nothing that would need to be confirmed.
         _ => return Ok(report),
-    };
-    let reply = parts.fleet.call(&sink_writer, &ProgressRequest { connection: connection.into(), uid }).await;
-    match reply.unwrap_or_else(|error| ProgressReply::Unasked(error.to_string())) {
-        ProgressReply::Asked(Ok(version)) => _ = report.delivered.insert(uid.to_string(), version),
-        ProgressReply::Asked(Err(reason)) => report.retry_status = Some(reason.into()),
-        ProgressReply::Unasked(cause) => {
-            return Err(Unavailable(format!("{} has not asked the database: {cause}", sink_writer.name)));
-        }
+    }
+    match ask_database(parts, connection, &report, vec![uid]).await? {
+        Ok(found) => report.delivered = found,
+        Err(reason) => report.retry_status = Some(reason.into()),
     }
     Ok(report)
+}
+
+/// What the database tells a new session of the report's writer, or why it does not. It fails if that cannot be asked.
+async fn ask_database(
+    parts: &Parts,
+    connection: &str,
+    report: &Report,
+    uids: Vec<Digest>,
+) -> Result<Result<BTreeMap<String, Version>, String>, Unavailable> {
+    let sink_writer = writer_of(parts, report).await.map_err(Unavailable)?;
+    let reply = parts.fleet.call(&sink_writer, &ProgressRequest { connection: connection.into(), uids }).await;
+    match reply.unwrap_or_else(|error| ProgressReply::Unasked(error.to_string())) {
+        ProgressReply::Asked(found) => Ok(found),
+        ProgressReply::Unasked(cause) => {
+            Err(Unavailable(format!("{} has not asked the database: {cause}", sink_writer.name)))
+        }
+    }
 }
 
 /// Refuses to give up a run that has released rows which its tables are not known to have.
@@ -120,25 +164,29 @@ async fn current_report(parts: &Parts, connection: &str) -> Report {
         Err(no_quorum) => return failing(no_quorum.to_string(), Report::default()),
     };
     match live_writer(parts, &report).await {
-        Ok(_) => report,
+        Ok(()) => report,
         Err(silence) => failing(silence, report),
     }
 }
 
-/// A dead sink writer cannot say that it is, so it is called. One that has been started again may have no connection.
-async fn live_writer(parts: &Parts, report: &Report) -> Result<Member, String> {
+/// A dead sink writer cannot say that it is, so it is called.
+async fn live_writer(parts: &Parts, report: &Report) -> Result<(), String> {
+    let sink_writer = writer_of(parts, report).await?;
+    match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(&sink_writer, &Request::Ping)).await {
+        Ok(Ok(Reply::Alive { .. })) => Ok(()),
+        _ => Err(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),
+    }
+}
+
+/// One that has been started again will not do, as it may have no connection.
+async fn writer_of(parts: &Parts, report: &Report) -> Result<Member, String> {
     let mut members = parts.fleet.known();
     let has_written = |member: &&Member| member.name == report.sink_writer && member.life == report.life;
     if !members.iter().any(|member| has_written(&member)) {
         members = parts.fleet.refresh().await.unwrap_or(members);
     }
-    let Some(sink_writer) = members.iter().find(has_written) else {
-        return Err(format!("{} has restarted; any worker with the connection takes over", report.sink_writer));
-    };
-    match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(sink_writer, &Request::Ping)).await {
-        Ok(Ok(Reply::Alive { .. })) => Ok(sink_writer.clone()),
-        _ => Err(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),
-    }
+    let restarted = || format!("{} has restarted; any worker with the connection takes over", report.sink_writer);
+    members.iter().find(has_written).cloned().ok_or_else(restarted)
 }
 
 async fn report(parts: &Parts, connection: &str) -> Result<Option<Report>, Unavailable> {

@@ -36,7 +36,7 @@ impl Worker {
                     run_errors::status_with_data(&self.parts.store, &self.parts.registry.with_refusal(&entry, record))
                         .await
                         .up_to(visible);
-                deliveries::describe_one(&self.parts, record, &mut status).await;
+                deliveries::describe_one(&self.parts, &mut status).await;
                 baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
                 if status.phase == Phase::Queued {

@@ -1,6 +1,6 @@
-//! The call by which any worker has a sink writer ask its database about one run, there and then.
+//! The call by which any worker has a sink writer ask its database about some runs, there and then.
 //!
-//! A report will not do for what cannot be taken back. It is of any age, and so is the session that it came from, which
+//! A report will not do for what a client is told. It is of any age, and so is the session that it came from, which
 //! after a failover may still be with the old primary.
 
 use std::{
@@ -17,23 +17,23 @@ use serde::{Deserialize, Serialize};
 
 /// A sink writer's way to its database.
 pub trait Database: Send + Sync {
-    /// The newest version of the run that it has, as told by a session that is opened after this call. Or else why that
-    /// is not known.
-    fn current_progress(&self, uid: Digest) -> BoxFuture<'_, Result<Version, String>>;
+    /// The newest version that it has of each run, by uid, as told by a session that is opened after this call. Or else
+    /// why that is not known.
+    fn current_progress(&self, uids: Vec<Digest>) -> BoxFuture<'_, Result<BTreeMap<String, Version>, String>>;
 }
 
 /// Asks for [`Database::current_progress`].
 #[derive(Serialize, Deserialize)]
 pub struct ProgressRequest {
     pub(crate) connection: String,
-    pub(crate) uid: Digest,
+    pub(crate) uids: Vec<Digest>,
 }
 
 /// What a [`ProgressRequest`] gets.
 #[derive(Serialize, Deserialize)]
 pub enum ProgressReply {
     /// What the database has said, or why it cannot be asked.
-    Asked(Result<Version, String>),
+    Asked(Result<BTreeMap<String, Version>, String>),
     /// The worker is not the sink writer, or does not serve.
     Unasked(String),
 }
@@ -58,10 +58,10 @@ impl SinkWriters {
     }
 
     /// Answers another worker's call.
-    pub async fn answer(&self, ProgressRequest { connection, uid }: ProgressRequest) -> ProgressReply {
+    pub async fn answer(&self, ProgressRequest { connection, uids }: ProgressRequest) -> ProgressReply {
         let sink_writer = self.0.lock().get(&connection).and_then(Weak::upgrade);
         match sink_writer {
-            Some(sink_writer) => ProgressReply::Asked(sink_writer.current_progress(uid).await),
+            Some(sink_writer) => ProgressReply::Asked(sink_writer.current_progress(uids).await),
             None => ProgressReply::Unasked("it has just lost its lease".into()),
         }
     }

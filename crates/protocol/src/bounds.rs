@@ -171,6 +171,7 @@ mod tests {
             delivered: (0..MAX_REPORTED_RUNS).map(|run| (uid(run), MOST)).collect(),
             retryable_failures: (0..MAX_REPORTED_RETRYABLE_FAILURES).map(|run| (uid(run), full())).collect(),
             unread: (0..MAX_REPORTED_UNREAD).map(|run| (uid(run), Wanted::Rows(usize::MAX, batch.clone()))).collect(),
+            is_writing: true,
         };
         assert!(codec::encode(&report).len() <= MAX_ENTRY_BYTES);
     }

@@ -69,6 +69,8 @@ pub struct Report {
     pub retryable_failures: BTreeMap<String, Text<400>>,
     /// What it has long failed to read, by the run's uid. A worker that can read any of that takes over.
     pub unread: BTreeMap<String, Wanted>,
+    /// Whether it has a transaction open, which a takeover would end.
+    pub is_writing: bool,
 }
 
 /// What a sink writer reads of a run.

@@ -1,0 +1,59 @@
+"""A path to a server that a test can cut or silence."""
+
+import contextlib
+import socket
+import threading
+
+
+class BreakablePath:
+    """Inside a `with` block, `port` leads to the server. `connections` counts those that were made or tried."""
+
+    def __init__(self, server_port):
+        self._server_port, self._sockets, self._state = server_port, [], "open"
+        self.connections = 0
+
+    def __enter__(self):
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.port = self._listener.getsockname()[1]
+        threading.Thread(target=self._accept, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        self.cut()
+        _close(self._listener)
+
+    def cut(self):
+        """Ends every connection, and each new one at once."""
+        self._state = "cut"
+        while self._sockets:
+            _close(self._sockets.pop())
+
+    def silence(self):
+        """Lets every byte vanish."""
+        self._state = "silent"
+
+    def mend(self):
+        self._state = "open"
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                near, far = self._listener.accept()[0], socket.create_connection(("127.0.0.1", self._server_port))
+                self.connections += 1
+                self._sockets.extend([near, far])
+                for way in [(near, far), (far, near)]:
+                    threading.Thread(target=self._carry, args=way, daemon=True).start()
+
+    def _carry(self, source, sink):
+        with contextlib.suppress(OSError):
+            while self._state != "cut" and (chunk := source.recv(1 << 16)):
+                if self._state == "open":
+                    sink.sendall(chunk)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def _close(one):
+    with contextlib.suppress(OSError):
+        one.shutdown(socket.SHUT_RDWR)
+    one.close()
