@@ -303,7 +303,9 @@ def test_nor_is_its_number_shown_in_the_list_or_for_a_run_that_is_going(asked_fo
     with failed_over(database, tmp_path, version=3) as (standby, cluster, run):
         promote(standby, gate=True)
         address = cluster.nodes("worker")[0]["address"]
-        status = ask_worker(address, "/v1/runs")[0] if asked_for == "list" else ask_worker(address, f"/v1/runs/{run.id}")
+        status = (
+            ask_worker(address, "/v1/runs")[0] if asked_for == "list" else ask_worker(address, f"/v1/runs/{run.id}")
+        )
         assert all(it["version"] == 0 or it["reason"] for it in status["deliveries"])
 
 
@@ -372,7 +374,10 @@ def two_paths(database, folder):
             os.kill(cluster.nodes("worker")[1]["pid"], signal.SIGKILL)
             cluster.processes.env["BATON_POSTGRES_CLAIMS"] = urls[1]
             cluster.up()
-            yield cluster, {node["name"]: path for node, path in zip(cluster.nodes("worker"), (one, other), strict=True)}
+            yield (
+                cluster,
+                {node["name"]: path for node, path in zip(cluster.nodes("worker"), (one, other), strict=True)},
+            )
 
 
 def break_the_writers_path(cluster, paths, fault, seconds):

@@ -70,6 +70,7 @@ def test_values_and_columns_survive(cluster, tmp_path):
         ("polars", "CAST(1 AS DECIMAL(60, 2))"),
         ("pandas", "arrow_cast(-9223372036854775808, 'Timestamp(Nanosecond, None)')"),
         ("pandas", "arrow_cast(arrow_cast(3000000, 'Int32'), 'Date32')"),
+        ("pandas", "arrow_cast(-1, 'Date64')"),
     ],
 )
 def test_a_value_that_a_library_cannot_hold_is_an_error(library, value, cluster, tmp_path):

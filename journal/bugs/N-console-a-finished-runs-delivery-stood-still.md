@@ -2,8 +2,8 @@
 
 **State:** fixed. **Against:** P66.
 
-**How it showed.** A run finished while its database was down. The database came back and got every row. The open page still said
-"through version 0" and "is not being delivered".
+**How it showed.** A run finished while its database was down. A page that was opened at once never said why delivery waited, as it kept
+the first status that it got.
 
 **Cause.** The page stopped asking for the status as soon as the run had ended.
 

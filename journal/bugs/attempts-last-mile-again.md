@@ -1,7 +1,7 @@
 # What an independent check tried against the fixes on the last mile
 
 It read the fixes that [the first check](attempts-last-mile.md) had led to, and those for hedging, unread answers, a closed stdout and a stalled
-log. It found seven bugs. Six have been fixed.
+log. It found eight bugs. Seven have been fixed.
 
 | what was assumed | cases | outcome |
 | --- | --- | --- |
@@ -12,7 +12,7 @@ log. It found seven bugs. Six have been fixed.
 | a line that was handed to stderr is in the log | 1 | [Not if that gives errors](N-api-a-log-with-errors-hid-requests.md). |
 | a run that has ended has nothing more to show | 1 | [Its delivery goes on](N-console-a-finished-runs-delivery-stood-still.md). |
 | a listing that hangs for 30 s holds nothing up | 3 | It held. Only the listing of a restarted worker's checkpoints or cache hung. The run saved and could be read until the stall was noticed. Then it went on without that worker, or paused and said why. |
-| pandas and Polars keep a value, or refuse it | about 170 | It held for all times, dates, durations, zones and decimals that were tried. These tables were made by hand. A dictionary of extreme timestamps and a `Date64` with a time of day did change, and no sink has either type. |
+| pandas and Polars keep a value, or refuse it | about 170 | These tables were made by hand. It held, [but for a `Date64` with a time of day](N-client-pandas-dropped-the-time-in-a-date64.md). Polars also changes a dictionary of extreme timestamps, but a sink's column arrives as plain timestamps. |
 
 Only read, with nothing found: durable commits; taking room from unread answers; the rule for clocks; a closed stdout. The console never reads the
 browser's clock. If its worker's clock refuses a token, it shows that reason and asks for another.

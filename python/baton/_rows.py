@@ -37,6 +37,10 @@ class Rows:
         import pandas
 
         with _converting("pandas"):
+            for column in self._table.columns:
+                # A time of day in it would be dropped, and a date before 1970 moved by a day.
+                if pa.types.is_date64(column.type):
+                    column.validate(full=True)
             frame = self._table.to_pandas(
                 types_mapper=lambda it: pandas.ArrowDtype(it) if pa.types.is_nested(it) else None
             )
