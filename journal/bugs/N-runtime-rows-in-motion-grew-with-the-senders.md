@@ -8,7 +8,7 @@ have no bound in bytes for each worker. No worker was seen to pass its budget.
 **Cause.** Each channel had a smallest window: 8 KiB, and up to 96 KiB above 64 workers. So the credit into one worker
 grew with the senders and with the edges. With 320 workers and 40 edges before the loop it was 1.2 GiB.
 
-Bundles were no bug. `Topology::split_bundle` sends as ordinary rows, under credit, whatever would bring a receiver more
+Bundles had a bound, though [it missed shared texts](N-runtime-a-bundle-grew-at-its-relay.md). `Topology::split_bundle` sends as ordinary rows, under credit, whatever would bring a receiver more
 than a quiet channel may, going by the average size of a row. The quiet channels of all edges and all unfinished
 versions share an eighth of the receiver's memory for tables (`Sizing::quiet_room_bytes`). Rows of very unequal sizes
 can make that at most eight times as much.

@@ -54,7 +54,8 @@ impl Topology {
         }
         let mut outputs = Vec::new();
         for (column, batch) in bundle::split(batch, &columns) {
-            let bytes = batch.bytes();
+            // The relay joins it to others, after which each row may have its own copy of a text.
+            let bytes = batch.written_bytes();
             if bytes <= BUNDLE_FACTOR * quiet_bytes && bytes * most_rows_in[column] <= quiet_bytes * batch.rows() {
                 outputs.push(Output { edge, shard: None, batch });
             } else {
