@@ -21,7 +21,7 @@ The answer to a fetch and a sink's row had the same limit. They may now take 1 G
 [says so](N-runtime-a-row-of-over-1-gib-asked-for-memory.md), and blames no machine. For a fetch, the next epoch takes a plan that does not fetch.
 
 **Test.** `test_states_in_flight_are_saved_in_files_of_bounded_size` and `test_a_state_of_over_512_mib_is_sent_and_saved`, in
-`tests/test_read_back.py`. The second takes about 10 GB, so it runs by itself. Answers of over 1 GiB have no test.
+`tests/test_read_back.py`. The second takes about 10 GB, so it runs by itself. Answers of over 1 GiB are in `tests/test_huge_messages.py`.
 
 **Cost.** The head has a new field, which changes the format on disk. Large pending states take more files, and so more fsyncs.
 With large states, fewer versions are under way at once.

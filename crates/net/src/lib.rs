@@ -178,6 +178,11 @@ impl Link {
         self.0.send(stream, parts);
     }
 
+    /// Whether the backlog would stay within half of its bound with so many bytes more.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.0.outbox.bytes() + bytes <= MAX_MESSAGE_BYTES
+    }
+
     /// Waits until the link breaks, which is for good.
     pub async fn broken(&self) -> NetError {
         self.0.broken().await

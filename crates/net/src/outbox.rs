@@ -63,9 +63,12 @@ struct Backlog {
 impl Backlog {
     /// Once one frame has been turned away all later ones are, so there is never a gap.
     fn admit(&mut self, frame: &Frame) -> Result<(), Cause> {
-        let bytes = self.bulk_bytes + (self.ready_end - self.sent.start()) as usize;
-        self.closed |= frame.body_bytes() > MAX_MESSAGE_BYTES || bytes + frame.wire_bytes() > MAX_BACKLOG_BYTES;
+        self.closed |= frame.body_bytes() > MAX_MESSAGE_BYTES || self.bytes() + frame.wire_bytes() > MAX_BACKLOG_BYTES;
         if self.closed { Err(Cause::Overflow) } else { Ok(()) }
+    }
+
+    fn bytes(&self) -> usize {
+        self.bulk_bytes + (self.ready_end - self.sent.start()) as usize
     }
 
     fn make_ready(&mut self, frame: Frame) {
@@ -154,6 +157,11 @@ impl Outbox {
     /// Whether all has arrived, except what waits for the pacer.
     pub fn is_acknowledged(&self) -> bool {
         self.unacknowledged().is_empty()
+    }
+
+    /// The size of all that it holds.
+    pub fn bytes(&self) -> usize {
+        self.backlog.lock().bytes()
     }
 
     pub fn has_bulk(&self) -> bool {

@@ -14,7 +14,12 @@ use baton_protocol::{
 use datafusion_common::ScalarValue;
 use futures::future::{join_all, try_join_all};
 
-use super::{Executor, lane::Feed, topology::slices, version::Opened};
+use super::{
+    Executor,
+    lane::Feed,
+    topology::{check_savable, slices},
+    version::Opened,
+};
 use crate::{
     memory::{Parts, Stored},
     message::Fault,
@@ -177,7 +182,12 @@ fn encoded(
         let (batch, fault) = spill_buffer.load().map_or_else(|fault| (None, Some(fault)), |batch| (Some(batch), None));
         let batches = batch.into_iter().flat_map(move |batch| slices(batch, most_bytes));
         let batches = batches.flat_map(move |batch| batch.cut(READING_FACTOR * most_bytes, Batch::unshared_bytes));
-        batches.map(move |batch| Ok(CarriedBatch { table, version, rows: batch.encode() })).chain(fault.map(Err))
+        let encode = move |batch: Batch| {
+            let rows = batch.encode();
+            check_savable("a row of a carried table", rows.len())?;
+            Ok(CarriedBatch { table, version, rows })
+        };
+        batches.map(encode).chain(fault.map(Err))
     }))
 }
 

@@ -16,7 +16,7 @@ use std::{
 };
 
 use baton_columns::Batch;
-use baton_host::Shared;
+use baton_host::{Shared, in_place};
 use baton_operators::{Answer, Directory, Holder, MatchCache, Question, Summary};
 use baton_plan::{StageId, fingerprint_fetches};
 use baton_protocol::{BEFORE_LOOP, Rank};
@@ -243,16 +243,18 @@ async fn answer_requests(executor: &Arc<Executor>, fetch: FetchId, holder: &Arc<
             for (asker, number, keys) in requests {
                 let Answer { counts, rows } = holder.answer(&Batch::decode(keys).map_err(Fault::garbled)?)?;
                 let (counts, rows) = (counts.encode_packed(), rows.encode_packed());
-                super::topology::check_sendable("the answer to a fetch", counts.len() + rows.len())
+                let bytes = counts.len() + rows.len();
+                super::topology::check_sendable("the answer to a fetch", bytes)
                     .map_err(baton_plan::EvalError::NoRoom)?;
-                network_bytes += if asker == answering.topology.rank { 0 } else { counts.len() + rows.len() };
-                responses.push((asker, Fetching::Response(number, counts, rows)));
+                network_bytes += if asker == answering.topology.rank { 0 } else { bytes };
+                responses.push((asker, bytes, Fetching::Response(number, counts, rows)));
             }
             answering.count_fetch(fetch, network_bytes, began, true);
             Ok::<_, Fault>(responses)
         };
-        for (asker, response) in executor.compute(BEFORE_LOOP, None, answer_all).await? {
-            executor.send(asker, Body::Fetch(response));
+        for (asker, bytes, response) in executor.compute(BEFORE_LOOP, None, answer_all).await? {
+            executor.await_room(asker, bytes).await;
+            in_place(bytes, || executor.send(asker, Body::Fetch(response)));
         }
     }
 }

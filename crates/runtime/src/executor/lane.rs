@@ -21,7 +21,7 @@ use super::{
     outbox::StepOutbox,
     scan,
     splits::SplitQueue,
-    topology::Parcel,
+    topology::{Parcel, check_savable},
     version::Opened,
     waves::Arrivals,
 };
@@ -127,6 +127,9 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
                 opened.count_built(*table, spill_buffer.bytes)?;
                 rows.push(spill_buffer.clone());
                 continue;
+            }
+            if parcel.to != executor.topology.rank {
+                check_savable("a row for another worker", parcel.data.bytes)?;
             }
             executor.meter.send(slot.stage, edge, version, executor.emit(version, opened.digest, parcel)).await;
         }

@@ -1,12 +1,16 @@
 //! How an executor's messages reach other workers: directly, or in a grid through [gateways](baton_protocol::gateways).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use baton_host::MANY_BYTES;
 use baton_net::Link;
 use baton_protocol::{BEFORE_LOOP, Rank, codec};
+use tokio::time::sleep;
 
 use super::Executor;
 use crate::message::{Body, Fault, Forward, Message, RetryableFailure};
+
+const ROOM_CHECK: Duration = Duration::from_millis(20);
 
 impl Executor {
     /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
@@ -21,6 +25,20 @@ impl Executor {
         let hop = gateways.and_then(|gateways| gateways.next_hop(from, from, to)).unwrap_or(to);
         let message = Message { fence: self.start.fence, from, body };
         self.hand_on(hop, from, Forward { to, stream: message.stream(to), message: codec::encode(&message) });
+    }
+
+    /// Waits until a message of this size can go to a worker. Credit counts in whole rows, and the answers to a fetch take
+    /// none, so a few very large ones could break the link, for all runs that share it. A link empties whatever its
+    /// receiver is waiting for, so this cannot deadlock.
+    pub(super) async fn await_room(self: &Arc<Self>, to: Rank, bytes: usize) {
+        if bytes < MANY_BYTES {
+            return;
+        }
+        let from = self.topology.rank;
+        let hop = self.topology.gateways.as_ref().and_then(|it| it.next_hop(from, from, to)).unwrap_or(to);
+        while !self.link(hop).has_room_for(bytes) {
+            sleep(ROOM_CHECK).await;
+        }
     }
 
     /// As a gateway: passes on a message that `from` has sent.

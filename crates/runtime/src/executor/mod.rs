@@ -324,7 +324,8 @@ impl Executor {
             }
             Fault::RetryableFailure(RetryableFailure::DamagedSpill) => self.memory.cache.clear(),
             Fault::RetryableFailure(RetryableFailure::DamagedCache) => self.memory.cache.files.forget_tables(),
-            Fault::RetryableFailure(RetryableFailure::NoRoom(_)) if is_fetching() => {
+            Fault::RetryableFailure(RetryableFailure::NoRoom(cause)) if is_fetching() => {
+                tracing::info!(run = self.start.run.id, cause, "a plan that fetches by key lacks room");
                 fault = Fault::RetryableFailure(RetryableFailure::FetchTooLarge);
             }
             Fault::RetryableFailure(RetryableFailure::Unreadable(_)) => {

@@ -103,6 +103,9 @@ impl Executor {
     /// Sends rows of `version`, once the edge has closed the version before and has room.
     pub(super) async fn emit(self: &Arc<Self>, version: Version, state: Digest, parcel: Parcel) {
         let Parcel { edge, to, data } = parcel;
+        if to != self.topology.rank {
+            self.await_room(to, data.bytes).await;
+        }
         let mut data = Some(data);
         let attempt = |channels: &mut Channels| {
             (channels.version == version && channels.queued_bytes < MAX_QUEUED_BYTES).then(|| {

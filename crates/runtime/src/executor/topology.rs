@@ -317,7 +317,7 @@ pub(super) fn check_sendable(what: &str, bytes: usize) -> Result<(), String> {
     Err(format!("{what} takes {bytes} MiB, and no more than {most} MiB can be sent or saved at once"))
 }
 
-/// The same for a sink. More memory would not help, so the run is not to wait for that.
+/// The same for a single row, which no plan makes smaller. More memory would not help, so the run is not to wait for that.
 pub(super) fn check_savable(what: &str, bytes: usize) -> Result<(), EvalError> {
     check_sendable(what, bytes).map_err(EvalError::Halted)
 }
