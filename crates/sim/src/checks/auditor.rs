@@ -205,10 +205,10 @@ impl Auditor {
             }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
-                // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed
-                // again.
+                // Nothing will read what a cancelled run would have gone on from, so with every copy gone that is not
+                // computed again.
                 let is_moot = record.phase == Phase::Cancelled
-                    && durable::is_carried_and_extinct(&drives, &record.run, saved.head, &file);
+                    && durable::is_for_resuming_and_extinct(&drives, &record.run, saved.head, &file);
                 if !is_moot {
                     durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
                 }

@@ -43,10 +43,11 @@ pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeS
     Ok(files.into_iter().chain([head]).collect())
 }
 
-/// Whether `file` holds carried rows, and no disk has it.
-pub fn is_carried_and_extinct(drives: &[Drive], run: &RunKey, head: FileName, file: &FileName) -> bool {
+/// Whether `file` holds carried rows or the next versions' states, and no disk has it.
+pub fn is_for_resuming_and_extinct(drives: &[Drive], run: &RunKey, head: FileName, file: &FileName) -> bool {
     let head = any_copy(drives, run, &head).and_then(|contents| decode::<Head>(contents).ok());
-    head.is_some_and(|head| head.carried.contains(file)) && any_copy(drives, run, file).is_none()
+    head.is_some_and(|head| head.carried.contains(file) || head.pending_files.contains(file))
+        && any_copy(drives, run, file).is_none()
 }
 
 pub fn any_copy<'a>(drives: &'a [Drive], run: &RunKey, file: &FileName) -> Option<&'a Bytes> {
