@@ -108,6 +108,11 @@ coordinator's renewal of its lease. We have not found what makes those writes; a
 does not restart. Nothing was saved or lost. The guess was right, and it has since been mended as
 [H9](bugs/H9-a-repeated-order-keeps-a-dead-coordinator.md).
 
+## The fifth sweep
+
+At 24b9b77, seeds 800000 to 807999 ran, and 60 new seeds of each of the 55 stories. The two stories that were expected to fail did.
+So did one seed, [by a mistake of the check](bugs/N-tests-the-checker-wanted-a-cancelled-runs-next-states.md).
+
 ## The checks can fail
 
 `crates/sim/planted/run` applies each patch in turn, and runs seeds 0 to 299, which are those of every test run. The first

@@ -24,5 +24,5 @@ Three things are left.
 
 - In a storm of `spilling`, [one follower waited 9.9 s](N-client-a-follower-stalled-in-a-storm.md) for a version that others had seen. Four ways to such a wait have since been fixed.
 - New kinds of random faults have changed what the pinned seeds 303712 and 304175 do, and neither isolates a machine any more.
-  The story `last_witness` stands in for the second.
+  The stories `replaced_witnesses` and `last_witness` stand in for them. Without the fix for 303712, the first fails in 10 of 10 seeds.
 - Rows that take a busy writer over 5 s to read, and an idle worker under 3 s, might send the lease to and fro. That was read, and not run.

@@ -16,6 +16,9 @@ With the deadlines taken out, `one_stalled_disk` fails for 20 of 20 seeds, `stal
 `slow_disks` passes, as it guards against harm from the deadlines. On the build from before the fixes, five of the seven cases of
 `test_stalled_disks.py` failed, and the other two were cut off unfinished.
 
+**No false alarms.** At 24b9b77, `calibrate` ran three times on 200 million synthetic claims, with 64 workers, three etcd members and no
+fault. The host had 32 cores, and a load average of 210 to 340. Each run took one epoch.
+
 Seen, and left as it is:
 
 - Until a stall is noticed, from about its second 2 to its second 6, a run may say `too few workers` and mention `baton forget`.
