@@ -4,7 +4,8 @@ info:
   version: "4"
   description: |
     Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
-    again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this
+    again, there or elsewhere, and every request is safe to repeat. Give a submission or an order the parameters `orders` and
+    `command`, so that it is known for a repeat. Each answer has the header `Baton-Api`, with this
     description's version. A cluster that is not secured speaks plain HTTP, and asks for no token.
 
     Each answer also has the header `Baton-Cluster`: some numbers, with commas between them. Two workers are of one
@@ -91,7 +92,7 @@ paths:
     delete:
       operationId: delete
       summary: Removes a run and all that it released. For its owner or an admin.
-      description: The answer is 400 while a sink's table in PostgreSQL lacks a saved version.
+      description: The answer is 400 while a sink's table in PostgreSQL is not known to have every saved version.
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/orders"
