@@ -106,7 +106,7 @@ late records, and then leaving a note. It takes the note back when it is heard i
 2. *The catalog has their records.* A note goes back in time with the catalog. If it is from this term, its worker's late records were taken first.
    If it is older, the catalog knew that witness in its present turn, so each recovery since has done without it only soundly, or on an operator's word.
 3. *The holder goes by those records.* It reads the run's record, and those under its recovered ids, after the notes. It copies what the latter
-   name before it removes anything. A file's name holds its digest, so it does not matter whose the file was.
+   name before it removes anything, and between two rounds of repair, so that no earlier record can still condemn a copy. A file's name holds its digest, so it does not matter whose the file was.
 
 The holder notes nothing on disk, as all files are old to its next process. Files that it takes later are either of the present history, or copies whose
 originals are held.

@@ -18,5 +18,4 @@ within 10 s, also by a worker whose earlier roll calls were answered.
 
 **Cost.** With three machines or more, a true outage is named up to 2.5 s later. Each worker reads one entry of the catalog twice a second,
 and a whole fleet no more than 20 times. A worker that is cut off causes a few writes a second while it has runs to see to.
-The fix assumes that a sound worker answers within 2.5 s. If the catalog is slower, or only a handful of a large fleet are left, the
-false reason can still stand until one does.
+At first the fix [failed with a slow catalog and in large fleets](N-pauses-roll-calls-were-answered-too-late.md).

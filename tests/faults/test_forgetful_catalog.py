@@ -375,6 +375,32 @@ def test_a_run_outlives_the_delete_of_another_that_had_taken_its_id(tmp_path):
         assert oracle.read_output(old.results()) == released
 
 
+def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        second.start()
+        # So its generation is higher than that of the run which takes its id.
+        FedRun(fleet, tmp_path / "deleted", "--id", "twice")
+        fleet.command("delete", "twice")
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        uid = old.advance(2)["uid"]
+        released = oracle.read_output(old.results().rename(tmp_path / "before"))
+        originals = files_of(second, "twice", f"*{uid}")[0].parent
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        new = FedRun(fleet, tmp_path / "new", "--id", "twice")
+        old.data.rename(tmp_path / "away")
+        second.start()
+        [old.id] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        wait_for("the originals' removal", lambda: not list(originals.glob("*")))
+        assert oracle.read_output(old.results()) == released
+        fleet.command("delete", old.id)
+        wait_for("every copy's removal", lambda: not any(files_of(it, "twice*", f"*{uid}") for it in fleet.workers))
+        new.finish()
+
+
 def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):
     with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
         first, unaware, aware = fleet.workers
@@ -448,9 +474,14 @@ def has_version(worker, id):
 
 
 def start_early(fleet, workers):
-    """Gives them a few rounds of repair, in which files could be removed."""
+    """Gives them a few rounds of repair, in which files could be removed, after they have seen the catalog's records."""
     start(workers)
     fleet.wait_for_workers()
+
+    def checked_in():
+        return {base64.b64decode(it["key"]).decode().rpartition("/")[2] for it in enrolled(fleet, "checked-in")}
+
+    wait_for("their notes", lambda: checked_in() >= {it.name for it in workers})
     time.sleep(5)
 
 
@@ -586,6 +617,8 @@ def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_tak
             unaware.start()
             wait_for("the old run", lambda: ids_of(fleet, uid))
             aware.start()
+        if successor == "returns last":
+            wait_for("its successor", lambda: ids_of(fleet, later_uid))
         wait_for("its delete", lambda: ids_of(fleet, uid) == [])
 
 

@@ -115,6 +115,7 @@ async fn keep_stock(cluster: &Cluster, term: TermNumber) {
 }
 
 /// Lets a run's old files go, if every member has checked in. This worker has then seen a record that lacks nothing.
+/// No round of repair may be under way, as that may still go by an earlier one.
 pub(crate) async fn release(cluster: &Cluster, run: &RunKey) -> Result<(), Unavailable> {
     let Cluster { old_files, registry, .. } = cluster;
     let is_due = |stock: &mut Stock| (stock.is_everyone_heard() && stock.files.contains_key(run)).then_some(stock.term);
@@ -149,7 +150,8 @@ pub(crate) async fn copy(
 ) -> Result<(), Unavailable> {
     let store = &cluster.local_store;
     let mut files = store.inventory().into_iter().find(|(run, _)| run == from).map_or_else(Vec::new, |it| it.1);
-    files.retain(|file| is_wanted(file) && !store.lists(to, file));
+    // A copy that is merely listed may be gone or damaged. One that is good is not written again.
+    files.retain(is_wanted);
     for file in files {
         let outcome = match store.handle(Request::Get(from.clone(), file)).await {
             Reply::Contents(bytes) => store.handle(Request::Put(to.clone(), file, bytes)).await,

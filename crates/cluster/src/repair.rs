@@ -14,13 +14,14 @@ use baton_catalog::{Era, Unavailable};
 use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
     copies::DURABLE_COPIES,
+    late_records::recovered_prefix,
     record::RunRecord,
 };
 use baton_store::{LocalStores, Purpose, Request};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Cluster, old_files, retirement};
+use crate::{Cluster, Entry, old_files, retirement};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
@@ -42,6 +43,8 @@ struct Known {
     head: Option<KnownHead>,
     /// The era of the catalog in which that was seen to have the submission.
     has_submission_in: Option<Era>,
+    /// Whether the last round has kept files only because they are [old](old_files).
+    has_waiting_files: bool,
 }
 
 /// A run's newest head that this worker has read.
@@ -87,6 +90,10 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
             rounds.push(look_after(&cluster, run, files, known, began + PAUSE_PER_RUN * place, &has_quorum));
         }
         known = stream::iter(rounds).buffer_unordered(RUNS_AT_ONCE).collect().await;
+        // Not within the round, or a recovered run's part of it might remove a copy that the release has counted on.
+        let waiting = known.iter().filter(|(_, known)| known.has_waiting_files && has_quorum.load(Relaxed));
+        let releases = Vec::from_iter(waiting.map(|(run, _)| old_files::release(&cluster, run)));
+        stream::iter(releases).buffer_unordered(RUNS_AT_ONCE).count().await;
     }
 }
 
@@ -110,9 +117,7 @@ async fn look_after(
     remove(cluster, &run, &garbage).await;
     // To whoever took them over they would be new, and might be garbage.
     waiting.extend(files.extract_if(.., |file| cluster.fleet.is_draining() && is_held(file)));
-    if !waiting.is_empty() && has_quorum.load(Relaxed) {
-        let _ = old_files::release(cluster, &run).await;
-    }
+    known.has_waiting_files = !waiting.is_empty();
     repair(cluster, &run, &files, is_held).await;
     (run, known)
 }
@@ -186,9 +191,10 @@ async fn find_garbage(
     files: Vec<FileName>,
     newest: &mut Option<KnownHead>,
 ) -> (Vec<FileName>, Vec<FileName>) {
-    let Some(record) = cluster.registry.witness.recall_whole(&run.id).await.filter(|record| record.run >= *run) else {
-        return (files, Vec::new());
-    };
+    let Some(record) = cluster.registry.witness.recall_whole(&run.id).await else { return (files, Vec::new()) };
+    if record.run < *run {
+        return find_originals(cluster, run, files).await;
+    }
     // Witnesses come and go with the files.
     cluster.registry.witness.keep_twice(record.clone()).await;
     let is_deleted = record.is_deleted() || record.run != *run;
@@ -212,6 +218,20 @@ async fn find_garbage(
         return (kept, Vec::new());
     }
     (kept, garbage)
+}
+
+/// The same, where the id's record is of an earlier generation than the files. Mostly that record is out of date. But the files
+/// may also be those of a run that has lost its id to that one, and has copies of them under a recovered id.
+async fn find_originals(cluster: &Cluster, run: &RunKey, files: Vec<FileName>) -> (Vec<FileName>, Vec<FileName>) {
+    let mut set_aside = cluster.registry.witness.recall_prefixed(&recovered_prefix(&run.id)).await;
+    set_aside.retain(|record| record.run.generation >= run.generation);
+    // Only a submission's spare is written before its record.
+    let is_original = |file: &FileName| set_aside.iter().any(|it| file.epoch > 0 || it.submission_file() == *file);
+    let is_earlier = |entry: Entry| entry.record.is_some_and(|record| record.run < *run);
+    if files.iter().any(is_original) && cluster.registry.get(&run.id).await.is_ok_and(is_earlier) {
+        return files.into_iter().partition(|file| !is_original(file));
+    }
+    (files, Vec::new())
 }
 
 async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {

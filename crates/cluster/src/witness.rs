@@ -137,6 +137,15 @@ impl Witness {
         })
     }
 
+    /// The same, of the ids that begin so.
+    pub(crate) async fn recall_prefixed(&self, prefix: &str) -> Vec<RunRecord> {
+        self.until_read().await;
+        self.seen.peek(|seen| {
+            let later = seen.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+            later.take_while(|(id, _)| id.starts_with(prefix)).map(|(_, record)| record.clone()).collect()
+        })
+    }
+
     /// The same, of the live runs that have [recovered ids](RunRecord::recovered_id).
     pub(crate) async fn recall_recovered(&self) -> Vec<RunRecord> {
         self.until_read().await;

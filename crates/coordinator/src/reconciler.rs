@@ -7,8 +7,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
+use baton_cluster::Fleet;
 use baton_protocol::copies::Member;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{CoordinatorService, consider, worker_group::reaches_second_machine};
 
@@ -24,9 +25,9 @@ const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
 const EAGER_MEMBERS: usize = 64;
 /// In a fleet of at most so many, the rounds alone notice an outage within seconds.
 const QUICK_MEMBERS: usize = 8;
-/// A worker looks for a roll call this often. In a large fleet the gap is so long for each member, and they take turns.
+/// A worker looks for a roll call this often. In a large fleet they take turns, and about so many look each time.
 const ROLL_CALL_GAP: Duration = Duration::from_millis(500);
-const ROLL_CALL_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
+const LOOKING_MEMBERS: usize = 10;
 const GUESSED_ENTRIES: usize = 10_000;
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -58,26 +59,50 @@ pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
         let Some(member) = companion.take().or_else(any) else { continue };
         if fleet.is_available(&member).await {
             companion = Some(member);
-        } else if had_companion && (reaches_second_machine(fleet).await || reconcile(&service).await.is_err()) {
+        } else if had_companion && !matches!(await_outage(&service).await, Ok(true)) {
             // The loss of the next one counts too, whether or not it has ever answered.
             companion = any();
         }
     }
 }
 
+/// Makes a round once no two machines reach each other, or gives `false` if this one reaches another first. While it is only
+/// cut off it must go on asking, as it would not notice the others' death.
+async fn await_outage(service: &Arc<CoordinatorService>) -> Result<bool, Unavailable> {
+    while !reaches_second_machine(&service.fleet).await {
+        if service.fleet.is_outage().await? {
+            return reconcile(service).await.map(|_| true);
+        }
+    }
+    Ok(false)
+}
+
 /// Tells a worker that reaches no second machine that this one does, and so could take its runs over.
 pub(crate) async fn answer_roll_calls(service: Arc<CoordinatorService>) {
     let fleet = &service.fleet;
     loop {
-        let gap = ROLL_CALL_GAP.max(ROLL_CALL_GAP_PER_MEMBER * fleet.known().len() as u32);
-        sleep(gap / 2 + up_to(&service, gap)).await;
+        sleep(ROLL_CALL_GAP / 2 + up_to(&service, ROLL_CALL_GAP)).await;
         if fleet.may_have_roll_calls()
             && !fleet.is_draining()
+            && must_look(fleet).await
             && let Ok(Some(roll_call)) = fleet.roll_call().await
             && reaches_second_machine(fleet).await
         {
             let _ = fleet.answer_roll_call(roll_call).await;
         }
+    }
+}
+
+/// Whether it is this worker's turn to look for a roll call, or it does not reach the machine before it by name. Whoever calls
+/// the roll is out of the others' reach, so one of those looks each time, however few they are.
+async fn must_look(fleet: &Fleet) -> bool {
+    let members = fleet.known();
+    let (before, after) = members.split_at(members.partition_point(|member| member.name < fleet.me.name));
+    let neighbour = after.iter().chain(before).rfind(|it| !it.gone && !it.draining && it.machine != fleet.me.machine);
+    let is_its_turn = (fleet.host.runtime.random() as usize % members.len()) < LOOKING_MEMBERS;
+    match neighbour.filter(|_| !is_its_turn) {
+        Some(neighbour) => timeout(ROLL_CALL_GAP, fleet.is_available(neighbour)).await != Ok(true),
+        None => true,
     }
 }
 

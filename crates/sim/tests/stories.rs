@@ -85,6 +85,36 @@ fn an_outage_is_named_in_time_whether_or_not_the_last_machine_was_cut_off_before
 }
 
 #[test]
+fn a_slow_catalog_does_not_make_a_cut_an_outage() {
+    check("slow_roll_call", 8, ("cuts beside a slow catalog", 8));
+}
+
+#[test]
+fn the_last_few_of_a_large_fleet_answer_a_roll_call_in_time() {
+    check("few_survivors", 4, ("cuts among the last of a large fleet", 4));
+}
+
+#[test]
+fn a_worker_of_a_large_fleet_that_was_cut_off_notices_the_outage_that_follows() {
+    check("late_outage", 4, ("outages that a bystander named after it was cut off", 4));
+}
+
+#[test]
+fn a_delete_and_a_drain_need_no_operator_after_power_cuts_beside_a_dead_machine() {
+    check("freed_disks", 12, ("fleets that freed their disks beside a dead machine", 12));
+}
+
+#[test]
+fn a_recovered_run_keeps_its_files_if_its_record_advances_during_a_round_of_repair() {
+    check("advancing_record", 60, ("recovered runs whose records advanced", 60));
+}
+
+#[test]
+fn versions_come_back_from_a_witness_that_cannot_reach_the_catalog_amid_restarts() {
+    check("relayed_versions", 8, ("versions that only an impaired witness had", 8));
+}
+
+#[test]
 fn the_last_machine_of_a_large_fleet_soon_names_the_outage() {
     check("lone_bystander", 4, ("outages that a bystander named", 4));
 }

@@ -120,7 +120,7 @@ pub async fn from_the_catalog(cluster: Arc<Cluster>, seed: u64) {
     world.count("recoveries with a witness that lacks the catalog");
 }
 
-fn cut(cluster: &Cluster, machine: MachineId, from: &[MachineId]) {
+pub(super) fn cut(cluster: &Cluster, machine: MachineId, from: &[MachineId]) {
     let others = from.iter().copied().filter(|&other| other != machine);
     cluster.world.wires.lock().cuts.extend(others.flat_map(|other| [(machine, other), (other, machine)]));
 }

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use baton_protocol::view::{Control, Phase};
 use tokio::time::sleep;
 
-use super::start_machines;
+use super::{start_machines, stream_up_to};
 use crate::{
     backup::Backup,
     checks::orders,
@@ -72,4 +72,44 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         world.violate(orders::RULE, "a revocation was lost");
     }
     world.count("orders that only an impaired witness had");
+}
+
+/// The witness also has saved versions, and more records than fit a page. While they are handed over, workers restart and the
+/// catalog goes back again.
+pub async fn with_many_records(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 3).await;
+    sleep(Duration::from_secs(3)).await;
+    let backup = Backup::take(world);
+    let mut nodes = cluster.nodes();
+    let [old, impaired, away] = [(); 3].map(|()| nodes.remove(chance.below(nodes.len())));
+    cluster.kill(away);
+    let (stream, run) = stream_up_to(&cluster, seed, 3).await;
+    in_time(&cluster, "the pause", run.control(Control::Pause)).await;
+    let prepare = |number| Run::new(&cluster, format!("r{number}"), workflows::named("history"), stream.root(), None);
+    let others = Vec::from_iter((0..if seed.is_multiple_of(8) { 260 } else { 3 }).map(prepare));
+    for other in &others {
+        in_time(&cluster, "a submission", other.submit()).await;
+        in_time(&cluster, "a cancel", other.control(Control::Cancel)).await;
+    }
+
+    cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+    backup.restore_catalog(world);
+    backup.restore_disk(world, old);
+    drop(Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, impaired));
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    for _ in 0..chance.below(6) {
+        sleep(chance.millis(0..=4000)).await;
+        let node = chance.pick(&cluster.nodes());
+        cluster.kill(node);
+        cluster.start(node);
+        if chance.one_in(3) {
+            backup.restore_catalog(world);
+        }
+    }
+    // A status is checked against all that its client has been told.
+    for run in others.iter().chain([&run]) {
+        in_time(&cluster, "a status", run.status()).await;
+    }
+    world.count("versions that only an impaired witness had");
 }

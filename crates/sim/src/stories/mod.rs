@@ -31,6 +31,7 @@ mod leaving_witness;
 mod lone_reader;
 mod lone_submission;
 mod long_dead;
+mod old_files;
 mod old_records;
 mod old_witness;
 mod outages;
@@ -39,6 +40,7 @@ mod replaced_witnesses;
 mod restarted_gateway;
 mod restored_backup;
 mod reused_addresses;
+mod roll_calls;
 mod runaway_run;
 mod shifting_witnesses;
 mod silent_fleet;
@@ -131,6 +133,12 @@ const STORIES: &[(&str, Story)] = &[
     ("impaired_witness", |cluster, seed| impaired_witness::story(cluster, seed).boxed()),
     ("stall_at_a_commit", |cluster, seed| stalled_disks::at_a_commit(cluster, seed).boxed()),
     ("cut_off_last_machine", |cluster, seed| cut_off_worker::until_the_others_die(cluster, seed).boxed()),
+    ("slow_roll_call", |cluster, seed| roll_calls::slow_catalog(cluster, seed).boxed()),
+    ("few_survivors", |cluster, seed| roll_calls::few_survivors(cluster, seed).boxed()),
+    ("late_outage", |cluster, seed| roll_calls::late_outage(cluster, seed).boxed()),
+    ("freed_disks", |cluster, seed| old_files::after_ordinary_faults(cluster, seed).boxed()),
+    ("advancing_record", |cluster, seed| old_files::of_a_record_that_advances(cluster, seed).boxed()),
+    ("relayed_versions", |cluster, seed| impaired_witness::with_many_records(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

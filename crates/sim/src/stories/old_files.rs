@@ -1,0 +1,119 @@
+//! The files that workers had before the catalog's present term go in the end, and no sooner than is safe.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::record::RunRecord;
+use tokio::time::{sleep, timeout};
+
+use super::{start_machines, stream_up_to};
+use crate::{
+    backup::Backup,
+    checks::durable,
+    clients::drain,
+    cluster::{Cluster, name},
+    data,
+    faults::start_one_by_one,
+    run::Run,
+    scenario::{in_time, settle},
+    workflows,
+    world::DriveHealth,
+};
+
+const LAST_DAY: u64 = 8;
+const LOOK_GAP: Duration = Duration::from_millis(5);
+const AT_REST: Duration = Duration::from_secs(5);
+
+/// After ordinary faults a delete frees the disks and a drain ends, with no help from an operator.
+pub async fn after_ordinary_faults(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, chance.pick(&[5, 6])).await;
+    let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+    let dead = chance.pick(&cluster.nodes());
+    cluster.lose(dead);
+    let has_retired = chance.one_in(2);
+    sleep(if has_retired { Duration::from_secs(45) } else { chance.millis(0..=3000) }).await;
+    for _ in 0..chance.within(1..=3) {
+        if has_retired {
+            cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+            start_one_by_one(&cluster);
+        }
+        world.catalog.lock().restart();
+        sleep(chance.millis(0..=3000)).await;
+    }
+    in_time(&cluster, "the delete", run.delete()).await;
+    drain(&cluster, chance.pick(&cluster.nodes()));
+    settle(&cluster).await;
+    world.count("fleets that freed their disks beside a dead machine");
+}
+
+/// A run returns under a recovered id, with a witness that has the files of its last version but an earlier record. The other
+/// witness brings the last record, and dies.
+pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 1).await;
+    sleep(AT_REST).await;
+    let backup = Backup::take(world);
+    let [stale, fresh] = [1, 2].map(|machine| cluster.add(machine));
+    let (stream, run) = stream_up_to(&cluster, seed, 2).await;
+    sleep(AT_REST).await;
+    // It keeps every file that it has ever had, and its earliest records.
+    let mut files = world.drives.lock()[stale].files().clone();
+    for day in 3..=LAST_DAY {
+        stream.deliver(day).expect("/tmp can be written");
+        while in_time(&cluster, "a status", run.status()).await.saved_version < day {
+            sleep(AT_REST / 5).await;
+        }
+        sleep(AT_REST).await;
+        let now = world.drives.lock()[stale].files().clone();
+        files = now.into_iter().chain(files).collect();
+    }
+
+    cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+    world.drives.lock()[stale].replace(files);
+    backup.restore_catalog(world);
+    backup.restore_disk(world, 0);
+    cluster.start(0);
+    let other = Run::new(&cluster, "run".into(), workflows::named("history"), data::complete(), None);
+    in_time(&cluster, "the second submission", other.submit()).await;
+
+    let set = |health| world.drives.lock()[stale].health = health;
+    let has_checked_in = |node| world.catalog.lock().entries.contains_key(&format!("checked-in/{}", name(node)));
+    // So it makes its copies after it has listed its old files.
+    set(DriveHealth::Slow(200));
+    cluster.start(stale);
+    in_time(&cluster, "a check-in", until(|| has_checked_in(stale))).await;
+    // So its round of repair waits, with the earlier record in hand, for its disk to take the cancel.
+    set(DriveHealth::Stalled);
+    let _ = timeout(chance.millis(1000..=2000), other.try_to_cancel_at(0)).await;
+    sleep(chance.millis(0..=1500)).await;
+    cluster.start(fresh);
+    in_time(&cluster, "a check-in", until(|| has_checked_in(fresh))).await;
+    cluster.lose(fresh);
+    sleep(chance.millis(0..=1000)).await;
+    set(DriveHealth::Slow(chance.pick(&[500, 1000, 2000])));
+    sleep(6 * AT_REST).await;
+    set(DriveHealth::Sound);
+    sleep(2 * AT_REST).await;
+
+    let record = recovered(&cluster).expect("no one has deleted it");
+    let (head, drives) = (record.saved.expect("it has saved versions").head, world.drives.lock());
+    let files = durable::files_of(&drives, &record.run, head).expect("a head names its files");
+    let lost = files.iter().find(|file| durable::any_copy(&drives, &record.run, file).is_none());
+    if head.version < LAST_DAY || lost.is_some() {
+        world.violate(durable::RULE, format!("the recovered run is at {head}, and lacks {lost:?}"));
+    }
+    world.count("recovered runs whose records advanced");
+}
+
+fn recovered(cluster: &Cluster) -> Option<RunRecord> {
+    let catalog = cluster.world.catalog.lock();
+    let entry = catalog.entries.values().find(|entry| entry.key.starts_with("runs/run-recovered-"))?;
+    Some(serde_json::from_slice(&entry.value).expect("a run's entry holds its record"))
+}
+
+async fn until(is_met: impl Fn() -> bool) {
+    while !is_met() {
+        sleep(LOOK_GAP).await;
+    }
+}
