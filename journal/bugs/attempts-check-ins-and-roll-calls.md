@@ -17,6 +17,8 @@ An independent check of `check_in.rs`, `old_files.rs`, `evidence.rs` and `roll_c
 
 - A relay writes what the witness's own promise would have written, by the same rule. All pages come from one process, and its progress is from before the first.
 - A full catalog refuses a roll call, and the outage is then taken for true at once. An entry that is stale or restored is answered like any other, or stays if no one can.
+- A worker that drains may hand a recovered run's files to others that still go by an earlier record of it. No case was made for that. It would take a large
+  output, an old backup, and two receivers that learn nothing from the catalog meanwhile.
 - A member that dies between a recovery and its check-in holds up `drain` and old garbage until it is forgotten. That is [a recorded cost](N-catalog-a-recovered-run-lacks-files.md).
 
 **The tests that had been replaced** check as much as before, but for one wait for a successor's return, which is back. The 5 s in which nothing may be removed

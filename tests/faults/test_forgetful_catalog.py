@@ -401,6 +401,28 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
         new.finish()
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-originals-of-later-epochs-stay")
+def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch(tmp_path):
+    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        second.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        old.advance(1)
+        wait_for("a high epoch", lambda: resumed_epoch(fleet, old.id) >= 3)
+        uid = old.advance(3)["uid"]
+        restore_without_the_second_machine(fleet)
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        fleet.command("cancel", FedRun(fleet, tmp_path / "new", "--id", "twice").id)
+        second.start()
+        [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        fleet.command("delete", recovered)
+        wait_for("its removal", lambda: not any(files_of(it, "twice*", f"*{uid}") for it in fleet.workers))
+        time.sleep(5)
+        assert not files_of(second, "twice", "0-*-3-*")
+
+
 def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):
     with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
         first, unaware, aware = fleet.workers
@@ -474,7 +496,7 @@ def has_version(worker, id):
 
 
 def start_early(fleet, workers):
-    """Gives them a few rounds of repair, in which files could be removed, after they have seen the catalog's records."""
+    """Gives them a few rounds of repair, in which files could be removed, once they have checked in."""
     start(workers)
     fleet.wait_for_workers()
 
