@@ -27,6 +27,9 @@ use crate::message::{Body, Fault};
 const ONCE_FACTOR: usize = 2;
 /// Less than [`Tuning::quiet_bytes`] divided by this, for one receiver, is not worth a partial top-k.
 const THINNING_DIVISOR: usize = 4;
+/// Rows that a top-k has joined may each have their own copy of a text that they shared. If they would then take so
+/// many times what came, they go on as they came. Up to that, they may only have been unpacked.
+const GROWTH_FACTOR: usize = 8;
 /// Smaller bundles are cut on the spot, which is quicker than the way to a compute thread and back. The messages of
 /// several edges to one receiver then also share a packet.
 const INLINE_BYTES: usize = 64 << 10;
@@ -184,12 +187,16 @@ impl Executor {
             let mut by_part = BTreeMap::from_iter(own.map(|((_, part), batches)| (part, batches)));
             let bytes = bytes_of(merged) + by_part.values().flatten().map(Batch::bytes).sum::<usize>();
             if let Some(top_k) = top_k.filter(|_| self.is_worth_thinning(bytes)) {
-                for data in merged.rows.drain(..) {
-                    by_part.entry(data.part).or_default().push(Rows::Encoded(data.rows).decode()?);
+                let mut thinned = by_part.clone();
+                for data in &merged.rows {
+                    thinned.entry(data.part).or_default().push(Rows::Encoded(data.rows.clone()).decode()?);
                 }
                 let stateless = Iteration::new(version, false, Vec::new(), self.rules.clone());
-                for batches in by_part.values_mut() {
+                for batches in thinned.values_mut() {
                     *batches = top_k.apply(std::mem::take(batches), &stateless)?;
+                }
+                if thinned.values().flatten().map(Batch::written_bytes).sum::<usize>() <= GROWTH_FACTOR * bytes {
+                    (by_part, merged.rows) = (thinned, Vec::new());
                 }
             }
             for (part, batches) in by_part {
