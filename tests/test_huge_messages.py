@@ -21,9 +21,9 @@ takes_up_to_35_gb = pytest.mark.skipif(
 )
 
 
-def huge_rows(keys):
-    """Steps, of which `notes` has a row of 1.2 GB for each `n` of the query `keys`."""
-    steps, parts = {"keys": keys}, range(NOTES // 3)
+def huge_rows(keys, texts=NOTES):
+    """Steps, of which `notes` has a row with so many texts of 31 MB for each `n` of the query `keys`."""
+    steps, parts = {"keys": keys}, range(texts // 3)
     for part in parts:
         notes = (f"repeat('x', 31000000 + n % 2 + {note}) AS note{note}" for note in range(3 * part, 3 * part + 3))
         steps[f"part{part}"] = f"SELECT n, {', '.join(notes)} FROM keys"
@@ -66,6 +66,27 @@ def test_a_row_of_over_1_gib_for_another_worker_names_the_limit(tmp_path):
     with Cluster(tmp_path / "cluster", 2, "--memory", "32GiB", BATON_STRATEGY="shuffle") as cluster:
         _, status = run_to_its_end(cluster, tmp_path, {"claims": "claims/"}, steps)
     assert (status["reason"] or "").startswith("halted: a row for another worker takes 115"), status
+
+
+def test_a_carried_row_of_840_mb_is_saved_without_breaking_a_connection(tmp_path):
+    write(tmp_path / "claims", {"id": range(8)})
+    steps = huge_rows("SELECT count(*) AS n FROM claims", 27) | {"out": "SELECT count(*) AS n FROM kept"}
+    carry = {"kept": {"key": ["n"], "start": "SELECT * FROM notes"}}
+    with Cluster(tmp_path / "cluster", 2, "--memory", "32GiB", BATON_STRATEGY="shuffle") as cluster:
+        _, status = run_to_its_end(cluster, tmp_path, {"claims": "claims/"}, steps, carry=carry)
+    assert status["phase"] == "finished", status
+
+
+@takes_up_to_35_gb
+@pytest.mark.xfail(strict=False, reason="a known issue: N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats")
+def test_a_sink_with_rows_of_840_mb_loses_no_epoch(tmp_path):
+    """It fails only on a crowded machine."""
+    write(tmp_path / "claims", {"id": range(8)})
+    steps = huge_rows("SELECT count(*) AS n FROM claims", 27) | {"out": "SELECT * FROM notes"}
+    loop = {"iterations": 4, "in_flight": 4}
+    with Cluster(tmp_path / "cluster", 2, "--memory", "32GiB") as cluster:
+        _, status = run_to_its_end(cluster, tmp_path, {"claims": "claims/"}, steps, loop=loop)
+    assert (status["phase"], status["epoch"]) == ("finished", 1)
 
 
 def fetch_a_hot_key(folder, long_notes, hot_claims, threads):

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use baton_host::in_place;
 use baton_net::Traffic;
 use baton_protocol::codec::{self, Malformed};
 use bytes::Bytes;
@@ -31,8 +32,8 @@ pub trait Rpc: Serialize + DeserializeOwned {
 
 /// Decodes a request, and gives the encoded reply of `answer`.
 pub async fn serve<R: Rpc, F: Future<Output = R::Reply>>(request: &[u8], answer: impl FnOnce(R) -> F) -> Bytes {
-    match codec::decode::<(u8, R)>(request) {
-        Ok((_, request)) => codec::encode(&Ok::<_, String>(answer(request).await)),
+    match in_place(request.len(), || codec::decode::<(u8, R)>(request)) {
+        Ok((_, request)) => encode_in_place(&Ok::<_, String>(answer(request).await)),
         Err(error) => refuse(&error.to_string()),
     }
 }
@@ -43,9 +44,16 @@ pub fn refuse(cause: &str) -> Bytes {
 }
 
 pub(crate) fn encode<R: Rpc>(request: &R) -> Bytes {
-    codec::encode(&(R::SERVICE, request))
+    encode_in_place(&(R::SERVICE, request))
+}
+
+/// A call may carry a file, and a file has at least one whole row.
+fn encode_in_place(value: &impl Serialize) -> Bytes {
+    in_place(codec::size(value), || codec::encode(value))
 }
 
 pub(crate) fn decode_reply<R: Rpc>(reply: &[u8]) -> R::Reply {
-    codec::decode(reply).unwrap_or_else(|error: Malformed| Err(error.to_string())).unwrap_or_else(R::failed)
+    in_place(reply.len(), || codec::decode(reply))
+        .unwrap_or_else(|error: Malformed| Err(error.to_string()))
+        .unwrap_or_else(R::failed)
 }

@@ -13,9 +13,12 @@ pub struct Malformed(pub String);
 /// Writes `value`.
 pub fn encode(value: &impl Serialize) -> Bytes {
     // A checkpoint's file has megabytes, which a growing buffer would copy twice more.
-    let encode = |bytes| postcard::to_io(value, Vec::with_capacity(bytes));
-    let encoded = postcard::experimental::serialized_size(value).and_then(encode);
-    encoded.expect("our types have no form that postcard lacks").into()
+    postcard::to_io(value, Vec::with_capacity(size(value))).expect("our types have no form that postcard lacks").into()
+}
+
+/// How many bytes [`encode`] will give. This copies none.
+pub fn size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("our types have no form that postcard lacks")
 }
 
 /// Reads what [`encode`] wrote, and nothing more.

@@ -172,7 +172,7 @@ impl LocalStore {
     }
 
     async fn put(&self, run: &RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
-        if !is_valid_id(&run.id) || Digest::of(&contents) != name.digest {
+        if !is_valid_id(&run.id) || !matches_name(&contents, &name) {
             return Err(io::Error::other("the file does not match its name"));
         }
         self.require_answers()?;
@@ -253,7 +253,7 @@ impl LocalStore {
     /// Gives `None` if there is certainly no good copy here.
     async fn read(&self, run: &RunKey, name: &FileName) -> io::Result<Option<Bytes>> {
         match self.host.disk.read(&path_of(run, name)).await {
-            Ok(contents) if Digest::of(&contents) == name.digest => Ok(Some(contents)),
+            Ok(contents) if matches_name(&contents, name) => Ok(Some(contents)),
             Ok(_) => {
                 tracing::warn!(file = path_of(run, name), "a checkpoint file is damaged; it will be copied again");
                 self.known.lock().lose(run, name);
@@ -290,4 +290,8 @@ pub fn parse_path(path: &str) -> Option<(RunKey, FileName)> {
     let [FOLDER, run, name] = path.split('/').collect::<Vec<_>>()[..] else { return None };
     let (id, generation) = run.split_once('@')?;
     Some((RunKey { id: id.into(), generation: generation.parse().ok()? }, name.parse().ok()?))
+}
+
+pub(crate) fn matches_name(contents: &[u8], name: &FileName) -> bool {
+    baton_host::in_place(contents.len(), || Digest::of(contents)) == name.digest
 }

@@ -14,7 +14,6 @@ use std::{
 
 use baton_host::in_place;
 use baton_protocol::{
-    Digest,
     checkpoint::{FileName, RunKey},
     codec,
 };
@@ -24,7 +23,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Reply, Request, Store};
+use crate::{Reply, Request, Store, local_store::matches_name};
 
 /// The time that the likeliest member has for itself. A large file is mostly sent within it, and so only once.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -112,7 +111,7 @@ impl Store {
         asked.extend(untried.next().map(ask));
         loop {
             match timeout_at(next_wave_at, asked.next()).await {
-                Ok(Some((member, Reply::Contents(contents)))) if Digest::of(&contents) == name.digest => {
+                Ok(Some((member, Reply::Contents(contents)))) if matches_name(&contents, &name) => {
                     self.suppliers.note(run, name.group, &member.name);
                     return Ok(contents);
                 }

@@ -23,6 +23,8 @@ const TIMEOUT: Duration = Duration::from_millis(400);
 const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
 /// If members have failed, and the others have not made a file durable in this time, its run says so.
 const OVERDUE_AFTER: Duration = Duration::from_secs(7);
+/// A file is larger than this only if one row is. Such files take turns, as a few at once would break a connection.
+const HUGE_BYTES: usize = 64 << 20;
 /// A pause's reason names so many of the members that failed.
 const NAMED_FAILURES: usize = 3;
 
@@ -58,12 +60,21 @@ pub struct Store {
     pub(crate) local_stores: Arc<dyn LocalStores>,
     pub(crate) suppliers: Arc<Suppliers>,
     pub(crate) overdue: Arc<Overdue>,
+    /// Held while a file of over [`HUGE_BYTES`] is on its way.
+    huge_file: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Store {
     /// A store for the worker that has `local_store`.
     pub fn new(host: Host, local_store: Arc<LocalStore>, local_stores: Arc<dyn LocalStores>) -> Self {
-        Self { host, local_store, local_stores, suppliers: Arc::default(), overdue: Arc::default() }
+        Self {
+            host,
+            local_store,
+            local_stores,
+            suppliers: Arc::default(),
+            overdue: Arc::default(),
+            huge_file: Arc::default(),
+        }
     }
 
     /// Returns once the file is durable. The spare copy is finished in the background.
@@ -110,6 +121,7 @@ impl Store {
     }
 
     async fn spread(self, run: RunKey, name: FileName, contents: Bytes, report: mpsc::UnboundedSender<Report>) {
+        let _turn = if contents.len() > HUGE_BYTES { Some(self.huge_file.lock().await) } else { None };
         let members = self.local_stores.members();
         let mut copies = Copies::new(self.likely_replicas(&members, &run, name.group));
         let mut asked = FuturesUnordered::new();

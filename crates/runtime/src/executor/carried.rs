@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use baton_columns::{Batch, Column};
+use baton_host::in_place;
 use baton_operators::{Part, carried};
 use baton_plan::{CarriedTable, EvalError, Role, TableId};
 use baton_protocol::{
@@ -193,8 +194,10 @@ fn encoded(
 
 async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
     let Opened { executor, version, .. } = opened;
-    let store =
-        async |batches| CarriedRows::Stored(executor.store(Kind::Carried, *version, codec::encode(&batches)).await);
+    let store = async |batches| {
+        let contents = in_place(codec::size(&batches), || codec::encode(&batches));
+        CarriedRows::Stored(executor.store(Kind::Carried, *version, contents).await)
+    };
     let files = pack(batches, executor.start.tuning.file_bytes, |batch| batch.rows.len());
     join_all(files.into_iter().map(store).collect::<Vec<_>>()).await
 }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use baton_host::in_place;
 use baton_protocol::{
     Digest, Version,
     checkpoint::FileName,
@@ -23,7 +24,7 @@ impl Executor {
     /// Returns once the file is durable. Full disks or too few machines pause the run, for as long as they last.
     pub(super) async fn store(self: &Arc<Self>, kind: Kind, version: Version, contents: Bytes) -> FileName {
         let (group, epoch) = (Origin::new(kind, &self.fleet.me.name, self.start.fence).group(), self.start.epoch);
-        let name = FileName { group, epoch, version, digest: Digest::of(&contents) };
+        let name = FileName { group, epoch, version, digest: in_place(contents.len(), || Digest::of(&contents)) };
         let mut has_failed = false;
         let mut report = |error: NotDurable| {
             has_failed = true;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_host::MANY_BYTES;
+use baton_host::{MANY_BYTES, in_place};
 use baton_net::Link;
 use baton_protocol::{BEFORE_LOOP, Rank, codec};
 use tokio::time::sleep;
@@ -24,7 +24,10 @@ impl Executor {
             .filter(|_| !matches!(body, Body::Stop | Body::Fault(..) | Body::Hindrance(_)));
         let hop = gateways.and_then(|gateways| gateways.next_hop(from, from, to)).unwrap_or(to);
         let message = Message { fence: self.start.fence, from, body };
-        self.hand_on(hop, from, Forward { to, stream: message.stream(to), message: codec::encode(&message) });
+        // A sink's messages have whole rows. Each sink has its own task, so no order is lost if others run meanwhile.
+        let bytes = if matches!(message.body, Body::Sink(..)) { codec::size(&message) } else { 0 };
+        let encoded = in_place(bytes, || codec::encode(&message));
+        self.hand_on(hop, from, Forward { to, stream: message.stream(to), message: encoded });
     }
 
     /// Waits until a message of this size can go to a worker. Credit counts in whole rows, and the answers to a fetch take
