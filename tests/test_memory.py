@@ -241,6 +241,18 @@ def test_wide_keys_stay_within_the_budget_however_the_files_are_split(tmp_path, 
     assert run_wide(tmp_path, query, files, workers)["n"].to_pylist() == [answer]
 
 
+ALL_DIFFERENT = {
+    "window": over("count(*) OVER (PARTITION BY terms || id)"),
+    "join": "SELECT count(*) AS n FROM claims a JOIN claims b ON a.terms || a.id = b.terms || b.id",
+}
+
+
+@pytest.mark.xfail(strict=False, reason="N-memory-wide-keys-of-a-shard-do-not-fit")
+@pytest.mark.parametrize("what", ALL_DIFFERENT)
+def test_wide_keys_that_are_all_different_do_not_pause_a_run(tmp_path, what):
+    assert run_wide(tmp_path, ALL_DIFFERENT[what], 40, 2)["n"].to_pylist() == [40_000]
+
+
 @pytest.mark.alone
 def test_a_sink_of_wide_texts_from_one_file_stays_within_the_budget(tmp_path):
     """It writes a gigabyte."""

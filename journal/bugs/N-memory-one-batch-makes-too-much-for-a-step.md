@@ -13,5 +13,8 @@ a batch of numbers shows how much the step will make of it.
 
 **Test.** `tests/hostile/cases/evaluating/long_texts_from_one_file_of_numbers.yaml` is expected to fail.
 
-**Attempts.** None. A run that has lacked room could go on with smaller batches. But what one batch makes is also how a join that
-explodes is stopped before it fills the disk, so that would need another bound first.
+**Attempts that failed.** After a run had lacked room, a stage that computes texts and has no join took 1,024 rows of its source at a time.
+This case then finished with the right rows. But what one whole batch makes is also how a run that explodes is stopped before it fills the
+disk. Two runs of `tests/test_memory.py` that are paused within 3 s, with nothing written, wrote 3.2 to 4.5 GiB on each worker first, and
+took 19 and 26 s. That is worse than this bug, so it was undone. A fix needs another bound first, such as an estimate of the whole step from
+its first piece. It must also cover a step that joins before it makes its texts, which is paused in the same way.

@@ -1,0 +1,19 @@
+# N: Wide keys of a window or a join pause a run, for the window by how its files are split
+
+**State:** open. **Against:** P5, P48.
+
+**How it showed.** 40,000 rows have keys of 10 kB, `terms || id`, on two workers with 512 MiB. `count(*) OVER (PARTITION BY terms || id)`
+finishes from one file, and is paused with `too little room` from 40, although each partition has one row. A join on those keys is paused
+either way. The workers stay within their budgets.
+
+**Cause.** A window holds all rows of its shard, and a copy of each distinct key. Neither can be spilled, and the shards are chosen before
+anyone knows how wide the keys are. From one file `terms` is read as a dictionary, so the rows take little. From a small file it is read
+as plain text (`connectors/src/format/parquet/group.rs`), and each row gets its own copy when it is sent. A join evaluates the keys of a
+whole shard at once, and those may take only half of a thread's memory.
+
+**Until it is fixed.** Give the run more workers or more memory, or use a shorter key.
+
+**Test.** `test_wide_keys_that_are_all_different_do_not_pause_a_run` in `tests/test_memory.py` is expected to fail.
+
+**Attempts.** None. Reading small files as dictionaries too would hide only this case. A fix needs windows and joins that can spill, or
+more shards for a run that has lacked room.
