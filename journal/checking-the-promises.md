@@ -114,7 +114,7 @@ The scripts that had first shown the bugs were run once each at 85745df, nine co
 
 - All 74 for crashes, hangs and other broken promises passed. Some ask less than the promise does, such as only that no worker dies.
   **One of them passed with a breach of P75:** `max` of a shared text took a worker with a budget of 512 MiB to 646 MiB, which is 4 more than is
-  allowed. [That bug is open](bugs/N-memory-a-small-budget-is-not-kept.md). So was [O3](bugs/O3-every-run-keeps-megabytes-in-etcd.md), though its script passed.
+  allowed. [That bug is open](bugs/N-memory-a-small-budget-is-not-kept.md). So is [O3](bugs/O3-every-run-keeps-megabytes-in-etcd.md), though its script passed.
 - Of the 87 for lost data, wrong answers and security, 86 passed. That of W36 cannot reach its situation, as the switch is gone.
 - The histories that showed the four new bugs of the check below now pass too.
 

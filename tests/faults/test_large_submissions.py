@@ -7,6 +7,7 @@ import random
 
 import pyarrow
 import pyarrow.parquet
+import pytest
 
 from harness import wait_for
 from harness.feed import FedRun
@@ -24,13 +25,13 @@ sinks: {{out: {{from: total}}}}
 FILES = 8000
 
 
-def make_input(data):
+def make_input(data, files=FILES):
     """Long names stand in for the digests of a large input. They make a submission of over 2 MB."""
     # The same names each time, so that the cuts between the pieces do not fall by chance.
     folder, names = data / "claims", random.Random(data.name)
     folder.mkdir(parents=True)
     pyarrow.parquet.write_table(pyarrow.table({"id": [1]}), data / "one.parquet")
-    for _ in range(FILES):
+    for _ in range(files):
         os.link(data / "one.parquet", folder / f"{names.randbytes(120).hex()}.parquet")
     return data
 
@@ -43,10 +44,10 @@ def finish_a_run(fleet, data, number):
     return run
 
 
-def catalog_bytes(fleet):
-    ends = {"key": b"baton/value/", "range_end": b"baton/value0"}
-    pairs = call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()})["kvs"]
-    return sum(len(base64.b64decode(pair["value"])) for pair in pairs)
+def catalog_bytes(fleet, folder=b""):
+    ends = {"key": b"baton/value%s/" % folder, "range_end": b"baton/value%s0" % folder}
+    answer = call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()})
+    return sum(len(base64.b64decode(pair["value"])) for pair in answer.get("kvs", []))
 
 
 def test_runs_over_the_same_files_share_their_room_in_the_catalog(tmp_path):
@@ -81,6 +82,19 @@ def test_a_submission_that_was_put_back_only_in_part_is_completed(tmp_path):
             assert int(call_etcd(fleet, "deleterange", request)["deleted"]) > 1
         start(fleet.workers)
         wait_for("the pieces", lambda: catalog_bytes(fleet) > 2 << 20)
+
+
+class KeepsGrowing(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=KeepsGrowing, reason="O3, a known issue")
+def test_an_ended_run_over_other_files_keeps_little_in_the_catalog(tmp_path):
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        for number in range(2):
+            finish_a_run(fleet, make_input(tmp_path / f"data-{number}"), 0)
+        if (size := catalog_bytes(fleet)) > 4 << 20:
+            raise KeepsGrowing(size)
 
 
 def submit_unless_full(fleet, data, run):
@@ -129,3 +143,23 @@ def test_what_no_run_names_does_not_keep_the_catalog_full(tmp_path):
         wait_for("room", lambda: submit_unless_full(fleet, data, "next")[0])
         assert before <= catalog_bytes(fleet) < 4 << 20
         fleet.command("results", kept, "--out", tmp_path / "out")
+
+
+def have_leftovers_removed(fleet, data):
+    """Leaves a piece that no list names, and returns once it is gone. Pieces are removed last."""
+    write_entries(fleet, {f"pieces/{'f' * 32}": "a leftover"})
+    key, numbers = base64.b64encode(b"baton/value/pieces/" + b"f" * 32).decode(), itertools.count()
+
+    def is_gone():
+        submit_unless_full(fleet, data, f"refused-{next(numbers)}")
+        return "kvs" not in call_etcd(fleet, "range", {"key": key})
+
+    wait_for("the leftover to go", is_gone)
+
+
+def test_a_record_that_cannot_be_read_keeps_its_submission_when_leftovers_are_removed(tmp_path):
+    with Fleet(tmp_path, 2, members=1, BATON_CATALOG_BYTES="1KiB") as fleet:
+        fleet.command("status")
+        write_entries(fleet, {"runs/other": '{"of": "another release"}', f"submissions/{1:032x}": "its submission"})
+        have_leftovers_removed(fleet, make_input(tmp_path / "data", files=1))
+        assert catalog_bytes(fleet, b"/submissions")

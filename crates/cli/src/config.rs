@@ -59,8 +59,8 @@ pub struct Config {
     /// leave a quarter of the disk free, up to 16 GiB. Left out, it is four times `--memory`; but `0` in `baton run`
     #[arg(long, env = "BATON_CACHE_DISK", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
     pub cache_disk: Option<u64>,
-    /// No run is accepted while etcd holds more than this, up to 4 GiB. Allow its machines five times as much disk. Give
-    /// every worker the same size
+    /// No run is accepted while etcd holds more than this, which is at most 4 GiB. Its machines may need five times as
+    /// much disk. Give every worker the same size
     #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]
     #[arg(default_value_t = baton_node::DEFAULT_CATALOG_BYTES, value_parser = parse_catalog_size)]
     pub catalog_bytes: u64,

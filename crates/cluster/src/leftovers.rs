@@ -29,7 +29,10 @@ pub(crate) async fn remove(registry: &Registry) -> Result<(), Unavailable> {
         let records = registry.list().await?;
         Ok(records.iter().filter(|it| !it.is_deleted()).map(|it| it.facts.submission).collect())
     };
-    remove_unnamed(catalog, notice(), found, live).await?;
+    // A record that cannot be read may name any of them.
+    if registry.can_read_all().await? {
+        remove_unnamed(catalog, notice(), found, live).await?;
+    }
     pieces::remove_unlisted(catalog, notice()).await
 }
 

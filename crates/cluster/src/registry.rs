@@ -276,6 +276,11 @@ impl Registry {
         Ok((records, behind))
     }
 
+    /// Whether [`Registry::list`] leaves out no record, such as one of another release.
+    pub(crate) async fn can_read_all(&self) -> Result<bool, Unavailable> {
+        Ok(self.catalog.list(PREFIX).await?.iter().all(|found| parse::<RunRecord>(found).is_ok()))
+    }
+
     async fn listed(&self) -> Result<BTreeMap<String, RunRecord>, Unavailable> {
         Ok(self.catalog.list(PREFIX).await?.iter().filter_map(|found| parse(found).ok()).map(by_id).collect())
     }

@@ -16,8 +16,8 @@ use tokio::{sync::Mutex, time::sleep};
 
 use crate::{Registry, leftovers};
 
-/// With so much, an etcd member needs under 1 GB of disk: about as much again for its log, and as much as both for `etcd.old`.
-pub const DEFAULT_CATALOG_BYTES: u64 = 224 << 20;
+/// The most, as a day's runs over different columns of a few terabytes keep nearly 1 GiB.
+pub const DEFAULT_CATALOG_BYTES: u64 = MOST_CATALOG_BYTES;
 /// Half of etcd's quota. The rest is for the runs that there are.
 pub const MOST_CATALOG_BYTES: u64 = 4 << 30;
 /// An empty entry that is written after each tidying.
@@ -64,9 +64,12 @@ impl Room {
                 tracing::warn!(%error, "cannot remove what no run needs from the catalog");
             }
         });
+        let or_raise = match allowed_bytes {
+            MOST_CATALOG_BYTES => "",
+            _ => ", or give it more disk and raise the workers' BATON_CATALOG_BYTES",
+        };
         Some(Unavailable(format!(
-            "the catalog has no room for another run, as it would hold over {} MiB. Delete runs that are no longer needed, \
-             or give it more disk and raise the workers' BATON_CATALOG_BYTES",
+            "the catalog has no room for another run, as it would hold over {} MiB. Delete runs that are no longer needed{or_raise}",
             allowed_bytes >> 20
         )))
     }

@@ -67,8 +67,13 @@ pub(crate) async fn remove(catalog: &dyn Catalog, digest: Digest) -> Result<(), 
 
 /// Removes the pieces that no list names. The `notice` must be a new number.
 pub(crate) async fn remove_unlisted(catalog: &dyn Catalog, notice: Digest) -> Result<(), Unavailable> {
-    let found = catalog.revisions(PIECES).await?;
-    remove_pieces(catalog, notice, found.iter().filter_map(|(key, _)| key[PIECES.len()..].parse().ok()).collect()).await
+    let mut names = BTreeSet::new();
+    // A full catalog has half a million, and etcd goes through all of a range even to give one page of it.
+    for first_byte in 0..=u8::MAX {
+        let found = catalog.revisions(&format!("{PIECES}{first_byte:02x}")).await?;
+        names.extend(found.iter().filter_map(|(key, _)| key[PIECES.len()..].parse::<Digest>().ok()));
+    }
+    remove_pieces(catalog, notice, names).await
 }
 
 /// Those of the `candidates` that no list names.

@@ -8,6 +8,8 @@ use tokio::task::yield_now;
 use super::*;
 use crate::leftovers;
 
+const MOST_LISTED: usize = 1000;
+
 /// A catalog in memory, as a caller sees it that dies after so many calls.
 struct Mortal<'a> {
     entries: &'a Mutex<BTreeMap<String, Entry>>,
@@ -29,7 +31,9 @@ impl Catalog for Mortal<'_> {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
-        self.call(|entries| entries.values().filter(|it| it.key.starts_with(prefix)).cloned().collect()).await
+        let found: Vec<_> =
+            self.call(|entries| entries.values().filter(|it| it.key.starts_with(prefix)).cloned().collect()).await?;
+        if found.len() > MOST_LISTED { Err(Unavailable("too many for one answer".into())) } else { Ok(found) }
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
@@ -99,7 +103,7 @@ async fn a_removal_of_leftovers_that_dies_at_any_point_takes_nothing_from_a_subm
                 Ok(records)
             };
             leftovers::remove_unnamed(&dying, Digest(2), found, read_records).await?;
-            remove_unlisted(&dying, Digest(3)).await
+            remove_pieces(&dying, Digest(3), [Digest::of(&bytes)].into()).await
         };
         // Its record is written, and then a worker with a spare copy looks after it, once.
         let acceptance = async {
@@ -123,4 +127,31 @@ async fn the_digests_of_blocks_that_were_left_out_take_little_room() {
     write(&catalog, Digest(1), &bytes).await.unwrap();
     assert_eq!(read(&catalog, Digest(1)).await.unwrap(), bytes);
     assert!(catalog.entries.lock().values().map(|entry| entry.value.len()).sum::<usize>() < bytes.len() / 6);
+}
+
+#[tokio::test]
+async fn a_run_for_each_of_120_analysts_over_other_columns_of_3_tb_is_within_the_default_limit() {
+    const BLOCKS: u64 = 3_000_000_000_000 / (4 << 20);
+    const SCALE: u64 = 128;
+    let hash = |value: (u64, u64)| Digest::of_value(value).0;
+    let catalog = Mortal { entries: &Mutex::default(), calls_left: usize::MAX.into() };
+    for run in 0..120 {
+        // A row group has 30 columns of one block each, and a run reads about a third of them.
+        let digest = |block| if hash((run, block % 30)).is_multiple_of(3) { hash((block, u64::MAX)) } else { 0 };
+        let bytes = Bytes::from_iter((0..BLOCKS / SCALE).flat_map(|block| digest(block).to_le_bytes()));
+        write(&catalog, Digest::of(&bytes), &bytes).await.unwrap();
+    }
+    let kept: u64 = catalog.entries.lock().values().map(|entry| entry.value.len() as u64 * SCALE).sum();
+    // etcd's pages may be half empty.
+    assert!(2 * kept < crate::DEFAULT_CATALOG_BYTES, "they keep {} MiB", kept >> 20);
+}
+
+#[tokio::test]
+async fn unlisted_pieces_are_removed_though_they_are_too_many_for_one_answer() {
+    let catalog = Mortal { entries: &Mutex::default(), calls_left: usize::MAX.into() };
+    for number in 0..2 * MOST_LISTED {
+        catalog.swap(&piece_key(Digest::of_value(number)), None, Bytes::new()).await.unwrap();
+    }
+    remove_unlisted(&catalog, Digest(1)).await.unwrap();
+    assert!(catalog.entries.lock().is_empty());
 }
