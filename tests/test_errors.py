@@ -146,19 +146,35 @@ def test_a_footer_that_contradicts_itself_or_its_values_is_not_believed(flaw, cl
     assert "is damaged" in said, said
 
 
-def test_a_page_with_more_values_than_its_levels_need_is_read(cluster, tmp_path):
-    """DuckDB writes such a leaf even if its struct is NULL."""
+@pytest.mark.parametrize("surplus", [80, 20])
+def test_a_page_with_more_values_than_its_levels_need_is_read(surplus, cluster, tmp_path):
+    """DuckDB writes such a leaf even if its struct is NULL. With 20, the page also fits a footer with a level less."""
     workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/nested.parquet"
     workflow.write_text(
         "inputs: {t: nested.parquet}\nloop: {iterations: 1}\nsteps: {s: SELECT * FROM t}\nsinks: {s: {from: s}}\n"
     )
     file.parent.mkdir()
     outer = pa.struct({"inner": pa.struct({"leaf": pa.binary(3)})})
-    table = pa.table({"outer": pa.array([{"inner": {"leaf": None}}] * 20 + [{"inner": None}] * 80, outer)})
+    table = pa.table({"outer": pa.array([{"inner": {"leaf": None}}] * 20 + [{"inner": None}] * surplus, outer)})
     duckdb.from_arrow(table).write_parquet(str(file))
     cluster.run(workflow, file.parent, tmp_path / "out")
     rows = pq.read_table(tmp_path / "out/sinks/s")["outer"].to_pylist()
     assert sorted(rows, key=str) == sorted(table["outer"].to_pylist(), key=str)
+
+
+def test_real_values_under_a_footer_with_a_level_too_many_are_not_taken_for_surplus_ones(cluster, tmp_path):
+    workflow, file = tmp_path / "workflow.yaml", tmp_path / "data/nested.parquet"
+    workflow.write_text(
+        "inputs: {t: nested.parquet}\nloop: {iterations: 1}\nsteps: {s: SELECT * FROM t}\nsinks: {s: {from: s}}\n"
+    )
+    file.parent.mkdir()
+    with duckdb.connect() as database:
+        database.sql("CREATE TABLE t (shop STRUCT(owner STRUCT(id INTEGER)) NOT NULL)")
+        database.sql("INSERT INTO t SELECT {'owner': {'id': i}} FROM range(20) r(i)")
+        database.sql(f"COPY t TO '{file}'")
+    file.write_bytes(file.read_bytes().replace(b"\x35\x00\x18\x04shop", b"\x35\x02\x18\x04shop"))
+    said = cluster.run(workflow, file.parent, tmp_path / "out", check=False).output
+    assert "is damaged" in said, said
 
 
 @pytest.mark.parametrize(("column", "saved"), [("shop", 20), ("items", 12)])

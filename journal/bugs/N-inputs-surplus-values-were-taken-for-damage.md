@@ -9,11 +9,15 @@ It had a binary of fixed size in a struct in a struct, and no row had a value th
 [The check of the footer](N-inputs-a-damaged-footer-is-believed.md) then found that it exactly fitted one with a level less. But it had
 not noticed that a run of 4,950 equal values went on after the 50 that this footer needed.
 
-**Fix.** A run that goes on is no exact fit (`format/parquet/nesting.rs`).
+**Fix.** A run that goes on is no exact fit (`format/parquet/nesting.rs`). That left a page with just as many NULL leaves as surplus
+values, which does exactly fit the other footer. But the chunk's statistics count its NULLs. If they say that it has nothing else, a
+footer under which it would have values is not considered.
 
-**Test.** `tests/test_errors.py::test_a_page_with_more_values_than_its_levels_need_is_read`.
+**Test.** In `tests/test_errors.py`, `test_a_page_with_more_values_than_its_levels_need_is_read`. The test after it shows that real damage
+of this shape is still found.
 
-**Cost.** None known. If such a page has no real value, and just as many NULL leaves as surplus values, it does exactly fit the other
-footer. It is then to the last bit a page under a damaged footer, and is still refused.
+**Cost.** The footer of a file of DuckDB's with nested columns is decoded twice, and the statistics of those columns are kept. That was
+not measured.
 
-**Attempts that failed.** None.
+**Attempts that failed.** Taking DuckDB for a writer that never declares a field as required. It does so for a column that is `NOT NULL`,
+so a flipped bit there would have turned values into NULLs.

@@ -9,6 +9,7 @@ use parquet::file::metadata::{
 
 use super::{
     bounds::{Unfit, check_schema, first_chunk_types},
+    nesting,
     types::{self, Columns},
 };
 use crate::{InputError, error::Result, format::guarded, store::OpenFile};
@@ -48,6 +49,7 @@ impl Footer {
         let encoded = file.read(start, length)?;
         check_schema(&encoded)
             .map_err(|cause| if cause == Unfit::Garbled { damaged(&cause) } else { unfit(&cause) })?;
+        let keeps_none = matches!(statistics, ParquetStatisticsPolicy::SkipAll);
         let options = ParquetMetaDataOptions::new()
             .with_column_stats_policy(statistics)
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
@@ -65,8 +67,16 @@ impl Footer {
             }
             let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
             let rewritten = types::without_lossy_types(declared.file_metadata().schema_descr());
-            let metadata = Arc::new(match rewritten.map_err(|error| damaged(&error))? {
+            let rewritten = rewritten.map_err(|error| damaged(&error))?;
+            let counted = nesting::columns_needing_statistics(declared.file_metadata());
+            let needs_more = keeps_none && !counted.is_empty();
+            let options = match needs_more {
+                true => options.with_column_stats_policy(ParquetStatisticsPolicy::skip_except(&counted)),
+                false => options,
+            };
+            let metadata = Arc::new(match rewritten {
                 Some(rewritten) => decode(&options.with_schema(Arc::new(rewritten)))?,
+                None if needs_more => decode(&options)?,
                 None => declared,
             });
             let whole = metadata.file_metadata();

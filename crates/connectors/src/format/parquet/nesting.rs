@@ -10,7 +10,11 @@ use bytes::{Buf, Bytes};
 use parquet::{
     basic::{Encoding, Type},
     column::page::{Page, PageReader},
-    file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader},
+    file::{
+        metadata::{ColumnChunkMetaData, FileMetaData},
+        serialized_reader::SerializedPageReader,
+        statistics::Statistics,
+    },
 };
 
 use super::{flat::runs::Runs, screen::varint};
@@ -35,6 +39,13 @@ impl Padding {
             false => Self::Likely(if writer.starts_with("fastparquet") { FASTPARQUET_PADDING } else { 0 }),
         }
     }
+}
+
+/// The columns whose statistics [`judge`] needs. DuckDB may write a value for a leaf whose struct is NULL. Only the count of
+/// NULLs tells such a page from one with real values, whose footer has a level too many.
+pub(super) fn columns_needing_statistics(file: &FileMetaData) -> Vec<usize> {
+    let (schema, is_duckdb) = (file.schema_descr(), file.created_by().is_some_and(|it| it.starts_with("DuckDB")));
+    (0..schema.num_columns()).filter(|&leaf| is_duckdb && schema.column(leaf).max_def_level() > 1).collect()
 }
 
 pub(super) enum Verdict {
@@ -63,8 +74,11 @@ pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes, padding: Padding
     };
     let values_with = |repetition, definition, padding| exact_values(chunk, &page, repetition, definition, padding);
     let near = |highest: i16| (highest - 1).max(0)..=highest + 1;
-    let fits_another =
-        || near(definition).any(|other| near(repetition).any(|it| values_with(it, other, likely).is_some()));
+    let is_all_null = chunk.statistics().and_then(Statistics::null_count_opt) == Some(chunk.num_values() as u64);
+    let fits = |repetition, definition| {
+        values_with(repetition, definition, likely).is_some_and(|values| values == 0 || !is_all_null)
+    };
+    let fits_another = || near(definition).any(|other| near(repetition).any(|it| fits(it, other)));
     // Sizes can agree by chance, but values hardly ever read as levels. So padding excuses only a footer that has those.
     let may_be_padded = || {
         padding != Padding::Never
