@@ -1,6 +1,6 @@
 # N-inputs-a-second-shared-store: Machines that share a second, lagging store are believed while all others are down
 
-**State:** open. **Against:** P2, P58, P60, P62.
+**State:** fixed. **Against:** P2, P58, P60, P62.
 
 **How it showed.** Two of five machines shared a store that lacked a batch's file, and the other three were down. The
 run finished without the file's rows. Five such machines also won in a fleet of ten or more if they answered first.
@@ -16,27 +16,34 @@ A submission [no longer takes machines that are up for down](N-inputs-machines-t
 that decided on its first batch see that very folder. Two machines are enough for a later batch only if they see it too. Otherwise
 the run waits for most machines, says so, and goes on when they are back or forgotten.
 
-**Why the rest is open.** What is left is a run that is submitted while the others are down, and a replica that keeps inodes and times.
-No rule can be right in both of these fleets of five, in each of which three machines are down. In the first, all share one store,
-and the run must be accepted and go on. In the second, the two that are up have been given a mount of their own. They get the same
-listings and the same silence in both, so they must decide alike. Only an operator could tell the two fleets apart, and there is no
-setting for that.
+**Fix, for a submission.** Two machines cannot tell from what they see whether the three that are down share their store. So they
+no longer decide without evidence.
 
-An independent check refuted this argument for runs that are under way, and confirmed it for this case. It weighed these rules:
+- The submission is refused, with a reason that names `baton forget`.
+- The evidence is an earlier vote in which most machines saw the very same files, with the same inodes and times
+  (`inputs/src/sightings.rs`). It is of one input, so a mount below the data root is covered. It counts only while those machines
+  are most of the fleet. Each machine is told of it, and keeps the latest 256 in memory.
+- A stream's run waits for its batches anyway. So two machines may take a submission over streams. Its first iteration waits until most
+  machines have confirmed the first batch, and fails if they see another (`coordinator/src/streams.rs`).
 
-- A submission needs most machines. That would end the wrong answer, but a fleet on one store would take no new run while half of it is
-  down. The promises draw that line at two machines.
-- Earlier submissions vouch for a store. That says nothing of a data root that is named for the first time, as in the test.
-- Each machine lists its mounts when it joins. A link or a later mount decides where a root leads, and a machine that is down cannot say.
+[Exactly half of the machines](N-inputs-half-of-the-machines-on-a-second-store.md) are still believed. A replica that keeps inodes and
+times is taken for the store itself. So is a store that most machines have left since the last vote, while they are down.
 
 **Test.** `machines_that_share_a_second_store_do_not_win_by_answering_first` in `tally.rs`;
-`tests/faults/test_inputs.py::test_five_machines_that_share_a_partial_store_do_not_outvote_six_by_answering_first`;
-`tests/faults/test_inputs.py::test_two_machines_go_on_alone_only_on_the_store_that_most_had_at_submission`;
-`tests/faults/test_inputs.py::test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down[1]`, which is
-expected to fail.
+in `tests/faults/test_inputs.py`, `test_five_machines_that_share_a_partial_store_do_not_outvote_six_by_answering_first`,
+`test_a_first_batch_that_only_two_machines_have_seen_is_not_read_if_most_see_another` and the four that begin with `test_two_machines`.
+One test in `test_mounts.py` had two of five machines run on files that no others had seen, to prepare its scene. That is this bug,
+so it now has all five run first. The simulator's operator now forgets lost machines if submissions are refused and no majority is left.
 
 **Cost.** In a fleet of ten or more, half of the machines and four more are asked to list each input and each batch in a
 folder, where at most eight were. If half of them are down and not forgotten, all are asked, which can add 0.2 s to a
 batch, as in a small fleet. Nothing changes for a smaller fleet, or for a bucket. The time has not been measured.
 A stream waits for most machines if its folder has been made anew since the submission, or if a machine with a copy of its own had a part
-in that vote. The stored form of a submission and a message between workers have changed.
+in that vote. The stored form of a submission and messages between workers have changed.
+
+While most machines are down and not forgotten, a fleet on one store takes no run over files that are new or changed, or that it has
+not voted on since the machine that is asked last started. A stream that is submitted then needs most machines for all of its
+batches, and its first batch is read whole, twice. A vote that brings news costs one more message to each machine.
+
+**Attempts that failed.** For a while the rule was kept for submissions, as the alternative costs availability. Having each machine list
+its mounts when it joins would not do: a link or a later mount decides where a root leads.

@@ -6,7 +6,7 @@
 10,000 of 15,000 rows, in two cases in which all five were up. In the first, the other three had just restarted, and their mount was
 slow. In the second, their mount gave errors for two seconds.
 
-**Cause.** Two machines that share a store are enough [if all others are down](N-inputs-a-second-shared-store.md). A machine counted as
+**Cause.** Two machines that share a store were enough [if all others are down](N-inputs-a-second-shared-store.md). A machine counted as
 down if an earlier call to it had failed and it took over 100 ms to give its view, or if it answered that it could not look.
 
 **Fix.** A submission waits until a call to each machine has failed anew. If one answers that it cannot look at a folder, most machines

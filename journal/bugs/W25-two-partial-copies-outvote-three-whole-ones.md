@@ -22,5 +22,5 @@ down, against promise 5.
 **Cost.** More than half of all machines list each input and batch, where two did. With copies of their own, all may read theirs,
 and more than half must be up or forgotten. Two messages between workers have changed.
 
-**What is left.** [Machines that share a second, lagging store](N-inputs-a-second-shared-store.md) look like shared
+**What was left.** [Machines that share a second, lagging store](N-inputs-a-second-shared-store.md) looked like shared
 storage.

@@ -52,3 +52,17 @@ It aimed at the check of footers, at the vote in `inputs/src/pin.rs`, and at the
 
 The fix for [a frozen worker](N-inputs-a-frozen-worker-delays-a-batch.md), the crates `digest` and `sandbox`, and the silence of a bucket
 were only read. Nothing was found.
+
+## A fourth check
+
+It aimed at the fixes that came of the third.
+
+| what was assumed | cases | what it found |
+| --- | --- | --- |
+| Integers of 8 and 16 bits keep their values: at their limits, in lists, structs, maps and dictionaries, with four encodings and two writers | 20 files | nothing |
+| The checks of a footer refuse no sound file: no rows, only NULLs, 200 columns | 6 files | nothing |
+| Surplus values are not taken for damage, nor for real ones | 5 files | [a page that fits both footers](N-inputs-surplus-values-were-taken-for-damage.md) was refused |
+| Two machines decide only on the fleet's store: a fixed input, a first batch, a link below the data root | 3 | [all were believed](N-inputs-a-second-shared-store.md) |
+
+The fixes for removed files and for crowded sandboxes were only read. The test of removed files in `connectors/tests/inputs/changes.rs`
+had been changed. It still demands that a removal is found, and now also that a stray file is no sign of one.

@@ -340,10 +340,85 @@ def test_five_machines_that_share_a_partial_store_do_not_outvote_six_by_answerin
             oracle.compare(run.want, tmp_path / f"again-{turn}")
 
 
-SECOND_STORE = pytest.mark.xfail(raises=AssertionError, reason="a known issue: N-inputs-a-second-shared-store")
+def write_count(tmp_path, path):
+    """A workflow that counts the rows at `path`. Its input has three, of which the store `lagging` lacks one."""
+    for store, files in [("run/data", 3), ("lagging", 2)]:
+        folder = tmp_path / store / path.format(iteration=1)
+        folder.mkdir(parents=True)
+        for number in range(files):
+            pq.write_table(pa.table({"n": [number]}), folder / f"{number}.parquet")
+        (folder / "_SUCCESS").touch()
+    (tmp_path / "workflow.yaml").write_text(
+        f'inputs: {{t: "{path}"}}\nloop: {{iterations: 1}}\nsinks: {{total: {{from: total}}}}\n'
+        "steps: {total: SELECT count(*) AS total FROM t}\n"
+    )
+    return tmp_path / "workflow.yaml"
 
 
-@pytest.mark.parametrize("stores", [2, pytest.param(1, marks=SECOND_STORE)])
+def totals(out):
+    return oracle.read_output(out)["sinks/total"]["total"].to_pylist()
+
+
+def refusal(worker, workflow):
+    said = Client(worker.address, 2).command("submit", workflow, "--data", ROOT, "--timeout", 5, check=False)
+    assert said.returncode != 0, "the submission was accepted"
+    return said.stderr
+
+
+def wait_for_refusal(worker, workflow):
+    wait_for("the reason", lambda: "baton forget" in refusal(worker, workflow))
+
+
+HALF = pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-half-of-the-machines-on-a-second-store")
+
+
+@pytest.mark.parametrize("machines", [5, pytest.param(4, marks=HALF)])
+def test_two_machines_alone_take_no_submission_over_files_that_only_they_have_seen(machines, tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    with mounted_fleet(tmp_path, machines) as fleet:
+        wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
+        for worker in fleet.workers[:2]:
+            mount(worker, tmp_path / "lagging")
+        kill(fleet.workers[2:])
+        wait_for_refusal(fleet.workers[0], workflow)
+        for worker in fleet.workers[:2]:
+            mount(worker, tmp_path / "run/data")
+        taker = Client(fleet.workers[0].address, 2)
+        for worker in fleet.workers[2:]:
+            taker.command("forget", worker.name)
+        taker.run(workflow, ROOT, tmp_path / "got")
+    assert totals(tmp_path / "got") == [3]
+
+
+def test_two_machines_alone_take_a_submission_over_the_very_files_that_most_have_shared(tmp_path):
+    """The second store is mounted below the data root."""
+    workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
+    with mounted_fleet(tmp_path, 5) as fleet:
+        taker = Client(fleet.workers[0].address, 2)
+        taker.run(workflow, ROOT, tmp_path / "first")
+        kill(fleet.workers[2:])
+        taker.run(workflow, ROOT, tmp_path / "again")
+        (data / "rows").rename(tmp_path / "unmounted")
+        (data / "rows").symlink_to(tmp_path / "lagging/rows")
+        wait_for_refusal(fleet.workers[0], workflow)
+    assert totals(tmp_path / "again") == [3]
+
+
+def test_a_first_batch_that_only_two_machines_have_seen_is_not_read_if_most_see_another(tmp_path):
+    workflow = write_count(tmp_path, "days/{iteration}/")
+    with mounted_fleet(tmp_path, 5) as fleet:
+        wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
+        for worker in fleet.workers[:2]:
+            mount(worker, tmp_path / "lagging")
+        kill(fleet.workers[2:])
+        run = Client(fleet.workers[0].address, 2).submit(workflow, ROOT)
+        fleet.wait_for_status(run, "the reason", lambda it: "baton forget" in (it["reason"] or ""))
+        start(fleet.workers[2:])
+        status = fleet.wait_for_phase(run, "failed")
+    assert status["saved_version"] == 0 and "most machines see other files" in str(status)
+
+
+@pytest.mark.parametrize("stores", [2, 1])
 def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(stores, tmp_path):
     """A tool that copies in the order of the names brings `_SUCCESS` first. The two machines have so many `stores`."""
     workflow, data = tmp_path / "workflow.yaml", tmp_path / "run/data"

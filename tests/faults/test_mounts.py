@@ -106,6 +106,7 @@ def test_a_second_store_is_not_believed_while_the_other_machines_are_up(trouble,
             "steps: {total: SELECT count(*) AS total FROM amounts}\n"
         )
         if trouble == "have just come back":
+            taker.run(workflow, ROOT, tmp_path / "with all")
             kill(others)
             taker.run(workflow, ROOT, tmp_path / "first")
             start(others)

@@ -9,7 +9,7 @@ use std::{
 
 use baton_connectors::{File, InputError};
 use baton_host::Turn;
-use baton_inputs::{Asking, DataRoot, pin_batches};
+use baton_inputs::{Asking, DataRoot, InputScope, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     Digest, Version,
@@ -94,7 +94,8 @@ pub(crate) async fn await_batches(
     let early = known.early.lock().remove(&version);
     let mut is_proposed = false;
     if version == 1 {
-        awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
+        awaited.iter().for_each(|&input| batches[input] = submission.inputs[input].files.clone());
+        awaited.retain(|&input| submission.inputs[input].scope.is_provisional && lease.record().saved_version() == 0);
     } else if let Some(early) = early
         && let Ok(early) = explain_if_slow(early, folder(&awaited[0]), reason).await
     {
@@ -104,7 +105,7 @@ pub(crate) async fn await_batches(
     while !awaited.is_empty() {
         let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
         let (root, worker_group) = (executor.data_root(), &executor.start.worker_group);
-        let scopes = Vec::from_iter(awaited.iter().map(|&input| submission.inputs[input].scope.clone()));
+        let scopes = Vec::from_iter(awaited.iter().map(|&input| scope_of(submission, input, version)));
         let pinning = pin_batches(root, worker_group, &scopes, version, asking);
         let listed = explain_if_slow(pinning, folder(&awaited[0]), reason).await;
         if asking == Asking::Always {
@@ -115,6 +116,8 @@ pub(crate) async fn await_batches(
                 unreadable::note_lack(lease, error.is_out_of_sight()).await;
             }
             match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
+                Some(files) if version == 1 => confirm(&batches[input], &files, folder(&input))
+                    .map_err(|error| Fault::of_input(&inputs[input].name, &error))?,
                 Some(files) => batches[input] = files,
                 None => awaited.push(input),
             }
@@ -145,6 +148,19 @@ pub(crate) async fn await_batches(
     }
     known.digests.lock().insert(version, digest);
     Ok(batches)
+}
+
+/// A first batch is only pinned again if it is provisional, and must then be pinned as it was: with all its columns.
+fn scope_of(submission: &Submission, input: usize, version: Version) -> InputScope {
+    let scope = submission.inputs[input].scope.clone();
+    if version == 1 { InputScope { omitted: Vec::new(), ..scope } } else { scope }
+}
+
+/// The workflow has been checked against the `submitted` batch, so the run cannot go on with another.
+fn confirm(submitted: &[File], voted: &[File], path: String) -> Result<(), InputError> {
+    let how = "most machines see other files there than the few that were up at submission";
+    let is_same = baton_connectors::identity(submitted) == baton_connectors::identity(voted);
+    is_same.then_some(()).ok_or_else(|| InputError::Changed { path, offset: 0, how: how.into() })
 }
 
 /// Whether an epoch would now get past this batch, be it with its rows or with an error. What this worker alone cannot

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `pin` | pinning an input, or a stream's batch, as most machines see it |
 //! | `tally` | how many machines that takes |
+//! | `sightings` | which files most machines have been seen to share |
 //! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
@@ -17,6 +18,7 @@ mod digests;
 mod inquiry;
 mod outages;
 mod pin;
+mod sightings;
 mod tally;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -33,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     pin::{Pinned, Source, View},
+    sightings::{Sighting, Sightings},
     tally::Origin,
 };
 
@@ -47,12 +50,13 @@ pub struct Inputs {
     host: Host,
     fleet: Arc<Fleet>,
     outages: Mutex<BTreeSet<String>>,
+    sightings: Sightings,
 }
 
 impl Inputs {
     /// The view of a worker that has just started.
     pub fn new(host: Host, fleet: Arc<Fleet>) -> Arc<Self> {
-        Arc::new(Self { host, fleet, outages: Mutex::default() })
+        Arc::new(Self { host, fleet, outages: Mutex::default(), sightings: Sightings::default() })
     }
 
     /// Answers another worker.
@@ -98,6 +102,8 @@ pub(crate) enum Question {
     Check { probe: Probe, scope: Option<String> },
     /// What are the digests of your listings of these streams' batches? Gets [`Answer::Listed`].
     List { paths: Vec<String>, version: Version },
+    /// Remember how this vote has ended. Gets [`Answer::Noted`].
+    Note(Sighting),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +115,7 @@ pub(crate) enum Answer {
     Digested(Result<Vec<File>, InputError>),
     Checked(Result<(), InputError>),
     Listed(Vec<Digest>),
+    Noted,
 }
 
 /// One worker's access to one data root.
@@ -143,6 +150,10 @@ impl DataRoot<'_> {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)
             }
             Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
+            Question::Note(sighting) => {
+                self.inputs.sightings.insert(sighting);
+                Answer::Noted
+            }
         }
     }
 }

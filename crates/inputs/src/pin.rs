@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Answer, DataRoot, Question, digests,
+    Answer, DataRoot, Question, digests, sightings,
     tally::{Origin, Tally, Trusted, common_origin, first_voters},
 };
 
@@ -62,6 +62,17 @@ pub struct InputScope {
     pub omitted: Vec<String>,
     /// For a stream, the identity of its folder, if all the machines that decided on its first batch share that.
     pub store: Option<Digest>,
+    /// Whether it is a stream whose first batch too few machines have seen. That is pinned with all its columns, and most
+    /// machines must confirm it before it is read.
+    pub is_provisional: bool,
+}
+
+/// How a vote has ended.
+struct Vote<'a> {
+    /// The workers whose view has won; this worker, if no one sees anything; or none, if only one does.
+    winners: Vec<(&'a Member, Origin)>,
+    /// See [`InputScope::is_provisional`].
+    is_provisional: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,15 +129,24 @@ pub async fn pin_input(
         // A worker that has just started may know of only some of the others.
         false => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
-    match pin(root, &source, own, &voters(root, &[&members]), Trusted::AnyStore).await? {
-        Some((Pinned::Input(snapshot), store)) => {
-            Ok((snapshot, InputScope { path: source.path, omitted: source.omitted, store }))
+    let voters = voters(root, &[&members]);
+    let trusted =
+        if is_folder { Trusted::Files(sightings::shared_origin(root, path, &voters)) } else { Trusted::Bucket };
+    let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted).await?;
+    sightings::note(root, path, &voters, &winners);
+    let store = common_origin(&winners).and_then(|origin| origin.store).filter(|_| !is_provisional);
+    if is_provisional {
+        source.omitted.clear();
+    }
+    match pin(root, &source, &own, &voters, winners).await? {
+        Some(Pinned::Input(snapshot)) => {
+            Ok((snapshot, InputScope { path: source.path, omitted: source.omitted, store, is_provisional }))
         }
         None => Err(InputError::unsettled(
             path,
             "too few workers: two machines must see the same files there, and only one has answered that it sees any",
         )),
-        Some((Pinned::Batch(_), _)) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
+        Some(Pinned::Batch(_)) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
     }
 }
 
@@ -134,7 +154,7 @@ pub async fn pin_input(
 pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
     worker_group: &[Member],
-    InputScope { path, omitted, store }: &InputScope,
+    InputScope { path, omitted, store, .. }: &InputScope,
     version: Version,
     asking: Asking,
 ) -> Result<Option<Vec<File>>, InputError> {
@@ -145,15 +165,19 @@ pub(crate) async fn pin_batch(
         let asks = !is_bucket && (asking == Asking::Always || own != Ok(None));
         let voters = if asks { voters(root, &[worker_group, &fleet]) } else { Vec::new() };
         let may_arrive = asks && own == Ok(None);
+        let pinning = async {
+            let vote = vote(root, &source, &own, &voters, Trusted::Store(*store)).await?;
+            pin(root, &source, &own, &voters, vote.winners).await
+        };
         let pinned = tokio::select! {
             biased;
-            pinned = pin(root, &source, own, &voters, Trusted::Store(*store)) => pinned?,
+            pinned = pinning => pinned?,
             // Few have been asked, and one may be silent. That must not hold up a batch that has arrived meanwhile.
             () = await_arrival(root, &source), if may_arrive => continue,
         };
         match pinned {
-            Some((Pinned::Batch(files), _)) => return Ok(files),
-            Some((Pinned::Input(_), _)) => {
+            Some(Pinned::Batch(files)) => return Ok(files),
+            Some(Pinned::Input(_)) => {
                 return Err(InputError::unsettled(path, "another worker gave a senseless answer"));
             }
             None => sleep(RETRY_GAP).await,
@@ -171,20 +195,19 @@ async fn await_arrival(root: DataRoot<'_>, source: &Source) {
     }
 }
 
-/// With the store that the winners share, if they do. Gives `None` if only one machine sees anything.
+/// Has one of the `winners` of a vote pin the source. Gives `None` if there are none.
 async fn pin(
     root: DataRoot<'_>,
     source: &Source,
-    own: Listing,
+    own: &Listing,
     voters: &[&Member],
-    trusted: Trusted,
-) -> Result<Option<(Pinned, Option<Digest>)>, InputError> {
-    let winners = majority(root, source, &own, voters, trusted).await?;
-    let (store, mut failure) = (common_origin(&winners).and_then(|origin| origin.store), None);
+    winners: Vec<(&Member, Origin)>,
+) -> Result<Option<Pinned>, InputError> {
+    let mut failure = None;
     for (member, Origin { listing, .. }) in winners {
         let answer = match member.name == root.inputs.fleet.me.name {
             // No vote was needed, or no one sees anything.
-            true if voters.is_empty() || !has_vote(root, &own) => {
+            true if voters.is_empty() || !has_vote(root, own) => {
                 Some(Answer::Pinned(complete(root, source, own.clone()).await))
             }
             true => Some(pin_as_voted(root, source, listing).await),
@@ -198,20 +221,20 @@ async fn pin(
         };
         match pinned {
             Err(error) if error.is_local() => failure = failure.or(Some(error)),
-            pinned => return pinned.map(|pinned| Some((pinned, store))),
+            pinned => return pinned.map(Some),
         }
     }
     failure.map_or(Ok(None), Err)
 }
 
-/// The workers whose view has won; this worker, if no one sees anything; or none, if only one does.
-async fn majority<'a>(
+/// Asks the `voters` until the tally is decided, or cannot be.
+async fn vote<'a>(
     root: DataRoot<'a>,
     source: &Source,
     own: &Listing,
     voters: &[&'a Member],
     trusted: Trusted,
-) -> Result<Vec<(&'a Member, Origin)>, InputError> {
+) -> Result<Vote<'a>, InputError> {
     let (fleet, own_origin) = (&root.inputs.fleet, source.origin_of(root, own).await);
     let ask = |&voter: &&'a Member| async move {
         (voter, root.ask(voter, Question::View(source.clone(), own_origin.listing)).await)
@@ -246,9 +269,7 @@ async fn majority<'a>(
         match answer {
             Some(Answer::View(View::Nothing, _)) => tally.abstain(),
             Some(Answer::View(View::Unknown, _)) => {
-                if !baton_connectors::is_bucket(root.name) {
-                    tally.note_unable();
-                }
+                tally.has_unable = true;
                 silent += 1;
             }
             Some(Answer::View(view, origin)) => {
@@ -261,18 +282,25 @@ async fn majority<'a>(
         }
     }
     let path = source.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
+    let won_by = |winners| Ok(Vote { winners, is_provisional: false });
+    // A stream's run waits for its batches in any case, so it can wait for the vote on its first.
+    let may_wait = source.batch.is_none() && source.path.contains("{iteration}") && matches!(own, Ok(Some(_)));
     let cause = match &tally.groups[..] {
-        [(_, largest), ..] if tally.is_decided(awaited.is_empty()) => return Ok(largest.clone()),
+        [(_, largest), ..] if tally.is_decided(awaited.is_empty()) => return won_by(largest.clone()),
         [] if source.batch.is_none() && silent > voters.len() / 2 => {
             let cause = own.as_ref().err().map_or(String::new(), ToString::to_string);
             format!("most machines do not answer, and on {}, {cause}", fleet.me.name)
         }
-        [] => return Ok(vec![(&fleet.me, own_origin)]),
-        [(_, lone)] if lone.len() == 1 => return Ok(Vec::new()),
+        [] => return won_by(vec![(&fleet.me, own_origin)]),
+        [(_, lone)] if lone.len() == 1 => return won_by(Vec::new()),
+        [(_, group)] if may_wait && !tally.has_unable => {
+            return Ok(Vote { winners: group.clone(), is_provisional: true });
+        }
         [(_, group)] => {
             let have = if common_origin(group).is_some() { "may have" } else { "have" };
             format!(
-                "too few workers: machines {have} copies of their own there, so most must compare them, and {silent} of {} do not answer",
+                "too few workers: machines {have} copies of their own there, so most must compare them, and {silent} of {} \
+                 do not answer. Start them, or run `baton forget WORKER` for each that is gone for good",
                 voters.len() + 1
             )
         }

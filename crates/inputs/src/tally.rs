@@ -2,8 +2,8 @@
 //!
 //! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines, but
 //! for those that have said that they see nothing. One that is slow or down counts against it. On shared storage there
-//! is only one view to be had. So as long as all who answer see the very same files, those that are down are left out.
-//! But a fleet may have two shared stores. So for a batch that holds only on the store with which its stream began.
+//! is only one view to be had, so those that are down can be left out. But a fleet may have two shared stores. So that
+//! takes a store which most machines have been seen to share.
 
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
 use serde::{Deserialize, Serialize};
@@ -33,9 +33,11 @@ pub(crate) struct Origin {
 /// The shared storage on which two machines are enough, if all others are down.
 #[derive(Clone, Copy)]
 pub(crate) enum Trusted {
-    /// At submission nothing is known yet.
-    AnyStore,
-    /// That on which the stream's first batch was pinned, if that was shared.
+    /// All machines see a bucket alike.
+    Bucket,
+    /// For a submission, the very files that most machines have been seen to share, if they have.
+    Files(Option<Origin>),
+    /// For a batch, that on which the stream's first batch was pinned, if that was shared.
     Store(Option<Digest>),
 }
 
@@ -43,7 +45,10 @@ pub(crate) enum Trusted {
 pub(crate) struct Tally<View, T> {
     /// Those that have a vote, or may have one.
     machines: usize,
-    is_alone: bool,
+    /// With those that see nothing.
+    all_machines: usize,
+    /// Whether a machine is up, but cannot look. It may have another store, so only one that is known can do without it.
+    pub has_unable: bool,
     trusted: Trusted,
     /// Those that agree. The largest group is first.
     pub groups: Vec<(View, Vec<(T, Origin)>)>,
@@ -51,7 +56,7 @@ pub(crate) struct Tally<View, T> {
 
 impl<View: PartialEq, T> Tally<View, T> {
     pub fn new(machines: usize, trusted: Trusted) -> Self {
-        Self { machines, is_alone: machines == 1, trusted, groups: Vec::new() }
+        Self { machines, all_machines: machines, has_unable: false, trusted, groups: Vec::new() }
     }
 
     pub fn add(&mut self, view: View, voter: T, origin: Origin) {
@@ -67,24 +72,24 @@ impl<View: PartialEq, T> Tally<View, T> {
         self.machines -= 1;
     }
 
-    /// A machine is up, but cannot look. It may have another store, so only one that is known can do without it.
-    pub fn note_unable(&mut self) {
-        if let Trusted::AnyStore = self.trusted {
-            self.trusted = Trusted::Store(None);
-        }
-    }
-
     /// Whether the largest group has won. `others_are_down` says that no further vote will come.
     pub fn is_decided(&self, others_are_down: bool) -> bool {
-        let Some(((_, largest), others)) = self.groups.split_first() else { return false };
-        let is_trusted = |origin: Origin| match self.trusted {
-            Trusted::AnyStore => true,
-            Trusted::Store(store) => store.is_some() && store == origin.store,
+        let Some((_, largest)) = self.groups.first() else { return false };
+        let majority = self.machines / 2 + 1;
+        let needed = match (self.trusted, self.only_origin().filter(|_| others_are_down)) {
+            (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
+            (Trusted::Files(known), Some(origin)) if known == Some(origin) => DURABLE_COPIES,
+            (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
+            // Half are enough, as no other view could then win, whatever those that are down would say.
+            (Trusted::Files(_), Some(_)) if !self.has_unable => majority.min(self.all_machines.div_ceil(2)),
+            _ => majority,
         };
-        let is_shared = others.is_empty()
-            && largest.iter().all(|(_, origin)| origin.listing == largest[0].1.listing && is_trusted(*origin));
-        let needed = if is_shared && others_are_down { DURABLE_COPIES } else { self.machines / 2 + 1 };
-        self.is_alone || largest.len() >= needed.max(DURABLE_COPIES)
+        self.all_machines == 1 || largest.len() >= needed.max(DURABLE_COPIES)
+    }
+
+    fn only_origin(&self) -> Option<Origin> {
+        let [(_, votes)] = &self.groups[..] else { return None };
+        common_origin(votes)
     }
 }
 
@@ -99,8 +104,10 @@ mod tests {
     use super::*;
 
     /// A letter is a view. All who give it in lower case see the very same files, and `-` sees nothing.
+    /// Most machines have once been seen to share `a`.
     fn is_decided(machines: usize, votes: &str, others_are_down: bool) -> bool {
-        let mut tally = Tally::new(machines, Trusted::AnyStore);
+        let known = Origin { listing: Digest(b'a'.into()), store: None };
+        let mut tally = Tally::new(machines, Trusted::Files(Some(known)));
         for (voter, vote) in votes.bytes().enumerate() {
             let listing = Digest(if vote.is_ascii_lowercase() { vote.into() } else { 1000 + voter as u128 });
             let origin = Origin { listing, store: None };
@@ -124,6 +131,12 @@ mod tests {
     fn shared_storage_does_without_machines_that_are_down_but_not_without_slow_ones() {
         assert!(is_decided(5, "aa", true) && !is_decided(5, "aa", false) && !is_decided(5, "a", true));
         assert!(is_decided(300, "aaaaa", true) && !is_decided(300, "aaaaab", false));
+    }
+
+    #[test]
+    fn an_unknown_store_does_not_win_while_those_that_are_down_could_outvote_it() {
+        assert!(!is_decided(5, "bb", true) && !is_decided(300, &"b".repeat(149), true) && is_decided(5, "bbb", true));
+        assert!(!is_decided(5, "bb-", true) && is_decided(5, "bb--", true));
     }
 
     #[test]

@@ -35,7 +35,12 @@ pub async fn insist<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + 
     loop {
         let node = chance.pick(&cluster.nodes());
         match ask(cluster, node, &request).await {
-            Some(Err(Refusal::Unavailable(reason))) => tracing::debug!("w{node} is unavailable: {reason}"),
+            Some(Err(Refusal::Unavailable(reason))) => {
+                tracing::debug!("w{node} is unavailable: {reason}");
+                if reason.contains("most must compare them") {
+                    cluster.world.count(crate::operator::TOO_FEW_VOTES);
+                }
+            }
             Some(answer) => return answer,
             None => {}
         }

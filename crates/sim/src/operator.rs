@@ -1,12 +1,13 @@
 //! An operator who declares workers gone, but only where no rule could safely do without them.
 //!
-//! Those cases are under "What cannot be had" in `journal/evidence-for-the-catalog.md`. In any other, runs must go on by
-//! themselves, so a wait that the code could have avoided is not hidden.
+//! Those cases are under "What cannot be had" in `journal/evidence-for-the-catalog.md`, and in
+//! `journal/bugs/N-inputs-a-second-shared-store.md`. In any other, runs must go on by themselves, so
+//! a wait that the code could have avoided is not hidden.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_frontend::Worker;
-use baton_protocol::standing::Standings;
+use baton_protocol::{copies::Member, standing::Standings};
 use tokio::time::sleep;
 
 use crate::{
@@ -18,6 +19,9 @@ use crate::{
 
 /// How long runs wait for the catalog's recovery, or for new witnesses, before an operator looks into it.
 const DELAY: Duration = Duration::from_secs(20);
+
+/// What clients count, and so complain of.
+pub const TOO_FEW_VOTES: &str = "submissions that were refused, as too few machines could compare an input";
 
 /// What the operator does, for as long as the story lasts.
 pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
@@ -44,6 +48,41 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
             }
         }
     }
+}
+
+/// While most machines are absent, the others cannot know that their store is the fleet's. So those that are lost are
+/// declared gone, once submissions have been refused for a while.
+pub async fn restore_majority(cluster: Arc<Cluster>) {
+    let (world, mut earlier) = (&cluster.world, 0);
+    loop {
+        sleep(DELAY).await;
+        let refusals = world.counts.lock().get(TOO_FEW_VOTES).copied().unwrap_or(0);
+        if refusals == std::mem::replace(&mut earlier, refusals) {
+            continue;
+        }
+        let count = world.drives.lock().len();
+        let listed = Vec::from_iter((0..count).filter(|&node| is_listed(&cluster, node)));
+        let lost = Vec::from_iter(listed.iter().copied().filter(|&node| cluster.role(node) == Role::Gone));
+        let troubled = cluster.lasting_fault.lock().map(|(_, machine)| machine);
+        let machines = BTreeSet::from_iter(listed.iter().map(|&node| cluster.machine(node)));
+        let staying = listed.iter().filter(|node| !lost.contains(node)).map(|&node| cluster.machine(node));
+        let present = BTreeSet::from_iter(staying.filter(|&machine| Some(machine) != troubled));
+        if 2 * present.len() > machines.len() {
+            continue;
+        }
+        for node in lost {
+            let forget = async move |worker: Worker| worker.forget(&name(node)).await;
+            if let Some(Ok(())) = ask(&cluster, world.chance.pick(&cluster.nodes()), forget).await {
+                world.count("workers that an operator declared gone: no majority for an input (Loss)");
+            }
+        }
+    }
+}
+
+/// Whether the catalog has it as a member that is not gone.
+fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
+    let entry = cluster.world.catalog.lock().entries.get(&format!("members/{}", name(node))).map(|it| it.value.clone());
+    entry.and_then(|value| serde_json::from_slice::<Member>(&value).ok()).is_some_and(|member| !member.gone)
 }
 
 /// Why nothing can safely go on without word from this machine, which has one of the `absent` witnesses.

@@ -135,6 +135,7 @@ pub async fn stormy_story(cluster: Arc<Cluster>, seed: u64, is_catalog_failing: 
         world.wires.lock().slow_processors.insert(0, 4 * world.pace.compute);
     }
     world.spawn(Owner::Outside, operator::forget_lost_workers(cluster.clone()));
+    world.spawn(Owner::Outside, operator::restore_majority(cluster.clone()));
     let office = Office::open(&cluster, seed);
     let analysts: Vec<_> =
         (0..chance.pick(&[1, 1, 1, 2, 2, 4])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();

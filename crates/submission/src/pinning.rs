@@ -69,7 +69,8 @@ pub(crate) async fn pin_the_rest(
             continue;
         }
         let pinned = pin_input(root, &input.scope.path, |column| !unread.iter().any(|it| it == column)).await;
-        let (mut whole, _) = pinned.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+        let (mut whole, scope) = pinned.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+        input.scope.is_provisional = scope.is_provisional;
         input.files = std::mem::take(&mut whole.files);
         checked.column_fingerprints = whole.column_fingerprints.clone();
         // The dry run vouches only for plans that are made from the same facts.

@@ -1,0 +1,78 @@
+//! Remembers which files most machines have been seen to share. Two machines that still see those very files can take a
+//! submission while the others are down. It is kept only in memory: without it a submission just needs more machines.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use baton_protocol::{Digest, codec, copies::Member};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DataRoot, Question,
+    tally::{Origin, common_origin},
+};
+
+/// A workflow chooses the inputs, so only the latest are remembered.
+const MOST_SIGHTINGS: usize = 256;
+
+/// The outcome of a vote that most machines have won.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    /// The digest of the data root and the input's path.
+    input: Digest,
+    /// `None` if some of them had copies of their own.
+    origin: Option<Origin>,
+    machines: BTreeSet<String>,
+}
+
+impl Sighting {
+    /// Whether its machines are most of the fleet, which may have changed since.
+    fn has_majority(&self, root: DataRoot<'_>, voters: &[&Member]) -> bool {
+        let fleet = voters.iter().copied().chain([&root.inputs.fleet.me]);
+        2 * fleet.filter(|member| self.machines.contains(&member.machine)).count() > voters.len() + 1
+    }
+}
+
+/// The latest sighting of each input, the oldest first.
+#[derive(Default)]
+pub(crate) struct Sightings(Mutex<VecDeque<Sighting>>);
+
+impl Sightings {
+    pub fn insert(&self, sighting: Sighting) {
+        let mut known = self.0.lock();
+        known.retain(|earlier| earlier.input != sighting.input);
+        if known.len() == MOST_SIGHTINGS {
+            known.pop_front();
+        }
+        known.push_back(sighting);
+    }
+}
+
+/// What most of this machine and the `voters` have last been seen to share at `path`.
+pub(crate) fn shared_origin(root: DataRoot<'_>, path: &str, voters: &[&Member]) -> Option<Origin> {
+    let (input, known) = (input_at(root, path), root.inputs.sightings.0.lock());
+    known.iter().find(|it| it.input == input).filter(|it| it.has_majority(root, voters))?.origin
+}
+
+/// Notes the `winners` of a vote, if they are most machines. The others are told of any news, as this worker may be down
+/// when that is needed.
+pub(crate) fn note(root: DataRoot<'_>, path: &str, voters: &[&Member], winners: &[(&Member, Origin)]) {
+    let machines = winners.iter().map(|(member, _)| member.machine.clone()).collect();
+    let sighting = Sighting { input: input_at(root, path), origin: common_origin(winners), machines };
+    if voters.is_empty() || !sighting.has_majority(root, voters) || sighting.origin == shared_origin(root, path, voters)
+    {
+        return;
+    }
+    root.inputs.sightings.insert(sighting.clone());
+    let (inputs, name, turn) = (root.inputs.clone(), root.name.to_owned(), root.turn);
+    let voters = Vec::from_iter(voters.iter().map(|&voter| voter.clone()));
+    root.inputs.host.spawn(async move {
+        let root = DataRoot { inputs: &inputs, name: &name, turn };
+        join_all(Vec::from_iter(voters.iter().map(|voter| root.ask(voter, Question::Note(sighting.clone()))))).await;
+    });
+}
+
+fn input_at(root: DataRoot<'_>, path: &str) -> Digest {
+    Digest::of(&codec::encode(&(root.name, path)))
+}
