@@ -122,6 +122,74 @@ def test_a_date_begins_at_the_first_of_two_midnights(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, columns, conditions)
 
 
+# It is 22:00 on 1 January in New York, and 2 January in UTC.
+EVENING = {
+    "x": pa.array([datetime.datetime(2024, 1, 2, 3)], pa.timestamp("us", NEW_YORK)),
+    "utc": pa.array([datetime.datetime(2024, 1, 2, 3)], pa.timestamp("us", "UTC")),
+    "day": [datetime.date(2024, 1, 2)],
+}
+
+
+def test_a_date_is_read_on_the_clock_of_what_it_is_compared_with(cluster, tmp_path):
+    conditions = [
+        "x NOT BETWEEN day AND utc",
+        "(SELECT sum(g) FROM (SELECT x IN (day, utc), grouping(x IN (day, utc)) AS g FROM t"
+        " GROUP BY ROLLUP(x IN (day, utc)))) = 1",
+        "x - INTERVAL '22 hours' IN (day - 1, utc)",
+        "CASE x - INTERVAL '22 hours' WHEN day - 1 THEN true WHEN utc THEN false END",
+        "[x - INTERVAL '22 hours'] IN ([day - 1], [utc])",
+        "cardinality(generate_series(TIMESTAMP '2024-01-01 20:00:00', x, INTERVAL '1 hour')) = 3",
+    ]
+    assert_all_true(cluster, tmp_path, EVENING, conditions)
+
+
+def test_an_instant_keeps_its_zone_in_a_subquery_or_a_map(cluster, tmp_path):
+    conditions = [
+        "coalesce((SELECT max(x) FROM t), day) = utc",
+        "coalesce(x, day) = '2024-01-02T03:00:00Z'",
+        "(CASE WHEN x < day THEN map(['k'], [x]) ELSE map(['k'], [day]) END)['k'] = utc",
+        "(SELECT min(v) FROM (VALUES ((SELECT max(coalesce(x, day)) FROM t)), (DATE '2025-01-01')) u(v)) = utc",
+    ]
+    assert_all_true(cluster, tmp_path, EVENING, conditions)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "x BETWEEN minus_day AND day AND utc NOT IN (day, minus_day)",
+        "x < time AND utc < time AND x > minus_time AND utc BETWEEN minus_time AND time",
+        "TIMESTAMP '9999-12-31' - x > INTERVAL '7000 years' AND TIMESTAMP '9999-12-31' - x < INTERVAL '9000 years'",
+    ],
+)
+def test_an_instant_is_compared_with_an_open_end(cluster, tmp_path, condition):
+    columns = {"x": EVENING["x"], "utc": EVENING["utc"]}
+    # These are DuckDB's `infinity` and `-infinity`.
+    for name, sign in ("", 1), ("minus_", -1):
+        columns[f"{name}day"] = pa.array([sign * (2**31 - 1)], pa.date32())
+        columns[f"{name}time"] = pa.array([sign * (2**63 - 1)], pa.timestamp("us"))
+    assert_all_true(cluster, tmp_path, columns, [condition])
+
+
+def test_times_of_day_are_compared_in_any_units(cluster, tmp_path):
+    columns = {"ms": pa.array([1], pa.time32("ms")), "us": pa.array([1001], pa.time64("us"))}
+    conditions = [
+        "us < TIME '12:00:00' AND ms < us AND ms = TIME '00:00:00.001'",
+        "us BETWEEN ms AND TIME '00:00:01' AND us NOT IN (ms, TIME '00:00:00.001001001')",
+        "ms < '00:00:00.0015' AND ms IN ('00:00:00.001')",
+    ]
+    assert_all_true(cluster, tmp_path, columns, conditions)
+
+
+def test_a_map_finds_only_an_equal_key(cluster, tmp_path):
+    conditions = [
+        "empty(map_extract(map([1], [7]), 1.5)) AND map_extract(map([1], [7]), 1.0) = [7]",
+        "empty(map_extract(map([CAST(1.25 AS DECIMAL(3, 2))], [7]), 1.251))",
+        "empty(element_at(map([day], [7]), utc)) AND element_at(map([day], [7]), date_trunc('day', utc)) = [7]",
+        "map_extract(map([date_trunc('day', x)], [7]), day - 1) = [7]",
+    ]
+    assert_all_true(cluster, tmp_path, EVENING, conditions)
+
+
 def test_nanoseconds_are_kept_wherever_they_are(cluster, tmp_path):
     conditions = [
         "DATE '2024-03-01' + TIME '00:00:00.000000001' = filed_ns AND ends + TIME '12:00:00' > ends_at",

@@ -21,6 +21,6 @@ The cautious fallback plan was only read, since no setting asks for it.
 - In `a JOIN b USING (k), c`, where `c` has a `k` too, a bare `k` is ambiguous, in a rule as in `WHERE`. The query has that name twice,
   and the documents say that this is refused. DuckDB takes the shared column. If `c` has no `k`, the rule works.
 - A timestamp with a zone minus a date is the difference on that zone's clock. An origin of `date_bin` without a zone is in UTC.
-- DataFusion's types refuse `coalesce(day, '9999-12-31')`, a `TIME` in microseconds against `TIME '12:00:00'`, and a timestamp that
-  is looked for in a list of dates. A cast helps in each.
+- DataFusion's types refuse `coalesce(day, '9999-12-31')`, and a timestamp that is looked for in a list of dates. A cast helps in each.
+  They also refused [a `TIME` in microseconds against `TIME '12:00:00'`](N-functions-times-in-two-units-were-refused.md), which has been fixed since.
 - `GROUP BY (a, b)`, `ROLLUP((a, b), c)` and a window function without an aggregate under `GROUP BY ALL` are refused.

@@ -23,5 +23,8 @@ pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
 pub use text::{Style, cast_to_text, formatter};
 pub use truncate::truncate;
-pub use zone::{END_OF_LISTS, Zone, correct_cast_to_zone, times_on_the_clock, unlisted_offsets};
+pub use zone::{
+    END_OF_LISTS, Zone, correct_cast_to_zone, first_instants, is_date_to_instant, keeping_infinities,
+    times_on_the_clock, unlisted_offsets,
+};
 pub use zoned::{add_intervals, is_zoned_sum, shifted_instants};

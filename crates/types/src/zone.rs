@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, make_array, timezone::Tz},
-    compute::cast,
+    compute::{binary, cast},
     datatypes::{DataType, Int64Type, TimeUnit},
     error::ArrowError,
 };
@@ -91,14 +91,13 @@ pub fn unlisted_offsets(timestamps: &ArrayRef) -> Result<Option<Vec<Option<i32>>
 }
 
 /// Corrects what Arrow has made of `source` in a cast to timestamps with a zone, where it has read a time on the clock
-/// with a wrong offset. A date becomes the first instant of its day, also where midnight repeats.
+/// with a wrong offset.
 pub fn correct_cast_to_zone(source: &ArrayRef, made: ArrayRef) -> Result<ArrayRef, ArrowError> {
     use DataType::*;
     let (Some(zone), Timestamp(unit, _)) = (Zone::with_rules(made.data_type()), made.data_type()) else {
         return Ok(made);
     };
-    let is_date = matches!(source.data_type(), Date32 | Date64);
-    if !is_date && (!matches!(source.data_type(), Timestamp(_, None) | Utf8) || unlisted_offsets(&made)?.is_none()) {
+    if !matches!(source.data_type(), Date64 | Timestamp(_, None) | Utf8) || unlisted_offsets(&made)?.is_none() {
         return Ok(made);
     }
     // A text that has an offset of its own gives one instant in any zone.
@@ -107,12 +106,46 @@ pub fn correct_cast_to_zone(source: &ArrayRef, made: ArrayRef) -> Result<ArrayRe
     let per_second = SECOND / nanoseconds(unit);
     let correct = |(row, value): (usize, Option<i64>)| {
         let (seconds, rest) = (i128::from(value?) / per_second, i128::from(value?) % per_second);
-        if !is_date && (seconds < END_OF_LISTS.into() || in_utc.value(row) == elsewhere.value(row)) {
+        if seconds < END_OF_LISTS.into() || in_utc.value(row) == elsewhere.value(row) {
             return value;
         }
         i64::try_from(zone.first_instant_of(in_utc.value(row).into()) * per_second + rest).ok()
     };
     with_type(values.iter().enumerate().map(correct).collect(), made.data_type())
+}
+
+/// Whether [`first_instants`] is the cast between these types.
+pub fn is_date_to_instant(from: &DataType, to: &DataType) -> bool {
+    matches!((from, to), (DataType::Date32, DataType::Timestamp(_, Some(_))))
+}
+
+/// The first instant of each date, also where midnight repeats, and in years that Arrow's calendar does not have.
+pub fn first_instants(dates: &ArrayRef, to: &DataType, is_try: bool) -> Result<ArrayRef, ArrowError> {
+    let DataType::Timestamp(unit, Some(zone)) = to else {
+        return Err(ArrowError::InvalidArgumentError(format!("{to} has no time zone")));
+    };
+    let (zone, per_second) = (zone.parse::<Zone>()?, SECOND / nanoseconds(unit));
+    let first = |day: i64| i64::try_from(zone.first_instant_of(i128::from(day) * 86_400) * per_second).ok();
+    let overflow = || ArrowError::CastError(format!("Overflow: a date is out of the range of {to}"));
+    let days = integers(dates)?;
+    with_type(if is_try { days.unary_opt(first) } else { days.try_unary(|day| first(day).ok_or_else(overflow))? }, to)
+}
+
+/// Casts timestamps to a type with a zone by means of `cast`, which is spared DuckDB's `infinity` and `-infinity`. Those are on
+/// no clock, and stay as they are.
+pub fn keeping_infinities<E: From<ArrowError>>(
+    source: ArrayRef,
+    to: &DataType,
+    cast: impl FnOnce(ArrayRef) -> Result<ArrayRef, E>,
+) -> Result<ArrayRef, E> {
+    if !matches!((source.data_type(), to), (DataType::Timestamp(from, None), DataType::Timestamp(to, _)) if from == to)
+    {
+        return cast(source);
+    }
+    let (values, is_infinite) = (integers(&source)?, |value: i64| value.unsigned_abs() == i64::MAX.unsigned_abs());
+    let finite = values.unary(|value| if is_infinite(value) { 0 } else { value });
+    let made = integers(&cast(with_type(finite, source.data_type())?)?)?;
+    Ok(with_type(binary(&values, &made, |value, made| if is_infinite(value) { value } else { made })?, to)?)
 }
 
 /// What the clock of their zone shows at some timestamps, without a zone.

@@ -27,8 +27,8 @@ pub(crate) use attempt::{Attempt, by_halves, failed_rows, first_errors};
 use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
 use baton_types::{
-    add_intervals, cast_to_text, correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, is_zoned_sum,
-    may_overflow_a_float, to_narrow_floats,
+    add_intervals, cast_to_text, correct_cast_to_zone, first_instants, floats_to_decimals, is_date_to_instant,
+    is_float_to_decimal, is_zoned_sum, keeping_infinities, may_overflow_a_float, to_narrow_floats,
 };
 pub(crate) use cheap::is_short_search;
 pub(crate) use control::{choose, logic, rows_equal_to};
@@ -97,10 +97,17 @@ impl Call<'_> {
 
     fn dispatch_in_zone(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
         let is_cast = matches!(self.function, Function::Cast | Function::TryCast);
+        let is_try = matches!(self.function, Function::TryCast);
         match self.data_type {
+            result if is_cast && is_date_to_instant(&arguments[0].data_type(), result) => {
+                Ok(first_instants(&arguments[0].to_array(rows)?, result, is_try)?.into())
+            }
             DataType::Timestamp(_, Some(_)) if is_cast => {
-                let source = arguments[0].to_array(rows)?;
-                Ok(correct_cast_to_zone(&source, self.dispatch(arguments, rows)?.into_array(rows)?)?.into())
+                let cast = |source: ArrayRef| {
+                    let made = self.dispatch(vec![source.clone().into()], rows)?.into_array(rows)?;
+                    Ok::<_, EvalError>(correct_cast_to_zone(&source, made)?)
+                };
+                Ok(keeping_infinities(arguments[0].to_array(rows)?, self.data_type, cast)?.into())
             }
             DataType::Timestamp(_, Some(_)) => self.dispatch(arguments, rows),
             result if is_cast && result.is_nested() => {
@@ -108,7 +115,6 @@ impl Call<'_> {
                     let rows = leaf.len();
                     Ok(Call { data_type, ..*self }.dispatch_in_zone(vec![leaf.into()], rows)?.into_array(rows)?)
                 };
-                let is_try = matches!(self.function, Function::TryCast);
                 self.dispatch(
                     vec![zones::cast_leaves(&arguments[0].to_array(rows)?, result, is_try, cast)?.into()],
                     rows,

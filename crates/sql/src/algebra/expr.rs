@@ -8,8 +8,8 @@ use std::{
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
 use baton_types::{
-    correct_cast_to_zone, floats_to_decimals, is_float_to_decimal, may_overflow_a_float, to_narrow_floats,
-    unlisted_offsets,
+    correct_cast_to_zone, first_instants, floats_to_decimals, is_date_to_instant, is_float_to_decimal,
+    may_overflow_a_float, to_narrow_floats, unlisted_offsets,
 };
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
@@ -140,6 +140,9 @@ fn is_past_its_zones_list(known: &ScalarValue) -> bool {
 fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Result<ScalarValue> {
     if may_overflow_a_float(&known.data_type(), to, false) {
         return cast_constant(&ScalarValue::try_from_array(&to_narrow_floats(&known.to_array()?, to, false)?, 0)?, to);
+    }
+    if is_date_to_instant(&known.data_type(), to) {
+        return ScalarValue::try_from_array(&first_instants(&known.to_array()?, to, false)?, 0);
     }
     if !is_float_to_decimal(&known.data_type(), to, false) {
         let made = known.cast_to(to)?;

@@ -40,12 +40,13 @@ pub fn unwidened(value: &Expr) -> Option<Expr> {
     Some(unwidened(&own).unwrap_or(own))
 }
 
-fn nanoseconds(value: Expr) -> Expr {
+/// How many nanoseconds a timestamp or a duration counts, as a decimal.
+pub fn nanoseconds(value: Expr) -> Expr {
     let value = unwidened(&value).unwrap_or(value);
     let factor = match value.data_type {
-        DataType::Timestamp(TimeUnit::Second, _) => 1_000_000_000,
-        DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000_000,
-        DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000,
+        DataType::Timestamp(TimeUnit::Second, _) | DataType::Duration(TimeUnit::Second) => 1_000_000_000,
+        DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Duration(TimeUnit::Millisecond) => 1_000_000,
+        DataType::Timestamp(TimeUnit::Microsecond, _) | DataType::Duration(TimeUnit::Microsecond) => 1_000,
         _ => return cast(cast(value, &DataType::Int64), &COUNT),
     };
     let count = cast(cast(value, &DataType::Int64), &COUNT);

@@ -16,7 +16,10 @@ use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDFImpl
 
 use super::operation::repeatable;
 use crate::{
-    algebra::expr::{case, cast, is_null, null, test},
+    algebra::{
+        expr::{case, cast, is_null, null, test},
+        instants::nanoseconds,
+    },
     sql_error::SqlError,
 };
 
@@ -28,6 +31,12 @@ const LENGTH: DataType = DataType::Decimal128(38, 0);
 pub(super) fn comparable(value: Expr) -> Expr {
     if !matches!(value.data_type, DataType::Interval(_)) {
         return value;
+    }
+    // Coercion makes an interval of a duration, but the time until 9999-12-31 is too long for one.
+    if let ExprKind::Cast(own) = &value.kind
+        && let DataType::Duration(_) = own.data_type
+    {
+        return nanoseconds((**own).clone());
     }
     let interval = cast(value, &DataType::Interval(IntervalUnit::MonthDayNano));
     let function = Length(Signature::any(1, Volatility::Immutable));

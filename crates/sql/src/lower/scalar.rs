@@ -150,7 +150,7 @@ impl Site<'_, '_> {
         }
         // A date or a text that meets an instant is read in its zone, and not by way of a timestamp without one.
         if let (Some((inner, own)), DataType::Timestamp(_, Some(_))) = (ToTimestamp::of(value), data_type)
-            && inner.keeps_zone
+            && !inner.is_written
             && matches!(inner.wanted, DataType::Timestamp(_, None))
         {
             return self.cast(own, data_type);

@@ -7,10 +7,11 @@ use datafusion_common::{
     DFSchema, Result, TableReference,
     config::ConfigOptions,
     plan_datafusion_err,
-    tree_node::{TreeNode, TreeNodeRecursion},
+    tree_node::{Transformed, TreeNode, TreeNodeRecursion},
 };
 use datafusion_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF, TableSource, WindowUDF,
+    expr_rewriter::NamePreserver,
     planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner},
     utils::merge_schema,
 };
@@ -24,8 +25,8 @@ use datafusion_sql::{
 };
 
 use super::{
-    Query, RuleSetFunction, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite,
-    steady::steady, time_units, written_types::WrittenTypes,
+    Query, RuleSetFunction, clocks, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite,
+    steady::steady, time_units, times_of_day, written_types::WrittenTypes,
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -64,14 +65,34 @@ impl Binder {
     pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, SqlError> {
         let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
         let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
-        let expr = time_units::in_expression(coerce(expr)?)?;
+        let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?)?;
         Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
     }
 }
 
+/// Restates the comparisons that coercion would get wrong, or refuse.
+fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    expr.transform_up(|part| times_of_day::in_one_unit(part, schema).transform_data(|part| clocks::split(part, schema)))
+}
+
+fn prepare_plan(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let in_operator = |operator: LogicalPlan| {
+        let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
+        let keeping_name = |expr| {
+            let name = names.save(&expr);
+            Ok(prepare(expr, &schema)?.update_data(|expr| name.restore(expr)))
+        };
+        operator.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(keeping_name),
+            _ => keeping_name(expr),
+        })
+    };
+    Ok(plan.transform_up_with_subqueries(in_operator)?.data)
+}
+
 fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
     let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
-    let mut plan = time_units::in_plan(analyze(plan)?)?;
+    let mut plan = time_units::in_plan(analyze(prepare_plan(plan)?)?)?;
     // Each further round takes some outer references out of nanoseconds or into a zone, so there are only a few.
     while plan.transformed {
         plan = time_units::in_outer_references(analyze(plan.data)?)?;

@@ -14,6 +14,7 @@ use datafusion_expr::{
 };
 
 use super::{
+    map_keys::MapExtract,
     names::{RuleCall, RuleColumn},
     rounding::{ROUNDINGS, Rounding},
     series::Series,
@@ -51,6 +52,9 @@ impl Registry {
         for function in scalars.iter_mut().filter(|function| ROUNDINGS.contains(&function.name())) {
             *function = Arc::new(Rounding::new(function.clone()).into());
         }
+        for function in scalars.iter_mut().filter(|function| function.name() == "map_extract") {
+            *function = Arc::new(MapExtract(function.clone()).into());
+        }
         scalars.push(Arc::new(Mark(FIRST, Signature::variadic_any(Volatility::Immutable)).into()));
         let mut options = ConfigOptions::default();
         options.sql_parser.collect_spans = true;
@@ -68,6 +72,7 @@ impl Registry {
                 Arc::new(super::long_sums::LongSums),
                 Arc::new(super::frames::ExactOffsets),
                 Arc::new(super::rows::PaddedRows),
+                Arc::new(super::times_of_day::TimesOfDay),
                 Arc::new(datafusion_functions::core::planner::CoreFunctionPlanner::default()),
                 Arc::new(datafusion_functions_nested::planner::NestedFunctionPlanner),
                 Arc::new(datafusion_functions_nested::planner::FieldAccessPlanner),

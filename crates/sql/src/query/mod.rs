@@ -3,11 +3,13 @@
 mod aggregates;
 mod bind;
 mod calls;
+mod clocks;
 mod frames;
 mod functions;
 mod group_keys;
 mod ignored;
 mod long_sums;
+mod map_keys;
 mod meaning;
 mod names;
 mod parse;
@@ -20,6 +22,7 @@ mod series;
 mod steady;
 mod survey;
 mod time_units;
+mod times_of_day;
 mod written_types;
 
 pub use bind::Binder;

@@ -14,7 +14,7 @@ use arrow::{
         TimestampNanosecondType,
     },
 };
-use baton_types::{END_OF_LISTS, add_intervals};
+use baton_types::{END_OF_LISTS, add_intervals, times_on_the_clock};
 use datafusion_common::{Result, ScalarValue, exec_err, internal_err};
 use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature};
 
@@ -58,7 +58,12 @@ impl ScalarUDFImpl for Series {
         };
         let [starts, stops, steps] = &call.args[..] else { return internal_err!("a series of times has a step") };
         let bounds = |bounds: &ColumnarValue| -> Result<Int64Array> {
-            let bounds = exactly(&bounds.to_array(call.number_rows)?, item.data_type())?;
+            let mut bounds = bounds.to_array(call.number_rows)?;
+            // A start without a zone is a time on the clock of the stop.
+            if let DataType::Timestamp(_, None) = item.data_type() {
+                bounds = times_on_the_clock(&bounds)?;
+            }
+            let bounds = exactly(&bounds, item.data_type())?;
             Ok(exactly(&bounds, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
         };
         let (starts, stops, steps) = (bounds(starts)?, bounds(stops)?, steps.to_array(call.number_rows)?);

@@ -36,14 +36,7 @@ pub fn in_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
                 let rows = rows.values.map_elements(keep_zone)?.data;
                 Ok(Transformed::yes(LogicalPlanBuilder::values(rows)?.build()?))
             }
-            LogicalPlan::Union(_) => changed.transform_data(|union| {
-                union.map_children(|side| {
-                    side.map_expressions(|item| match item {
-                        Expr::Alias(_) => item.map_children(keep_zone),
-                        _ => keep_zone(item),
-                    })
-                })
-            }),
+            LogicalPlan::Union(_) => changed.transform_data(|union| union.map_children(keep_zones_of_items)),
             _ => Ok(changed),
         }
     })
@@ -78,8 +71,21 @@ fn in_query(plan: LogicalPlan, outer: &[&HashMap<Column, FieldRef>]) -> Result<T
     };
     plan.transform_up(|operator| {
         let operator = operator.map_subqueries(|subquery| in_query(subquery, &scopes))?;
-        operator.transform_data(|operator| operator.map_expressions(|expr| expr.transform_up(correct)))
+        operator
+            .transform_data(|operator| operator.map_expressions(|expr| expr.transform_up(correct)))?
+            .transform_data(retype_values)
     })
+}
+
+/// A `VALUES` has such copies too, of the types of its subqueries and outer columns.
+fn retype_values(operator: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Values(rows) = &operator else { return Ok(Transformed::no(operator)) };
+    if !rows.schema.fields().iter().any(|field| has_nanoseconds(field.data_type())) {
+        return Ok(Transformed::no(operator));
+    }
+    let again = LogicalPlanBuilder::values(rows.values.clone())?.build()?;
+    let is_same = again.schema().fields().iter().zip(rows.schema.fields()).all(|(a, b)| a.data_type() == b.data_type());
+    Ok(if is_same { Transformed::no(operator) } else { Transformed::yes(again) })
 }
 
 pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
@@ -121,7 +127,19 @@ pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
     })
 }
 
+/// Coercion puts the casts of a union's side, or of a subquery, into its select list.
+fn keep_zones_of_items(query: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    query.map_expressions(|item| match item {
+        Expr::Alias(_) => item.map_children(keep_zone),
+        _ => keep_zone(item),
+    })
+}
+
 fn keep_zone(operand: Expr) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarSubquery(scalar) = &operand {
+        let query = keep_zones_of_items(LogicalPlan::clone(&scalar.subquery))?;
+        return Ok(query.update_data(|query| Expr::ScalarSubquery(scalar.with_plan(query.into()))));
+    }
     Ok(match ToTimestamp::of(&operand) {
         Some((cast, value)) if !cast.is_written && !cast.keeps_zone => {
             let cast = ToTimestamp { keeps_zone: true, ..cast.clone() };
@@ -169,6 +187,7 @@ fn with_zones(wanted: &DataType, own: &DataType) -> DataType {
     match (wanted, own) {
         (Timestamp(unit, None), Timestamp(_, zone)) => Timestamp(*unit, zone.clone()),
         (List(wanted), List(own)) => List(child(wanted, own)),
+        (Map(wanted, is_sorted), Map(own, _)) => Map(child(wanted, own), *is_sorted),
         (Struct(wanted), Struct(own)) => {
             let field = |it: &FieldRef| own.find(it.name()).map_or_else(|| it.clone(), |(_, own)| child(it, own));
             Struct(wanted.iter().map(field).collect())
@@ -202,9 +221,9 @@ pub struct ToTimestamp {
     pub wanted: DataType,
     pub is_try: bool,
     /// Whether it is a cast to `TIMESTAMP` in the query's text. One to a list or a struct is under a [`FIRST`] instead.
-    is_written: bool,
+    pub is_written: bool,
     /// Whether an argument that has a zone keeps it, although none is `wanted`.
-    pub keeps_zone: bool,
+    keeps_zone: bool,
     signature: Signature,
 }
 
