@@ -205,7 +205,7 @@ impl Auditor {
             }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
-                // Nothing will read what a cancelled run would have gone on from, so with every copy gone that is not
+                // No client reads what a cancelled run would have gone on from, so with every copy gone that is not
                 // computed again.
                 let is_moot = record.phase == Phase::Cancelled
                     && durable::is_for_resuming_and_extinct(&drives, &record.run, saved.head, &file);
