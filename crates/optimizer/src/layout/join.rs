@@ -156,7 +156,17 @@ impl Chooser<'_> {
             }
             cost += effort;
         }
-        let spread = joined_spread(place, is_flipped, self.facts.graph().width(inputs[0]), join);
+        let left_width = self.facts.graph().width(inputs[0]);
+        let keeps_lookup = join.kind == if is_flipped { JoinKind::Left } else { JoinKind::Right };
+        let spread = match (place, &after[lookup]) {
+            // A looked-up row without a match is placed by its own key. That need not equal the other columns that the
+            // probing side's key is compared with.
+            (Spread::Sharded(Sharding { hottest, .. }), Spread::Sharded(own)) if keeps_lookup => {
+                let place = Spread::Sharded(Sharding { hottest: *hottest, ..own.clone() });
+                joined_spread(&place, !is_flipped, left_width, join)
+            }
+            _ => joined_spread(place, is_flipped, left_width, join),
+        };
         Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost, amortised }
     }
 
@@ -204,7 +214,7 @@ pub(super) fn side_keys(join: &Join) -> [Vec<Expr>; 2] {
     [left, right]
 }
 
-/// A joined row stays where its probing side was. The key holds for each side that is never filled with NULLs.
+/// A joined row stays at the `place` of its left side, or of its right if `is_flipped`. The key holds for each side that is never filled with NULLs.
 pub(super) fn joined_spread(place: &Spread, is_flipped: bool, left_width: usize, join: &Join) -> Spread {
     let has_left = !join.kind.keeps_right_rows();
     let has_right = matches!(join.kind, JoinKind::Inner | JoinKind::Right);
