@@ -26,6 +26,8 @@ def start(*arguments):
         except BaseException:
             process.kill()
             raise
+        # To close the pipe first would end the command, whatever it was going to exit with.
+        process.stdout.read()
 
 
 def versions_of(lines):

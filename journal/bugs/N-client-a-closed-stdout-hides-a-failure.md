@@ -11,6 +11,7 @@ that for success.
 **Fix.** It ends with 141, which is what a shell reports for other programs in that case. There is still no message.
 
 **Test.** `test_a_command_that_fails_does_not_exit_with_0_because_its_reader_has_gone` in `tests/test_commands.py`.
+Two tests in `tests/test_client.py` had closed the pipe of `results` and then demanded 0, which the bug gave them. They now read it to its end.
 
 **Cost.** With `pipefail`, a pipeline such as `baton state RUN --follow | head -1` now fails also if the run is fine.
 
