@@ -214,7 +214,8 @@ pub(super) fn side_keys(join: &Join) -> [Vec<Expr>; 2] {
     [left, right]
 }
 
-/// A joined row stays at the `place` of its left side, or of its right if `is_flipped`. The key holds for each side that is never filled with NULLs.
+/// A joined row stays at the `place` of its left side, or of its right if `is_flipped`. The key holds for each side
+/// that is never filled with NULLs.
 pub(super) fn joined_spread(place: &Spread, is_flipped: bool, left_width: usize, join: &Join) -> Spread {
     let has_left = !join.kind.keeps_right_rows();
     let has_right = matches!(join.kind, JoinKind::Inner | JoinKind::Right);
