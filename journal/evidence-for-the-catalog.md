@@ -105,6 +105,8 @@ late records, and then leaving a note. It takes the note back when it is heard i
    is on two machines that enrolled earlier, of which one keeps it, and lists it before it checks in.
 2. *The catalog has their records.* A note goes back in time with the catalog. If it is from this term, its worker's late records were taken first.
    If it is older, the catalog knew that witness in its present turn, so each recovery since has done without it only soundly, or on an operator's word.
+   A worker with an empty disk leaves its note just before it is listed. If a backup has the note alone, whoever lists that name again removes it first.
+   Retirement is no substitute for a note, as it copies only what the catalog has.
 3. *The holder goes by those records.* It reads the run's record, and those under its recovered ids, after the notes. It copies what the latter
    name before it removes anything, and between two rounds of repair, so that no earlier record can still condemn a copy. A file's name holds its digest, so it does not matter whose the file was.
 

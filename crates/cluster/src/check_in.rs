@@ -2,7 +2,8 @@
 //!
 //! A recovery can miss witnesses, as a backup may be older than their names. So each worker *checks in*: it gives the catalog
 //! the members that it knows of and its [late records](crate::late_records), and then leaves a note. The note goes back in time
-//! with the catalog, but outlives its worker, so a machine that is merely dead holds nothing up.
+//! with the catalog, but outlives its worker, so a machine that is merely dead holds nothing up. A worker with an empty disk has
+//! nothing to give, so it leaves its note before it is listed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,13 +11,13 @@ use std::{
     time::Duration,
 };
 
-use baton_catalog::Unavailable;
+use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{
     copies::Member,
     recovery::TermNumber,
     standing::{Stage, Standing},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Registry,
@@ -29,10 +30,15 @@ const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(20);
 /// The note is read again after so many pauses, as a slow call of a recovery may have withdrawn it.
 const PAUSES_PER_READ: u64 = 32;
+/// A disk that has not been read by then is not taken for empty, so that its worker is listed all the same.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Joins the cluster, and stays checked in.
 pub(crate) async fn run(registry: Arc<Registry>) {
-    let fleet = &registry.fleet;
-    fleet.until_listed().await;
+    let (fleet, witness) = (&registry.fleet, &registry.witness);
+    let is_empty =
+        async { witness.state.peek(|it| it.members.is_empty()).await && witness.kept_ids().await.is_empty() };
+    fleet.join(timeout(READ_TIMEOUT, is_empty).await.unwrap_or(false)).await;
     let mut done_as = None;
     for round in 0.. {
         done_as.take_if(|_| round % PAUSES_PER_READ == 0);
@@ -45,6 +51,19 @@ pub(crate) async fn run(registry: Arc<Registry>) {
 /// Takes back the note of a worker that takes part in a recovery, as that may supersede its records.
 pub(crate) async fn withdraw(registry: &Registry, name: &str) -> Result<(), Unavailable> {
     registry.catalog.remove(&key(name)).await
+}
+
+/// Comes before the catalog lists a name that it lacks. A worker with an empty disk checks in, as it may die at any moment from
+/// then on. Any other loses its note: that can only be such a first one, from a backup that is older than all it has witnessed.
+pub(crate) async fn prepare_listing(
+    catalog: &dyn Catalog,
+    name: &str,
+    has_empty_disk: bool,
+) -> Result<(), Unavailable> {
+    match has_empty_disk {
+        true => catalog.swap(&key(name), None, note(name, Standing::default()).into()).await.map(drop),
+        false => catalog.remove(&key(name)).await,
+    }
 }
 
 /// The members that have not checked in and are not gone. If there are none, the catalog has all that any witness has.
@@ -68,7 +87,7 @@ async fn stay_checked_in(registry: &Registry, done_as: &mut Option<(TermNumber, 
     if *done_as == Some((term.number, standing)) {
         return Ok(());
     }
-    let note = serde_json::to_vec(&(name, standing)).expect("a note is plain data");
+    let note = note(name, standing);
     let found = registry.catalog.get(&key(name)).await?;
     if found.as_ref().is_none_or(|found| found.value != note) {
         list_members(registry).await?;
@@ -93,6 +112,10 @@ async fn list_members(registry: &Registry) -> Result<(), Unavailable> {
         fleet.list_failures(member).await?;
     }
     registry.exchange_standings().await.map(drop)
+}
+
+fn note(name: &str, standing: Standing) -> Vec<u8> {
+    serde_json::to_vec(&(name, standing)).expect("a note is plain data")
 }
 
 fn key(name: &str) -> String {

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Reply, Request, RollCall,
+    Reply, Request, RollCall, check_in,
     partial_partitions::PartialPartitions,
     rpc::{self, Rpc},
 };
@@ -149,10 +149,10 @@ impl Fleet {
     }
 
     /// Lists this worker afresh. One that is started again is wanted again, even if it was drained.
-    pub(crate) async fn join(&self) {
+    pub(crate) async fn join(&self, has_empty_disk: bool) {
         let mut retry = Duration::from_millis(2);
         let mut warn_at = Instant::now() + WARNING_GAP / 6;
-        while let Err(error) = self.register(&self.me).await {
+        while let Err(error) = self.rewrite(&self.me.name, has_empty_disk, |it| self.me.in_place_of(it)).await {
             if Instant::now() > warn_at {
                 tracing::warn!("this worker has not joined the cluster yet: {error}");
                 warn_at = Instant::now() + WARNING_GAP;
@@ -174,7 +174,7 @@ impl Fleet {
     }
 
     async fn register(&self, member: &Member) -> Result<(), Unavailable> {
-        self.rewrite(&member.name, |listed| member.in_place_of(listed)).await
+        self.rewrite(&member.name, false, |listed| member.in_place_of(listed)).await
     }
 
     /// Adds the failures in `member` to its entry, and leaves the rest of that as it is.
@@ -183,13 +183,21 @@ impl Fleet {
             let listed = listed.unwrap_or_else(|| member.clone());
             Member { failures: listed.failures.merge(member.failures), ..listed }
         };
-        self.rewrite(&member.name, entry).await
+        self.rewrite(&member.name, false, entry).await
     }
 
-    async fn rewrite(&self, name: &str, change: impl Fn(Option<Member>) -> Member) -> Result<(), Unavailable> {
+    async fn rewrite(
+        &self,
+        name: &str,
+        has_empty_disk: bool,
+        change: impl Fn(Option<Member>) -> Member,
+    ) -> Result<(), Unavailable> {
         let key = format!("{PREFIX}{name}");
         loop {
             let entry = self.catalog.get(&key).await?;
+            if entry.is_none() {
+                check_in::prepare_listing(&*self.catalog, name, has_empty_disk).await?;
+            }
             let member = change(entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok()));
             let value = serde_json::to_vec(&member).expect("a member is plain data");
             if entry.as_ref().is_some_and(|entry| entry.value == value)
@@ -236,6 +244,9 @@ impl Fleet {
 
     /// Writes a member's entry, unless that has been written since it had this revision.
     pub(crate) async fn swap_entry(&self, member: &Member, revision: Option<Revision>) -> Result<bool, Unavailable> {
+        if revision.is_none() {
+            check_in::prepare_listing(&*self.catalog, &member.name, false).await?;
+        }
         let value = serde_json::to_vec(member).expect("a member is plain data");
         if self.catalog.swap(&format!("{PREFIX}{}", member.name), revision, value.into()).await?.is_none() {
             return Ok(false);

@@ -126,8 +126,7 @@ impl Cluster {
 
     /// Joins the cluster as soon as the catalog answers, and starts the background tasks.
     pub fn start(self: &Arc<Self>) {
-        let (host, fleet, witness) = (&self.fleet.host, self.fleet.clone(), self.registry.witness.clone());
-        host.spawn(async move { fleet.join().await });
+        let (host, witness) = (&self.fleet.host, self.registry.witness.clone());
         host.spawn(enrolment::run(self.registry.clone()));
         host.spawn(late_records::run(self.clone()));
         host.spawn(check_in::run(self.registry.clone()));

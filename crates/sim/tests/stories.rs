@@ -105,6 +105,11 @@ fn a_delete_and_a_drain_need_no_operator_after_power_cuts_beside_a_dead_machine(
 }
 
 #[test]
+fn no_file_waits_for_a_worker_that_was_lost_as_it_joined() {
+    check("lost_newcomer", 8, ("fleets that freed their disks beside a lost newcomer", 8));
+}
+
+#[test]
 fn a_recovered_run_keeps_its_files_if_its_record_advances_during_a_round_of_repair() {
     check("advancing_record", 60, ("recovered runs whose records advanced", 60));
 }

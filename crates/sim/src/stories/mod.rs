@@ -139,6 +139,7 @@ const STORIES: &[(&str, Story)] = &[
     ("freed_disks", |cluster, seed| old_files::after_ordinary_faults(cluster, seed).boxed()),
     ("advancing_record", |cluster, seed| old_files::of_a_record_that_advances(cluster, seed).boxed()),
     ("relayed_versions", |cluster, seed| impaired_witness::with_many_records(cluster, seed).boxed()),
+    ("lost_newcomer", |cluster, seed| old_files::beside_a_lost_newcomer(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

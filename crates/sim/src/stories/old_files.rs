@@ -47,6 +47,26 @@ pub async fn after_ordinary_faults(cluster: Arc<Cluster>, seed: u64) {
     world.count("fleets that freed their disks beside a dead machine");
 }
 
+/// A worker is lost as soon as the catalog lists it. No file waits for it, neither on one that joins later nor after a restart.
+pub async fn beside_a_lost_newcomer(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 4).await;
+    let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+    let newcomer = cluster.add(4);
+    while !world.catalog.lock().entries.contains_key(&format!("members/{}", name(newcomer))) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.lose(newcomer);
+    cluster.add(5);
+    sleep(chance.pick(&[AT_REST, 9 * AT_REST])).await;
+    world.catalog.lock().restart();
+    sleep(AT_REST).await;
+    in_time(&cluster, "the delete", run.delete()).await;
+    settle(&cluster).await;
+    world.count("fleets that freed their disks beside a lost newcomer");
+}
+
 /// A run returns under a recovered id, with a witness that has the files of its last version but an earlier record. The other
 /// witness brings the last record, and dies.
 pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
