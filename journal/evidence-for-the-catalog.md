@@ -23,7 +23,7 @@ up. In a recovery each gives back what it has on disk, and the latest on three m
 only if the highest serial among the others is one of those.
 
 **A witness is struck off once its records have been copied** (`protocol/src/standing.rs`, `cluster/src/retirement.rs`). Each
-worker has a *standing*, which only ever rises: witness, leaving, retired or gone, and then witness in the next turn. The
+worker has a *standing*, which only ever rises: witness, leaving, retired, relieved or gone, and then witness in the next turn. The
 standings are in the catalog and on the witnesses' disks, and any two lists are merged by taking the greater. To retire a worker:
 
 1. It is marked as leaving, and that is acknowledged like any change. Its fsyncs no longer count.
@@ -96,7 +96,7 @@ clients have seen [come back too](bugs/N-catalog-saved-versions-lost-after-a-bac
 
 ## Files wait for every member
 
-> A worker neither removes nor hands over a file that it had before the present term, until every member that is not gone has *checked in*.
+> A worker neither removes nor hands over a file that it had before the present term, until every member that is neither relieved nor gone has *checked in*.
 
 A worker checks in (`cluster/src/check_in.rs`) by listing in the catalog the members and standings that it knows of, having the catalog take its
 late records, and then leaving a note. It takes the note back when it is heard in a recovery. Suppose that a holder finds every note.
@@ -106,7 +106,8 @@ late records, and then leaving a note. It takes the note back when it is heard i
 2. *The catalog has their records.* A note goes back in time with the catalog. If it is from this term, its worker's late records were taken first.
    If it is older, the catalog knew that witness in its present turn, so each recovery since has done without it only soundly, or on an operator's word.
    A worker with an empty disk leaves its note just before it is listed. If a backup has the note alone, whoever lists that name again removes it first.
-   Retirement is no substitute for a note, as it copies only what the catalog has.
+   Retirement alone is no substitute for a note, as it copies only what the catalog has. But a worker whose note was read before that copy, in the same term,
+   is *relieved*, and needs none again in that turn. Two witnesses have its records, and whoever knows of that standing knows of them.
 3. *The holder goes by those records.* It reads the run's record, and those under its recovered ids, after the notes. It copies what the latter
    name before it removes anything, and between two rounds of repair, so that no earlier record can still condemn a copy. A file's name holds its digest, so it does not matter whose the file was.
 

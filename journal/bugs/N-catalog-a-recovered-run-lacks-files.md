@@ -28,6 +28,7 @@ record names. A worker takes no file until its disk has the members' names. [Her
 - If the catalog lacks the note of a machine that is down, old garbage stays and `drain` waits, until that machine is back or forgotten. So it is
   if the catalog is empty or older than the machine, or if the machine died between its start or a recovery and its check-in. That is under a second
   in a small fleet, and up to 20 s in one of 1,000. Files that are written later are removed as ever.
+  Since then, [a newcomer](N-catalog-a-lost-newcomer-kept-old-files.md) and [a worker that was retired with its note](N-catalog-old-files-waited-for-a-retired-worker.md) hold up nothing.
 - After each recovery a worker makes about ten more calls to the catalog, three of which list an entry for each member. It reads its note every 9 s,
   or more seldom in a large fleet. Old garbage goes a round later. None of this was timed.
 - In a large fleet, a recovered run may wait for its files until their holders next list the runs.

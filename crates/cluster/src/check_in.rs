@@ -28,10 +28,24 @@ const PREFIX: &str = "checked-in/";
 const PAUSE: Duration = Duration::from_millis(250);
 /// In a large fleet the pause is up to this long for each member, so that not all check in at once.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(20);
-/// The note is read again after so many pauses, as a slow call of a recovery may have withdrawn it.
+/// The note is read again after so many pauses, and more often at first, as a slow call of a recovery may have withdrawn it.
 const PAUSES_PER_READ: u64 = 32;
 /// A disk that has not been read by then is not taken for empty, so that its worker is listed all the same.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// By name, under which standing each worker has checked in.
+pub(crate) struct Notes(BTreeMap<String, Standing>);
+
+impl Notes {
+    pub async fn read(registry: &Registry) -> Result<Self, Unavailable> {
+        Ok(Self(registry.catalog.list(PREFIX).await?.iter().map(parse).collect::<Result<_, _>>()?))
+    }
+
+    /// Whether this worker has checked in, in the turn of that standing.
+    pub fn has(&self, name: &str, standing: Standing) -> bool {
+        self.0.get(name).is_some_and(|noted| noted.is_in_turn_of(standing))
+    }
+}
 
 /// Joins the cluster, and stays checked in.
 pub(crate) async fn run(registry: Arc<Registry>) {
@@ -39,10 +53,12 @@ pub(crate) async fn run(registry: Arc<Registry>) {
     let is_empty =
         async { witness.state.peek(|it| it.members.is_empty()).await && witness.kept_ids().await.is_empty() };
     fleet.join(timeout(READ_TIMEOUT, is_empty).await.unwrap_or(false)).await;
-    let mut done_as = None;
-    for round in 0.. {
-        done_as.take_if(|_| round % PAUSES_PER_READ == 0);
+    let (mut done_as, mut pauses) = (None, 0u64);
+    loop {
+        let before = done_as;
+        done_as.take_if(|_| pauses.is_power_of_two() || pauses % PAUSES_PER_READ == 0);
         let _ = stay_checked_in(&registry, &mut done_as).await;
+        pauses = if done_as == before { pauses + 1 } else { 1 };
         let spread = PAUSE_PER_MEMBER * (fleet.host.runtime.random() % fleet.known().len() as u64) as u32;
         sleep(PAUSE + spread).await;
     }
@@ -66,15 +82,14 @@ pub(crate) async fn prepare_listing(
     }
 }
 
-/// The members that have not checked in and are not gone. If there are none, the catalog has all that any witness has.
+/// The members that have not checked in, and are neither relieved nor gone. If there are none, the catalog has all that any witness has.
 pub(crate) async fn absent(registry: &Registry, term: TermNumber) -> Result<Vec<Member>, Unavailable> {
     // The notes are written last, so they are read first.
-    let notes = registry.catalog.list(PREFIX).await?;
-    let notes: BTreeMap<String, Standing> = notes.iter().map(parse).collect::<Result<_, _>>()?;
+    let notes = Notes::read(registry).await?;
     let standings = registry.exchange_standings().await?;
     let is_absent = |member: &&Member| {
         let standing = standings.of(&member.name);
-        standing.stage != Stage::Gone && !notes.get(&member.name).is_some_and(|noted| noted.is_in_turn_of(standing))
+        standing.stage < Stage::Relieved && !notes.has(&member.name, standing)
     };
     let absent = registry.fleet.read_all().await?.iter().filter(is_absent).cloned().collect();
     if registry.term() == Some(term) { Ok(absent) } else { Err(restarted()) }

@@ -15,7 +15,7 @@ use baton_protocol::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use crate::{Registry, Reply, Request};
+use crate::{Registry, Reply, Request, check_in::Notes};
 
 const PAUSE: Duration = Duration::from_secs(2);
 /// A worker that is only being restarted is back sooner.
@@ -72,17 +72,17 @@ pub(crate) async fn hand_over(registry: &Registry) -> Result<(), Unavailable> {
 }
 
 /// Has two other machines keep everything that these workers may have witnessed, and then takes them to the `last` stage.
+/// One that had checked in is at least relieved. That outlasts its note, which a catalog may lose.
 async fn retire(registry: &Registry, names: &[String], last: Stage) -> Result<(), Unavailable> {
     let state = &registry.witness.state;
-    registry.recovery.trust().await?;
+    let term = registry.recovery.trust().await?.term.number;
     let known = registry.exchange_standings().await?;
-    let advance = async |stage| {
-        for name in names {
-            state.edit(|state| state.standings.raise(name, known.of(name).at(stage))).await;
-        }
-        registry.share_standings().await
-    };
-    advance(Stage::Leaving).await?;
+    let advance = async |name: &str, stage| state.edit(|it| it.standings.raise(name, known.of(name).at(stage))).await;
+    for name in names {
+        advance(name, Stage::Leaving).await;
+    }
+    registry.share_standings().await?;
+    let notes = Notes::read(registry).await?;
     registry.share_revocations().await?;
     let copy = async |listed: RunRecord| {
         // One of an earlier term must first be written again.
@@ -94,5 +94,10 @@ async fn retire(registry: &Registry, names: &[String], last: Stage) -> Result<()
     };
     let copies = Vec::from_iter(registry.list().await?.into_iter().map(copy));
     stream::iter(copies).buffer_unordered(COPIED_AT_ONCE).try_collect::<()>().await?;
-    advance(last).await
+    let is_same_term = registry.term() == Some(term);
+    for name in names {
+        let is_relieved = is_same_term && notes.has(name, known.of(name));
+        advance(name, if is_relieved { last.max(Stage::Relieved) } else { last }).await;
+    }
+    registry.share_standings().await
 }

@@ -21,6 +21,8 @@ pub enum Stage {
     Leaving,
     /// It was silent for long, and others have taken over its records.
     Retired,
+    /// The same, and it had checked in with the catalog, so it has no record that the others lack.
+    Relieved,
     /// It was drained, or an operator has declared it gone.
     Gone,
 }

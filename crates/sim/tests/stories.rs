@@ -110,6 +110,11 @@ fn no_file_waits_for_a_worker_that_was_lost_as_it_joined() {
 }
 
 #[test]
+fn no_file_waits_for_a_retired_worker_whose_note_the_catalog_has_lost() {
+    check("lost_note", 8, ("fleets that freed their disks without a retired worker's note", 8));
+}
+
+#[test]
 fn a_recovered_run_keeps_its_files_if_its_record_advances_during_a_round_of_repair() {
     check("advancing_record", 60, ("recovered runs whose records advanced", 60));
 }

@@ -140,6 +140,7 @@ const STORIES: &[(&str, Story)] = &[
     ("advancing_record", |cluster, seed| old_files::of_a_record_that_advances(cluster, seed).boxed()),
     ("relayed_versions", |cluster, seed| impaired_witness::with_many_records(cluster, seed).boxed()),
     ("lost_newcomer", |cluster, seed| old_files::beside_a_lost_newcomer(cluster, seed).boxed()),
+    ("lost_note", |cluster, seed| old_files::after_a_lost_note(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -13,6 +13,7 @@ use crate::{
     cluster::{Cluster, name},
     data,
     faults::start_one_by_one,
+    long_after::lose_catalog,
     run::Run,
     scenario::{in_time, settle},
     workflows,
@@ -65,6 +66,21 @@ pub async fn beside_a_lost_newcomer(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the delete", run.delete()).await;
     settle(&cluster).await;
     world.count("fleets that freed their disks beside a lost newcomer");
+}
+
+/// A worker is lost and retired, and then the catalog loses everything, with that worker's note.
+pub async fn after_a_lost_note(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 5).await;
+    let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+    cluster.lose(chance.pick(&cluster.nodes()));
+    sleep(9 * AT_REST).await;
+    lose_catalog(world);
+    sleep(AT_REST).await;
+    in_time(&cluster, "the delete", run.delete()).await;
+    settle(&cluster).await;
+    world.count("fleets that freed their disks without a retired worker's note");
 }
 
 /// A run returns under a recovered id, with a witness that has the files of its last version but an earlier record. The other
