@@ -76,16 +76,27 @@ impl Stock {
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
+    // A worker may be given files before it learns the term. Those are not old, if it is still the one that its disk knows.
+    let known_term = cluster.registry.witness.state.peek(|state| state.promised).await;
+    let mut at_start = list_files(&cluster).await;
     loop {
-        if let Some(term) = cluster.registry.term()
-            && cluster.local_store.discover().await.is_ok()
-        {
-            let files = cluster.local_store.inventory().into_iter().map(|(run, files)| (run, files.into())).collect();
-            *cluster.old_files.0.lock() = Some(Stock { term, files, absent: None });
-            keep_stock(&cluster, term).await;
+        if let Some(term) = cluster.registry.term() {
+            let files = match at_start.take().filter(|_| term == known_term) {
+                Some(files) => Some(files),
+                None => list_files(&cluster).await,
+            };
+            if let Some(files) = files {
+                *cluster.old_files.0.lock() = Some(Stock { term, files, absent: None });
+                keep_stock(&cluster, term).await;
+            }
         }
         sleep(PAUSE).await;
     }
+}
+
+async fn list_files(cluster: &Cluster) -> Option<BTreeMap<RunKey, Arc<[FileName]>>> {
+    cluster.local_store.discover().await.ok()?;
+    Some(cluster.local_store.inventory().into_iter().map(|(run, files)| (run, files.into())).collect())
 }
 
 /// Waits for the members, and meanwhile gives recovered runs their files. Returns when another term has begun.
