@@ -2,7 +2,7 @@
 
 **State:** fixed. **Against:** P5.
 
-**How it showed.** One of some 9,000 random workflows with colliding names (seed 1027033) gave eight rows for seven. No name was
+**How it showed.** One of 8,000 random workflows with colliding names (seed 1027033) gave eight rows for seven. No name was
 to blame. Its shortest form is `totals t RIGHT JOIN people p ON t.person = p.id AND t.person = p.payer`, followed by a join or a `GROUP BY` on
 `p.payer`. Depending on the plan, matches were missed or groups came twice, and nothing said so. The faulty code is older than ae3bbdf.
 

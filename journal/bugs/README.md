@@ -2,26 +2,37 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 266, 246 are fixed and 20 are open.
+Of these 317, 307 are fixed and 10 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
+[check ins and roll calls](attempts-check-ins-and-roll-calls.md),
 [copies](attempts-copies.md),
+[documents](attempts-documents.md),
 [errors and functions](attempts-errors-and-functions.md),
 [evidence](attempts-evidence.md),
 [fallback](attempts-fallback.md),
 [half dead machines](attempts-half-dead-machines.md),
 [inputs](attempts-inputs.md),
+[large messages](attempts-large-messages.md),
+[last mile again](attempts-last-mile-again.md),
+[last mile](attempts-last-mile.md),
 [last](attempts-last.md),
 [memory](attempts-memory.md),
 [names](attempts-names.md),
 [notes tokens failover](attempts-notes-tokens-failover.md),
+[old files](attempts-old-files.md),
 [pauses](attempts-pauses.md),
+[promises under load](attempts-promises-under-load.md),
 [readers](attempts-readers.md),
 [returning witnesses](attempts-returning-witnesses.md),
+[room in the catalog](attempts-room-in-the-catalog.md),
 [security](attempts-security.md),
+[sql again](attempts-sql-again.md),
 [stalled disks](attempts-stalled-disks.md),
-[supervision](attempts-supervision.md).
+[supervision](attempts-supervision.md),
+[wide rows](attempts-wide-rows.md),
+[zones and queries](attempts-zones-and-queries.md).
 
 ## Lost data
 
@@ -190,7 +201,7 @@ Independent checks tried to break the fixes:
 | --- | --- | --- |
 | O1 | [In an outage, runs that have not begun blame the queue](O1-waiting-runs-give-false-reasons-in-an-outage.md) | fixed |
 | O2 | [With only TCP blocked, a run said `running` for 40 s](O2-blocked-tcp-says-running.md) | fixed |
-| O3 | [Each large run over other files keeps 4 MB in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
+| O3 | [Each large run over other files or columns keeps megabytes in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
 | O4 | [A full etcd could not be read after an election](O4-a-full-etcd-is-unreadable-after-an-election.md) | fixed |
 | O5 | [A lock on the progress table used up the database's connections](O5-a-locked-progress-table-uses-up-connections.md) | fixed |
 | O6 | [A sink that no table can take was accepted](O6-a-sink-that-no-table-can-take.md) | fixed |
@@ -203,12 +214,13 @@ Independent checks tried to break the fixes:
 | --- | --- | --- |
 | T1 | [Two tests failed by chance, or by how they were started](T1-a-frozen-worker-was-called-gone.md) | fixed |
 | T3 | [In an outage any reason passed, and the long scenes did not time their followers](T3-any-reason-passed.md) | fixed |
-| T4 | [The simulated operator gave `baton forget` more freely than was needed](T4-the-operator-forgot-too-much.md) | **open** |
+| T4 | [The simulated operator gave `baton forget` more freely than was needed](T4-the-operator-forgot-too-much.md) | fixed |
 
 ## Found since
 
 | | what happened | state |
 | --- | --- | --- |
+| api | [A worker whose log gave errors served tokens without a trace](N-api-a-log-with-errors-hid-requests.md) | fixed |
 | api | [Without a catalog quorum, a revoked token can still read a run's status](N-api-a-revoked-token-reads-without-a-quorum.md) | fixed |
 | api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | **open** |
 | api | [Without a quorum, a worker with an old disk vouched for a revoked token](N-api-an-old-disk-vouches-for-a-revoked-token.md) | fixed |
@@ -217,7 +229,7 @@ Independent checks tried to break the fixes:
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
 | catalog | [A backup from when the cluster had one machine is believed while the machines that joined it are away](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
 | catalog | [One broken path held up the catalog's recovery](N-catalog-a-broken-path-held-up-a-recovery.md) | fixed |
-| catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | **open** |
+| catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | fixed |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
@@ -227,32 +239,53 @@ Independent checks tried to break the fixes:
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
 | catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
-| catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | **open** |
+| catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
+| catalog | [A recovered run could leave its files on disk for good](N-catalog-a-recovered-run-left-its-originals.md) | fixed |
+| catalog | [A recovered run could lose files if its record advanced during a round of repair](N-catalog-a-recovered-run-lost-files-to-a-slow-repair.md) | fixed |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
 | catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
+| catalog | [After an old backup, a run was lost if its id had been used and deleted nine times](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md) | fixed |
 | catalog | [A stray record of a forgotten term took a finished run back to version 2](N-catalog-a-stray-record-of-a-forgotten-term.md) | fixed |
 | catalog | [The catalog could lack pieces of a large submission for good](N-catalog-a-submission-with-pieces-missing.md) | fixed |
 | catalog | [A wiped worker did not count while two other machines were down](N-catalog-a-wiped-worker-waited-for-an-operator.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
+| catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
+| catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
+| catalog | [A worker that had just started kept a deleted run's files](N-catalog-new-files-were-taken-for-old.md) | fixed |
+| catalog | [A recovered run's files of later epochs stay under its former id](N-catalog-originals-of-later-epochs-stay.md) | **open** |
 | catalog | [Saved versions were lost for good if a user acted while an old backup was believed](N-catalog-saved-versions-lost-after-a-backup.md) | fixed |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
 | catalog | [A web page could write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | fixed |
 | client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
+| client | [A command that failed exited with 0 if its stdout was closed](N-client-a-closed-stdout-hides-a-failure.md) | fixed |
 | client | [A command could crash as it ended](N-client-a-command-crashes-as-it-ends.md) | fixed |
-| client | [In a storm of faults, a follower waited 9.9 s for a version that others had seen](N-client-a-follower-stalled-in-a-storm.md) | **open** |
+| client | [In a storm of faults, a follower waited 9.9 s for a version that others had seen](N-client-a-follower-stalled-in-a-storm.md) | fixed |
 | client | [A follower believed a worker of another cluster](N-client-believes-another-cluster.md) | fixed |
+| client | [Eight stuck workers hid all others from a follower](N-client-eight-stuck-workers-hid-the-others.md) | fixed |
+| client | [Hedges kept each other going, and a command passed its timeout](N-client-hedges-keep-each-other-going.md) | fixed |
+| client | [One machine's clock still ended a follower that reached no other machine](N-client-one-clock-ends-a-follower-that-reaches-no-other.md) | fixed |
 | client | [One worker's wrong clock ended followers and commands](N-client-one-workers-clock-ends-a-command.md) | fixed |
+| client | [`to_pandas` dropped the time of day in a `Date64`](N-client-pandas-dropped-the-time-in-a-date64.md) | fixed |
+| client | [`to_polars` and `to_pandas` changed extreme times without a word](N-client-polars-and-pandas-changed-extreme-times.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
+| console | [The console stopped following a run's delivery when the run ended](N-console-a-finished-runs-delivery-stood-still.md) | fixed |
+| coordinator | [With all disks full, a cut was blamed, and the coordinator rotated](N-coordinator-full-disks-are-blamed-on-a-cut.md) | fixed |
 | coordinator | [A coordinator that could not enrol kept a run paused](N-coordinator-one-that-cannot-enrol-keeps-its-run.md) | fixed |
 | coordinator | [The coordinator's list of splits had no bound](N-coordinator-the-list-of-splits-had-no-bound.md) | fixed |
-| delivery | [A `delete` just after a failover goes by the old primary's word](N-delivery-a-delete-just-after-a-failover.md) | **open** |
+| delivery | [A crash of the database took back rows that counted as delivered](N-delivery-a-crash-took-back-delivered-rows.md) | fixed |
+| delivery | [A `delete` just after a failover went by the old primary's word](N-delivery-a-delete-just-after-a-failover.md) | fixed |
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
 | delivery | [After a failover, the sink writer went on asking the old primary](N-delivery-a-session-stays-with-the-old-primary.md) | fixed |
+| delivery | [After two lost leases, a takeover from a writer that is silently cut off can take a minute](N-delivery-a-silent-cut-after-two-lost-leases.md) | **open** |
 | delivery | [A worker whose trial took over a second never got the lease](N-delivery-a-slow-trial-never-takes-the-lease.md) | fixed |
+| delivery | [A worker that had lost the lease before left it for minutes to one that had no database](N-delivery-a-worker-held-back-for-no-transaction.md) | fixed |
 | delivery | [The index of a new table hid another run's table](N-delivery-an-index-hides-a-table.md) | fixed |
 | delivery | [A run was deleted on the word of a database that had since lost its rows](N-delivery-an-old-report-is-believed.md) | fixed |
+| delivery | [Statuses flooded the database with logins, and queued up when it was silent](N-delivery-statuses-flooded-the-database.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
+| delivery | [The sink writer's lease went round for ever, and nothing was delivered](N-delivery-the-lease-went-round-for-ever.md) | fixed |
+| delivery | [After a failover, the list of runs claimed versions that the table lacked](N-delivery-the-list-showed-the-old-primarys-number.md) | fixed |
 | delivery | [A run was deleted on the word of a sink writer that had restarted without its connection](N-delivery-the-report-of-an-earlier-process-is-believed.md) | fixed |
 | drain | [A worker that renewed its entry could write over a request to drain it](N-drain-a-request-is-written-over.md) | fixed |
 | drain | [A `drain` that died halfway kept other drains refused](N-drain-an-abandoned-request-refuses-others.md) | fixed |
@@ -261,70 +294,99 @@ Independent checks tried to break the fixes:
 | fallback | [A halt outlives the plan that overcame it](N-fallback-a-halt-outlives-its-plan.md) | fixed |
 | fallback | [A wide table is broadcast, and pauses a run that fits](N-fallback-a-wrong-broadcast-pauses-a-run.md) | fixed |
 | frontend | [Honest readers were refused for lack of room](N-frontend-honest-readers-are-refused.md) | fixed |
-| frontend | [On a cluster that is not secured, unread pages keep out a run's other readers](N-frontend-unread-pages-keep-out-other-readers.md) | **open** |
+| frontend | [On a cluster that is not secured, unread pages kept out a run's other readers](N-frontend-unread-pages-keep-out-other-readers.md) | fixed |
+| functions | [A date was read on the wrong clock, and an instant still lost its zone in places](N-functions-a-date-on-the-wrong-clock.md) | fixed |
+| functions | [An instant lost its zone where it met a date](N-functions-a-date-took-the-zone-from-an-instant.md) | fixed |
 | functions | [A cast to `FLOAT` made an infinity of a large number](N-functions-a-float-became-infinite.md) | fixed |
+| functions | [`map_extract` found the entry of another key](N-functions-a-map-found-another-key.md) | fixed |
 | functions | [9999-12-31 still failed a run in subqueries and lists](N-functions-far-dates-in-subqueries-and-lists.md) | fixed |
 | functions | [Three more overflows gave a made-up value, and zeros ordered lists](N-functions-more-made-up-values.md) | fixed |
 | functions | [The fix of W37 cut the nanoseconds of a time, and refused `TIMESTAMP(9)` in `VALUES`](N-functions-nanoseconds-cut-or-refused.md) | fixed |
+| functions | [A comparison with an open end failed the run](N-functions-open-ends-failed-a-comparison.md) | fixed |
 | functions | [`floor`, `ceil` and `trunc` changed a large integer](N-functions-rounding-changed-an-integer.md) | fixed |
 | functions | [`array_position` of a struct passed `check`, and could never run](N-functions-search-for-a-struct.md) | fixed |
+| functions | [A column of times could not be compared with a constant time](N-functions-times-in-two-units-were-refused.md) | fixed |
 | functions | [Timestamps in lists, and `AT TIME ZONE`, did not go by the clock](N-functions-zones-in-lists.md) | fixed |
 | host | [A worker that dies of a folder's failed fsync leaves a file that its successor believes](N-host-a-death-hides-a-folders-error.md) | fixed |
 | host | [A folder's fsync could count while another thread held its error](N-host-a-folders-error-is-overtaken.md) | fixed |
 | host | [After a disk had crashed under a running kernel, a worker removed files that it had acknowledged](N-host-a-note-comes-back-after-a-disk-crash.md) | fixed |
+| host | [A folder of another release was changed before it was refused](N-host-a-refused-folder-lost-its-lock-files-contents.md) | fixed |
 | host | [A stalled disk held a run that spilled](N-host-a-stalled-disk-held-spilling.md) | fixed |
+| host | [A node whose log stalled was frozen](N-host-a-stalled-log-freezes-a-node.md) | fixed |
 | host | [A worker that could not read its records was listed without a reason](N-host-unreadable-records-had-no-reason.md) | fixed |
 | host | [Spilled rows whose reads hung ended one epoch after another](N-host-unreadable-spills-ended-every-epoch.md) | fixed |
 | http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
-| inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | **open** |
+| inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | fixed |
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
 | inputs | [A run that waited to be planned behind a silent bucket gave no reason](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md) | fixed |
-| inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | **open** |
+| inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | fixed |
 | inputs | [A worker that was cut off from the store held a run up for 45 s](N-inputs-a-silent-bucket-holds-a-run.md) | fixed |
-| inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | **open** |
+| inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | fixed |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
+| inputs | [Exactly half of the machines are believed on a second store, while all others are down](N-inputs-half-of-the-machines-on-a-second-store.md) | **open** |
 | inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
 | inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
+| inputs | [A submission believed a second store, although the other machines were up](N-inputs-machines-that-were-up-counted-as-down.md) | fixed |
+| inputs | [A file of DuckDB's was refused, as a page had more values than it needed](N-inputs-surplus-values-were-taken-for-damage.md) | fixed |
 | inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
 | inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
-| memory | [A long chain of windows is paused for memory that it does not need](N-memory-a-chain-of-windows-claims-too-much.md) | **open** |
-| memory | [A small budget counted as 512 MiB](N-memory-a-small-budget-is-not-kept.md) | **open** |
+| memory | [A long chain of windows is paused for memory that it does not need](N-memory-a-chain-of-windows-claims-too-much.md) | fixed |
+| memory | [A large reply from a sandbox took a worker past its budget](N-memory-a-large-reply-passes-the-budget.md) | fixed |
+| memory | [A small budget counted as 512 MiB, and a run that was being stopped passed the margin](N-memory-a-small-budget-is-not-kept.md) | fixed |
 | memory | [A part that had gone to disk was loaded whole, without a check of memory](N-memory-a-spilled-part-is-loaded-unchecked.md) | fixed |
 | memory | [Twenty `stddev` calls over extreme values filled a worker](N-memory-deviations-of-extreme-values.md) | fixed |
-| memory | [A window with wide sort keys pauses a run, by how its files are split](N-memory-files-decide-whether-a-window-pauses.md) | **open** |
+| memory | [A window with wide sort keys pauses a run, by how its files are split](N-memory-files-decide-whether-a-window-pauses.md) | fixed |
+| memory | [A step that makes long texts from short values pauses a run, by how its files are split](N-memory-one-batch-makes-too-much-for-a-step.md) | **open** |
+| memory | [Several operators bounded their work by rows, however wide those were](N-memory-operators-count-rows-and-not-bytes.md) | fixed |
 | memory | [A worker that spills kept 20 MiB more than before](N-memory-spills-go-through-idle-threads.md) | fixed |
-| memory | [Wide rows in a window take a worker past its budget before the run is paused](N-memory-wide-rows-of-a-window-pass-the-budget.md) | **open** |
+| memory | [Wide keys of a window or a join pause a run, for the window by how its files are split](N-memory-wide-keys-of-a-shard-do-not-fit.md) | **open** |
+| memory | [Wide rows in a window take a worker past its budget before the run is paused](N-memory-wide-rows-of-a-window-pass-the-budget.md) | fixed |
 | net | [A link that had healed kept its short time limit](N-net-a-healed-link-keeps-its-short-limit.md) | fixed |
 | optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | fixed |
+| optimizer | [After an outer join, rows without a match were looked for in the wrong shard](N-optimizer-unmatched-rows-were-taken-for-sharded.md) | fixed |
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
 | orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
 | pauses | [A crowded run was judged by its plainest plan](N-pauses-a-crowded-run-was-judged-by-its-plainest-plan.md) | fixed |
 | pauses | [A copy on a worker that was cut off began replays for ever](N-pauses-a-cut-off-copy-began-replays-for-ever.md) | fixed |
-| pauses | [A worker that is cut off gives waiting runs a false reason](N-pauses-a-cut-off-worker-names-an-outage.md) | **open** |
+| pauses | [In a large fleet, a worker that had been cut off missed the outage that followed](N-pauses-a-cut-off-worker-missed-the-outage.md) | fixed |
+| pauses | [A worker that is cut off gives waiting runs a false reason](N-pauses-a-cut-off-worker-names-an-outage.md) | fixed |
 | pauses | [A replay that ran out of memory was tried again for ever](N-pauses-a-replay-without-room-retried-for-ever.md) | fixed |
+| pauses | [With a slow catalog, or few survivors of a large fleet, a cut was still called an outage](N-pauses-roll-calls-were-answered-too-late.md) | fixed |
 | runtime | [A batch that goes to many sinks is claimed once for each](N-runtime-a-batch-is-claimed-once-for-each-sink.md) | fixed |
+| runtime | [A bundle grew a hundredfold at its relay](N-runtime-a-bundle-grew-at-its-relay.md) | fixed |
+| runtime | [A huge row of a sink can have a healthy worker taken for lost](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) | **open** |
 | runtime | [A large state held up heartbeats, and so ended epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | fixed |
 | runtime | [A sink's row of over 1 GiB asked for more memory](N-runtime-a-row-of-over-1-gib-asked-for-memory.md) | fixed |
+| runtime | [A row of over 1 GiB outside a sink was blamed on the workers](N-runtime-a-row-of-over-1-gib-blamed-the-workers.md) | fixed |
+| runtime | [Large answers to a fetch broke their link, and a worker was blamed](N-runtime-large-answers-broke-a-link.md) | fixed |
 | runtime | [Planning could take minutes, and went on after `cancel`](N-runtime-planning-outlives-cancel.md) | fixed |
 | runtime | [The rows that may wait at a worker grew with the number of senders](N-runtime-rows-in-motion-grew-with-the-senders.md) | fixed |
 | sandbox | [Sandboxes had no common limit on memory](N-sandbox-no-common-limit-on-memory.md) | fixed |
-| scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | **open** |
+| sandbox | [Sandboxes that passed the common limit made a run retry for ever](N-sandbox-the-common-limit-blames-the-machine.md) | fixed |
+| scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
+| sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
+| sql | [`next` made a number of a date](N-sql-feedback-made-a-number-of-a-date.md) | fixed |
 | sql | [A struct's field and a table's column were taken for one sort key](N-sql-field-and-column-taken-for-one-sort-key.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
+| sql | [`GROUP BY ALL` gave no total for no rows beside a subquery](N-sql-group-by-all-lost-its-total.md) | fixed |
 | sql | [A key of a map was taken for a column of an outer table](N-sql-key-of-a-map-taken-for-an-outer-column.md) | fixed |
+| sql | [An outer timestamp got the type of a column in another subquery](N-sql-outer-column-with-the-type-of-its-namesake.md) | fixed |
+| sql | [Some rows and named windows were refused](N-sql-rows-and-named-windows-were-refused.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
 | sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |
 | sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
-| status | [In the first seconds of a disk's stall, a run may blame too few workers](N-status-a-stall-first-blames-too-few-workers.md) | **open** |
+| status | [In the first seconds of a disk's stall, a run may blame too few workers](N-status-a-stall-first-blames-too-few-workers.md) | fixed |
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
 | store | [On a slow disk, one late answer had every file read again](N-store-a-late-answer-put-all-files-in-doubt.md) | fixed |
+| store | [Saving a huge carried row ended epochs and broke connections](N-store-huge-files-broke-connections.md) | fixed |
 | streams | [Slow writes of its record kept a run on streams far below its `in_flight`](N-streams-three-versions-for-each-write.md) | fixed |
+| tests | [The simulator demanded that a cancelled run's next states be computed again](N-tests-the-checker-wanted-a-cancelled-runs-next-states.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
 | why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |

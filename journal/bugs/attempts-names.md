@@ -44,3 +44,6 @@ It found [a field that was taken for a column](N-sql-field-and-column-taken-for-
 **Left as it is.** In `a JOIN b USING (k), c`, where `c` has a `k` too, a rule's bare `k` is now ambiguous, as it always was in `WHERE`.
 It used to mean the shared column. `(SELECT -v AS v ...) ORDER BY -v` now sorts by the item, as in DuckDB and as without the parentheses.
 After `a JOIN b USING (k)`, `* EXCLUDE (a.k)` leaves no `k`, where DuckDB shows `b.k`.
+
+**A later sweep.** At 24b9b77, 8,000 more workflows ran (every third seed from 1006000 to 1029997). One showed
+[a wrong answer after an outer join](N-optimizer-unmatched-rows-were-taken-for-sharded.md). In one other, DuckDB itself had an internal error.
