@@ -310,12 +310,12 @@ async fn vote<'a>(
 }
 
 /// One worker of each of the other machines, in a random order, from the earlier lists first. Those that have lately
-/// been silent come later, and last those that drain, as many may have been switched off.
+/// been silent come later. Those that drain have no vote, as any number of them may have been switched off for good.
 pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a Member> {
     let (fleet, turn) = (&root.inputs.fleet, root.inputs.host.runtime.random() as usize);
     let rotated = |list: &&'a [Member]| list.iter().cycle().skip(turn % list.len().max(1)).take(list.len());
-    let mut voters = Vec::from_iter(lists.iter().flat_map(rotated).filter(|member| !member.gone));
-    voters.sort_by_cached_key(|member| (member.draining, fleet.is_suspect(member)));
+    let mut voters = Vec::from_iter(lists.iter().flat_map(rotated).filter(|member| !member.gone && !member.draining));
+    voters.sort_by_cached_key(|member| fleet.is_suspect(member));
     let mut machines = BTreeSet::from([&fleet.me.machine]);
     voters.into_iter().filter(|member| machines.insert(&member.machine)).collect()
 }
