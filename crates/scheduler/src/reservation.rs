@@ -7,7 +7,7 @@ use baton_cluster::{Fleet, Registry};
 use baton_host::Shared;
 use baton_protocol::{
     Epoch,
-    admission::{Application, Demand, Placement, RENEWAL_GAP, Standing, Verdict},
+    admission::{Application, Demand, Placement, RENEWAL_GAP, RETRY_GAP, Standing, Verdict},
     record::RunRecord,
     view::Phase,
 };
@@ -15,8 +15,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Reply, Request, client::ask_scheduler};
 
-/// After a scheduler that does not answer, and before the next.
-const RETRY: Duration = Duration::from_millis(10);
 /// A run keeps its slot beyond its turn if it will end within so many more. With others let in, all would end late.
 const TURNS_TO_END: f64 = 6.0;
 /// And for so many in all, while it has saved nothing to tell that by.
@@ -34,7 +32,7 @@ pub async fn queue_up(
         let asked = Instant::now();
         match apply(fleet, application(fleet, record, epoch, demand, Standing::Waiting(arrived.elapsed()))).await {
             Some(Verdict::Go { placement, coordinator }) => return Ok(Some((placement, coordinator))),
-            _ if asked.elapsed() < RENEWAL_GAP => sleep(RETRY).await,
+            _ if asked.elapsed() < RENEWAL_GAP => sleep(RETRY_GAP).await,
             _ => {}
         }
         let entry = registry.get(&record.run.id).await?;
@@ -139,7 +137,7 @@ async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
             lease.update(|lease| (lease.admitted, lease.must_yield) = (admitted, must_yield));
         }
         let changed = lease.until(|lease| lease.is_given_back || lease.application != application);
-        let _ = timeout(if verdict.is_some() { RENEWAL_GAP } else { RETRY }, changed).await;
+        let _ = timeout(if verdict.is_some() { RENEWAL_GAP } else { RETRY_GAP }, changed).await;
         told = Some(application);
     }
 }

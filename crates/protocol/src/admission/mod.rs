@@ -25,6 +25,9 @@ use crate::{Digest, Epoch, checkpoint::RunKey};
 /// Applicants and coordinators repeat themselves at least this often.
 pub const RENEWAL_GAP: Duration = Duration::from_secs(1);
 
+/// They pause this long after a scheduler that does not answer. So a run that has waited as long has applied before.
+pub const RETRY_GAP: Duration = Duration::from_millis(10);
+
 /// From this size on, a fleet has workers enough to keep some for small runs, and to pass over slow ones.
 pub const CHOOSY_FROM_WORKERS: usize = 16;
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    Application, CHOOSY_FROM_WORKERS, Place, Policy, RENEWAL_GAP, Standing, Verdict,
+    Application, CHOOSY_FROM_WORKERS, Place, Policy, RENEWAL_GAP, RETRY_GAP, Standing, Verdict,
     occupancy::{Choice, Lack, Occupancy, bytes_each, tables_on},
     queue::{Obstacle, in_turn},
     run::{Reservation, Run, State, TURNS_TO_OVERSTAY},
@@ -16,8 +16,8 @@ use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
 
 /// A run that is not heard of for this long may have lost its coordinator. After twice as long it is forgotten.
 const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
-/// A new scheduler has heard from every coordinator by then. Small runs do not wait for that, as a few too many do no
-/// harm.
+/// A new scheduler has heard from every coordinator by then. Only a small run that is newer still does not wait for
+/// that, as a few too many do no harm. One that an earlier scheduler has kept waiting is likely not to fit.
 const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
 /// The large runs' queue may be long, so it is gone through no more often than this, unless one of them has news.
 const LARGE_GAP: Duration = Duration::from_millis(200);
@@ -61,7 +61,7 @@ impl Scheduler {
             known => known.map(|known| (known.epoch, known.state)),
         };
         // A run with a past has it from another scheduler, whose other runs have yet to call.
-        if known.is_none() && !matches!(standing, Standing::Waiting(waited) if waited < RENEWAL_GAP / 4) {
+        if known.is_none() && !matches!(standing, Standing::Waiting(waited) if waited < RETRY_GAP) {
             self.hushed_until = self.woke_at + HUSH;
         }
         let (state, is_news) = match (standing, known) {
@@ -230,8 +230,9 @@ impl Scheduler {
                 occupancy.choose(&demand, is_crowded, |tables| self.prepared.contains_key(&tables));
             let worker_group = &placement.workers;
             let coordinator = occupancy.coordinator_for(worker_group, &run.from);
+            let is_hushed = now < self.hushed_until && (!is_small || arrived < self.woke_at);
             let obstacle = match lack {
-                _ if now < self.hushed_until && !is_small => Some(Obstacle::NewScheduler),
+                _ if is_hushed => Some(Obstacle::NewScheduler),
                 Some(Lack::Slots) => Some(Obstacle::Slots),
                 Some(Lack::Memory) => Some(Obstacle::Memory {
                     bytes_each: bytes_each(&demand, worker_group.len(), false),

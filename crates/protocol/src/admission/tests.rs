@@ -309,6 +309,32 @@ fn a_new_scheduler_hears_everyone_first_and_keeps_the_order() {
 }
 
 #[test]
+fn a_queued_small_run_that_reaches_a_new_scheduler_first_stays_queued() {
+    for waited in [2 * RENEWAL_GAP, RETRY_GAP] {
+        let mut hall = Hall::new(1);
+        hall.submit("a", 1, 60, 1);
+        hall.submit("b", 2, 60, 1);
+        hall.step(waited);
+        hall.scheduler = Scheduler::new(Policy::default());
+        let late = hall.runs.remove("a").unwrap();
+        hall.step(Duration::ZERO);
+        hall.runs.insert("a".into(), late);
+        hall.wait(3);
+        assert_eq!((&*hall.running(), &*hall.queue()), ("a", "b"), "after {waited:?}");
+    }
+}
+
+#[test]
+fn a_new_small_run_does_not_wait_for_a_new_scheduler() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 1, 2);
+    hall.scheduler = Scheduler::new(Policy::default());
+    hall.step(Duration::ZERO);
+    hall.submit("b", 2, 1, 2);
+    assert_eq!(hall.running(), "a b");
+}
+
+#[test]
 fn a_silent_run_is_reported_once_and_then_forgotten() {
     let mut hall = Hall::new(2);
     hall.submit("a", 1, 200, 2);
