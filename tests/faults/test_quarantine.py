@@ -125,7 +125,8 @@ def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs
         fleet.restart()
         fleet.wait_for_workers()
         fleet.wire.write_text("abort")
-        fleet.command("resume", bad.id)
+        # Every worker may die before one has answered. The quarantine shows that the order took effect.
+        fleet.command("resume", bad.id, check=False)
         fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
         wait_for("every worker to be back", lambda: fleet.restart() or len(fleet.ask_each("status", bad.id)) == 5)
         innocent.finish()

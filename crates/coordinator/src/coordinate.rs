@@ -210,7 +210,7 @@ pub(crate) async fn coordinate(
         if matches!(cause, RetryableFailure::NoRoom(_)) {
             crowd.note(&lease, &worker_group[reporter]).await;
         }
-        let cause = fallback::try_plainer_plan(&lease, &submission, worker_group, cause).await;
+        let cause = lease.renewed_during(fallback::try_plainer_plan(&lease, &submission, worker_group, cause)).await;
         if let RetryableFailure::NoRoom(cause) = &cause
             && lease.record().replans.revision().is_none()
         {

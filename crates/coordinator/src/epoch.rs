@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     consider,
-    lease::{Deposed, Lease},
+    lease::{Deposed, Lease, RENEWAL_GAP},
     loop_end::LoopEnd,
     obstacles, preparation, probation, replan,
     replay::{Replay, checkpoint_of},
@@ -24,9 +24,6 @@ use crate::{
 };
 
 const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
-/// The record is written this often even if nothing is saved. That shows the coordinator alive, and shows it a pause or
-/// a cancel.
-const RENEWAL_GAP: Duration = Duration::from_millis(400);
 /// How often a lost file is looked for again.
 const REVIEW_GAP: Duration = Duration::from_secs(1);
 

@@ -1,7 +1,7 @@
 //! The coordinator's hold on the run's record, for one epoch. Every write of the epoch goes through here, and through
 //! the fence.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use baton_cluster::Entry;
 use baton_protocol::{Epoch, Fence, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord, view::Phase};
@@ -11,6 +11,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::CoordinatorService;
 
+/// The record is written this often even if nothing is saved. That shows the coordinator alive, and shows it a pause or
+/// a cancel.
+pub(crate) const RENEWAL_GAP: Duration = Duration::from_millis(400);
 const RETRY: Duration = Duration::from_millis(100);
 /// How often the witnesses are asked while the catalog does not answer.
 const ASKING_GAP: Duration = Duration::from_secs(2);
@@ -92,6 +95,23 @@ impl Lease {
                     asked_at = Instant::now();
                 }
             }
+        }
+    }
+
+    /// Does `work` between two epochs, and keeps others from taking the run over meanwhile.
+    pub async fn renewed_during<T>(&self, work: impl Future<Output = T>) -> T {
+        let renew = async {
+            loop {
+                sleep(RENEWAL_GAP).await;
+                if self.write(|_| {}).await.is_err() {
+                    return pending().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            never = renew => never,
         }
     }
 
