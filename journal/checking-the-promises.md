@@ -5,7 +5,38 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit 24b9b77, the last that was checked
+## Commit f90e28f, the last that was checked
+
+Each scene ran once, to its end. All ran at the same time, beside builds, so the host had up to 26 times as many runnable threads as cores,
+and its own disk stalled twice. Far fewer faults and runs fitted into the 150 s than before. **No record showed lost data or a wrong answer.**
+Without faults, all twelve workflows agreed with DuckDB. The checker failed three scenes and one staged history. Its complaints were judged by
+hand, below, and that about P76 is not settled.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 278101 | 12 | 14 | 3,401 | no breach |
+| `tiny` | 278202 | 5 | 15 | 5,065 | the checker failed it for P45 |
+| `fetching` | 278303 | 6 | 16 | 4,157 | the checker failed it for P45 |
+| `secured` | 278404 | 6 | 18 | 4,101 | no breach |
+| `wide` | 278505 | 4 | 16 | 6,193 | the checker failed it for P24 and P45 |
+
+The seventeen staged histories had the seed 278606, and ran in three groups side by side. Sixteen showed no breach.
+
+- **P45, 28 statuses.** They said that a worker `is left out, as its disk does not answer`. The checker's list of reasons is older than
+  [the table](../docs/operations.md#why-a-run-is-not-moving), which has this one. So it was judged by whether it was true. It was: the named
+  workers had logged a stalled disk, in the same seconds in all three scenes. But it outlasted the stall, by up to 2 s in `tiny` and 6 s in `wide`.
+- **P24.** In `wide`, a stream saved nothing for 24 s, where the checker allows 20. No fault was being made. Workers of three scenes logged stalled
+  disks in that time, and the status said from the seventh second that two machines had yet to sync. This is put down to the host's disk, which
+  all machines share, and is not counted as a breach.
+- **P76, not settled.** With the catalog frozen, version 324 was opened, and the status then showed 54 as saved. That is 270 ahead, where the
+  checker allows 259. By reading, the loop counts its 256 from the last commit to the catalog, which must then have been 68 or later. The history
+  asks for the status with one machine left, and that shows only what two witnesses are known to have. This would explain the gap, but the catalog
+  was not kept, so it is not proven. The history should compare with the trace's last commit.
+
+**Not covered.** The scenes of `faults.ordeal` and the added histories of the next section were not run again, nor was anything that it lists as
+not covered. Three late fixes were [only read](bugs/attempts-changed-tests.md).
+
+## Commit 24b9b77
 
 Each scene ran once, to its end, on a host with three to eight times as many runnable threads as cores. **No record showed lost data or a
 wrong answer.** The twelve usual scenes showed no breach. Histories that added the faults behind known bugs found five new bugs, which
