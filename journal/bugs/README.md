@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 317, 307 are fixed and 10 are open.
+Of these 323, 312 are fixed and 11 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
@@ -24,6 +24,7 @@ Independent checks tried to break the fixes:
 [old files](attempts-old-files.md),
 [pauses](attempts-pauses.md),
 [promises under load](attempts-promises-under-load.md),
+[properties](attempts-properties.md),
 [readers](attempts-readers.md),
 [returning witnesses](attempts-returning-witnesses.md),
 [room in the catalog](attempts-room-in-the-catalog.md),
@@ -231,11 +232,13 @@ Independent checks tried to break the fixes:
 | catalog | [One broken path held up the catalog's recovery](N-catalog-a-broken-path-held-up-a-recovery.md) | fixed |
 | catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | fixed |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
+| catalog | [A drain may hand a recovered run's files to peers that take them for garbage](N-catalog-a-drain-to-peers-with-a-stale-record.md) | **open** |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
 | catalog | [In a fleet of over 64 workers, one dead machine and a restart of the catalog stopped every run](N-catalog-a-large-fleet-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
+| catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
 | catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
@@ -253,6 +256,7 @@ Independent checks tried to break the fixes:
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
 | catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
 | catalog | [A worker that had just started kept a deleted run's files](N-catalog-new-files-were-taken-for-old.md) | fixed |
+| catalog | [Old files waited for a retired worker once the catalog had lost its note](N-catalog-old-files-waited-for-a-retired-worker.md) | fixed |
 | catalog | [A recovered run's files of later epochs stay under its former id](N-catalog-originals-of-later-epochs-stay.md) | **open** |
 | catalog | [Saved versions were lost for good if a user acted while an old backup was believed](N-catalog-saved-versions-lost-after-a-backup.md) | fixed |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
@@ -291,6 +295,7 @@ Independent checks tried to break the fixes:
 | drain | [A `drain` that died halfway kept other drains refused](N-drain-an-abandoned-request-refuses-others.md) | fixed |
 | drain | [`drain` could leave one machine, or count on a damaged copy](N-drain-leaves-one-machine.md) | fixed |
 | errors | [An equality in a later `ON` became a key of an earlier join](N-errors-key-from-a-later-on.md) | fixed |
+| fallback | [A coordinator that was choosing a plainer plan was taken for lost](N-fallback-a-coordinator-that-plans-is-taken-for-lost.md) | fixed |
 | fallback | [A halt outlives the plan that overcame it](N-fallback-a-halt-outlives-its-plan.md) | fixed |
 | fallback | [A wide table is broadcast, and pauses a run that fits](N-fallback-a-wrong-broadcast-pauses-a-run.md) | fixed |
 | frontend | [Honest readers were refused for lack of room](N-frontend-honest-readers-are-refused.md) | fixed |
@@ -327,6 +332,7 @@ Independent checks tried to break the fixes:
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
+| inputs | [A fleet that had drained most of its machines took no submission](N-inputs-drained-machines-had-a-vote.md) | fixed |
 | inputs | [Exactly half of the machines are believed on a second store, while all others are down](N-inputs-half-of-the-machines-on-a-second-store.md) | **open** |
 | inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
 | inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
@@ -368,6 +374,7 @@ Independent checks tried to break the fixes:
 | sandbox | [Sandboxes had no common limit on memory](N-sandbox-no-common-limit-on-memory.md) | fixed |
 | sandbox | [Sandboxes that passed the common limit made a run retry for ever](N-sandbox-the-common-limit-blames-the-machine.md) | fixed |
 | scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | fixed |
+| scheduler | [A new scheduler admits a queued small run that does not fit](N-scheduler-a-new-one-admits-what-does-not-fit.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
 | sql | [`next` made a number of a date](N-sql-feedback-made-a-number-of-a-date.md) | fixed |
