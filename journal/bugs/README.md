@@ -2,10 +2,11 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 323, 312 are fixed and 11 are open.
+Of these 326, 312 are fixed and 14 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
+[changed tests](attempts-changed-tests.md),
 [check ins and roll calls](attempts-check-ins-and-roll-calls.md),
 [copies](attempts-copies.md),
 [documents](attempts-documents.md),
@@ -240,6 +241,7 @@ Independent checks tried to break the fixes:
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
 | catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
+| catalog | [A worker with an empty disk can keep a deleted run's files](N-catalog-a-new-worker-takes-new-files-for-old.md) | **open** |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
 | catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
@@ -373,6 +375,7 @@ Independent checks tried to break the fixes:
 | runtime | [The rows that may wait at a worker grew with the number of senders](N-runtime-rows-in-motion-grew-with-the-senders.md) | fixed |
 | sandbox | [Sandboxes had no common limit on memory](N-sandbox-no-common-limit-on-memory.md) | fixed |
 | sandbox | [Sandboxes that passed the common limit made a run retry for ever](N-sandbox-the-common-limit-blames-the-machine.md) | fixed |
+| scheduler | [Just after the scheduler has changed, a new small run can be admitted without room](N-scheduler-a-fresh-small-run-is-one-too-many.md) | **open** |
 | scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | fixed |
 | scheduler | [A new scheduler admits a queued small run that does not fit](N-scheduler-a-new-one-admits-what-does-not-fit.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
@@ -394,6 +397,7 @@ Independent checks tried to break the fixes:
 | store | [On a slow disk, one late answer had every file read again](N-store-a-late-answer-put-all-files-in-doubt.md) | fixed |
 | store | [Saving a huge carried row ended epochs and broke connections](N-store-huge-files-broke-connections.md) | fixed |
 | streams | [Slow writes of its record kept a run on streams far below its `in_flight`](N-streams-three-versions-for-each-write.md) | fixed |
+| tests | [Some tests fail on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | **open** |
 | tests | [The simulator demanded that a cancelled run's next states be computed again](N-tests-the-checker-wanted-a-cancelled-runs-next-states.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
 | why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |
