@@ -10,7 +10,11 @@
 | `test_only_the_columns_that_are_read_are_fetched_and_only_once` | A third more bytes were fetched. We infer that requests passed their 10 s and were repeated. |
 | `test_those_who_have_not_heard_of_a_deletion_do_not_copy_the_files_back` | With 5,000 members listed, etcd did not answer the submission in time. |
 
-**Cause.** Each comes near a limit on time. The first also shows that a workflow close to the limit of its dry run is accepted or not by the host's load.
+With up to 26 times as many, and the host's disk stalling, seven cases in `tests/faults` failed whose messages were not kept. Their folders were those of
+`test_a_run_waits_for_replicas…`, `test_a_partial_copy_is_not_believed…`, `test_a_follower_leaves_workers…`, `test_c_a_kill_with_200_markers…` and the last test above.
+All passed minutes later. Their causes were not traced.
+
+**Cause.** Each test in the table comes near a limit on time. The first also shows that a workflow close to the limit of its dry run is accepted or not by the host's load.
 
 **Test.** None can be marked, as they pass as a rule.
 

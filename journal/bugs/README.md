@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 326, 312 are fixed and 14 are open.
+Of these 327, 313 are fixed and 14 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
@@ -397,6 +397,7 @@ Independent checks tried to break the fixes:
 | store | [On a slow disk, one late answer had every file read again](N-store-a-late-answer-put-all-files-in-doubt.md) | fixed |
 | store | [Saving a huge carried row ended epochs and broke connections](N-store-huge-files-broke-connections.md) | fixed |
 | streams | [Slow writes of its record kept a run on streams far below its `in_flight`](N-streams-three-versions-for-each-write.md) | fixed |
+| tests | [A test killed three machines of five before their cluster was founded](N-tests-machines-were-killed-before-the-founding.md) | fixed |
 | tests | [Some tests fail on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | **open** |
 | tests | [The simulator demanded that a cancelled run's next states be computed again](N-tests-the-checker-wanted-a-cancelled-runs-next-states.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |

@@ -435,6 +435,7 @@ def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(
         (tmp_path / f"lagging-{store}/days/2/_SUCCESS").touch()
         (tmp_path / f"lagging-{store}/days/1").symlink_to(data / "days/1")
     with mounted_fleet(tmp_path, 5) as fleet:
+        wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
         for number, worker in enumerate(fleet.workers[:2]):
             mount(worker, tmp_path / f"lagging-{number % stores}")
         kill(fleet.workers[2:])
