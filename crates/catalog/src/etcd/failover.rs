@@ -116,6 +116,8 @@ impl Members {
                         let others = attempts.map(|(_, outcome)| outcome).boxed();
                         return Ok(Answer { value, from: &self.gateways[index], others, any_lost });
                     }
+                    // The others would say the same, and one that is down must not have the last word.
+                    Err(failure) if failure.is_full() => return Err(Unavailable::no_quorum(failure.reason)),
                     Err(Failure { reason: latest, in_doubt }) => {
                         any_lost |= in_doubt;
                         if begun >= count && attempts.is_empty() && !any_lost {
@@ -154,7 +156,10 @@ impl Members {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http::{Address, Http};
+    use crate::{
+        etcd::gateway::FULL,
+        http::{Address, Http},
+    };
 
     #[tokio::test]
     async fn a_slow_member_is_not_buried_under_copies_of_one_request() {
@@ -166,5 +171,20 @@ mod tests {
         };
         assert!(members.ask(Instant::now() + Duration::from_secs(3), never_answer).await.is_err());
         assert!(copies.into_inner() <= 4);
+    }
+
+    #[tokio::test]
+    async fn a_member_that_is_down_does_not_hide_that_the_others_are_full() {
+        let gateway = || Gateway::new(Http::new(None), Address::parse("127.0.0.1:1").unwrap());
+        for (down, is_silent) in (0..3).flat_map(|down| [(down, false), (down, true)]) {
+            let members = Members::new(vec![gateway(), gateway(), gateway()]);
+            let write = async |member| match members.index_of(member) == Some(down) {
+                true if is_silent => std::future::pending::<Result<(), Failure>>().await,
+                true => Err(Failure { reason: "connection refused".into(), in_doubt: false }),
+                false => Err(Failure { reason: FULL.into(), in_doubt: true }),
+            };
+            let error = members.ask(Instant::now() + Duration::from_secs(5), write).await.err().unwrap();
+            assert!(error.0.contains(FULL), "{error}");
+        }
     }
 }
