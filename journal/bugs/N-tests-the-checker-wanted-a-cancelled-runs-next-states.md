@@ -14,3 +14,6 @@ already excused a cancelled run's carried rows for the same reason, but did not 
 **Test.** That seed passes at 24b9b77 with this change alone. [An independent check](attempts-documents.md#the-changed-tests) has read the change.
 
 **Cost.** None.
+
+**The same for a failed run.** Seed 810302 at 66be8e8 failed likewise. Its run failed in the version after the last saved one, so its
+checkpoint still named what that version began from. Nothing resumes a failed run either, and the check now excuses those files for it too.

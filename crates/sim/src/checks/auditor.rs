@@ -205,9 +205,9 @@ impl Auditor {
             }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
-                // No client reads what a cancelled run would have gone on from, so with every copy gone that is not
-                // computed again.
-                let is_moot = record.phase == Phase::Cancelled
+                // No client reads what a cancelled or failed run would have gone on from, so with every copy gone that is
+                // not computed again.
+                let is_moot = matches!(record.phase, Phase::Cancelled | Phase::Failed)
                     && durable::is_for_resuming_and_extinct(&drives, &record.run, saved.head, &file);
                 if !is_moot {
                     durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
