@@ -9,13 +9,13 @@ over a minute on one thread, and went on after the run was cancelled.
 (`crates/operators/src/coalesce.rs`). The dry run compiles the operators of another plan, which was quick. And nothing
 told a worker that was still planning that its epoch had ended.
 
-**Fix.** That search now takes quadratic time, and other work may have the thread before each operator. A worker that
+**Fix.** That search now takes [linear time](N-submission-the-hosts-load-decides-on-a-long-chain.md), and other work may have the thread before each operator. A worker that
 has been planning for a second asks the coordinator whether the epoch goes on, and gives up if not. Planning ahead for a
 run that has not begun is given up after 2 s. In a trial by hand, the workers were idle 3 s after a `cancel` in the
 middle of planning.
 
 **Test.** `tests/hostile/test_slow_planning.py` cancels such a run, and allows two workers 8 s of processor time after
 that. They took 51 s without the fix, and 0.6 s with it. Either half of the fix would pass it alone, as all planning now
-takes about 4 s. `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` checks the run's rows.
+takes a second or two. `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` checks the run's rows.
 
 **Cost.** A workflow that takes over 2 s to compile or to plan may have 2 s of that done twice.

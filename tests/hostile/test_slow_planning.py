@@ -1,6 +1,8 @@
-"""A run that is cancelled while its workers are still planning it gives up their processors."""
+"""A long chain is planned quickly, and a run that is cancelled meanwhile gives up its workers' processors."""
 
-from harness import Cluster, wait_for
+import os
+
+from harness import Cluster, baton, wait_for
 
 from .case import load_hostile_cases
 from .test_hostile import BUDGET, MACHINE_BYTES, PROMISED_S, THREADS, WORKERS, is_idle
@@ -11,9 +13,13 @@ from .watch import Watch
 MOST_PROCESSOR_S = 4 * WORKERS
 
 
-def test_planning_ends_with_a_cancel(claims, tmp_path):
+def write_long_chain(folder, claims):
     case = next(case for case in load_hostile_cases() if case.name == "compiling/long_chain_of_scalar_subqueries")
-    workflow, data = case.write(tmp_path, claims)
+    return case.write(folder, claims)
+
+
+def test_planning_ends_with_a_cancel(claims, tmp_path):
+    workflow, data = write_long_chain(tmp_path, claims)
     cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS)
     with cluster, Watch(cluster, MACHINE_BYTES) as watch:
         cluster.submit(workflow, data, "--id", "bad")
@@ -24,3 +30,15 @@ def test_planning_ends_with_a_cancel(claims, tmp_path):
         wait_for("the workers to be idle", lambda: is_idle(watch), PROMISED_S)
         assert watch.processor_seconds() - before < MOST_PROCESSOR_S
         assert cluster.status("bad")["phase"] in ("cancelled", "finished")
+
+
+def test_a_long_chain_is_far_from_the_limit_of_its_dry_run(claims, tmp_path):
+    """The limit is 15 s. Planning that takes quadratic time comes so near it that the host's load decides."""
+
+    def processor_seconds():
+        return os.times().children_user + os.times().children_system
+
+    workflow, data = write_long_chain(tmp_path, claims)
+    before = processor_seconds()
+    baton("check", workflow, "--data", data)
+    assert processor_seconds() - before < 9

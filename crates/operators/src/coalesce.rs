@@ -3,10 +3,10 @@
 //! A filter that keeps one row in a thousand leaves some thirty of a batch, and its readers would spend all their time
 //! starting kernels. Only the columns that they will read are copied.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Lineage};
-use baton_plan::{Expr, ExprKind, Operator, Pipe};
+use baton_plan::{Columns, Expr, ExprKind, Operator, Pipe};
 
 use crate::waiting::Waiting;
 
@@ -16,7 +16,7 @@ const FULL_ROWS: usize = BATCH_ROWS / 4;
 const FULL_BYTES: usize = 1 << 20;
 
 /// The positions of the columns that some pipes read, or `None` for all. Some may be beyond the last column.
-pub(crate) type Read = Option<Arc<BTreeSet<usize>>>;
+pub(crate) type Read = Option<Arc<Columns>>;
 
 pub(crate) struct Coalescer {
     read: Read,
@@ -74,41 +74,51 @@ impl Coalescer {
     }
 }
 
-/// What `readers`, and theirs, read of the rows that they are given.
+/// What `readers`, and theirs, read of the rows that they are given. It walks all of them.
 pub(crate) fn read_by(readers: &[Pipe]) -> Read {
-    let mut read = BTreeSet::new();
-    readers.iter().try_for_each(|pipe| note_read(pipe, &mut read))?;
-    Some(Arc::new(read))
+    fn walk(readers: &[Pipe]) -> Option<Columns> {
+        readers.iter().map(|pipe| read_through(pipe, walk(&pipe.readers))).fold(Some(Columns::new()), read_by_either)
+    }
+    walk(readers).map(Arc::new)
 }
 
-/// Gives `None` if the pipe may read any column.
-fn note_read(pipe: &Pipe, read: &mut BTreeSet<usize>) -> Option<()> {
+/// What a pipe reads of its input, given that its readers read `later` of its output. `None` stands for all columns.
+pub(crate) fn read_through(pipe: &Pipe, later: Option<Columns>) -> Option<Columns> {
+    let mut read = Columns::new();
     match &pipe.operator {
         Operator::Project(values) => {
-            let later = read_by(&pipe.readers);
             let is_wanted = |at: &usize| later.as_ref().is_none_or(|later| later.contains(at));
             let is_read = |(at, value): &(usize, &Expr)| is_wanted(at) || !matches!(value.kind, ExprKind::Column(_));
-            values.iter().enumerate().filter(is_read).for_each(|(_, value)| note_columns(value, read));
-            return Some(());
+            values.iter().enumerate().filter(is_read).for_each(|(_, value)| note_columns(value, &mut read));
+            return Some(read);
         }
         Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
             let arguments = aggregation.calls.iter().flat_map(|call| &call.arguments);
-            aggregation.keys.iter().chain(arguments).for_each(|value| note_columns(value, read));
-            return Some(());
+            aggregation.keys.iter().chain(arguments).for_each(|value| note_columns(value, &mut read));
+            return Some(read);
         }
-        Operator::Filter(condition) => note_columns(condition, read),
+        Operator::Filter(condition) => note_columns(condition, &mut read),
         Operator::Join(_, join) | Operator::Fetch(_, join, _) => {
-            join.keys.iter().map(|(left, _)| left).chain(&join.condition).for_each(|value| note_columns(value, read));
+            let values = join.keys.iter().map(|(left, _)| left).chain(&join.condition);
+            values.for_each(|value| note_columns(value, &mut read));
         }
         Operator::Unnest(lists) => read.extend(lists),
         Operator::UnlessLast => {}
         _ => return None,
     }
     // These operators leave their input's columns where they were.
-    pipe.readers.iter().try_for_each(|reader| note_read(reader, read))
+    read_by_either(Some(read), later)
 }
 
-fn note_columns(value: &Expr, read: &mut BTreeSet<usize>) {
+pub(crate) fn read_by_either(one: Option<Columns>, other: Option<Columns>) -> Option<Columns> {
+    let mut both = [one?, other?];
+    both.sort_by_key(Columns::len);
+    let [fewer, mut more] = both;
+    more.extend(fewer);
+    Some(more)
+}
+
+fn note_columns(value: &Expr, read: &mut Columns) {
     if let ExprKind::Column(position) = value.kind {
         read.insert(position);
     }

@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{EdgeId, ExprKind, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
+use baton_plan::{Columns, EdgeId, ExprKind, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
 
 use crate::{
     Directory, Holder, KeyCache, Lane, Part, Result, Skipper, Supervisor,
     aggregate::{self, AggregateSpec, FixedAggregate, NumberedSpec, Phase},
     cluster,
-    coalesce::{Coalescer, Read, read_by},
+    coalesce::{Coalescer, Read, read_by, read_by_either, read_through},
     join::{
         Join, JoinSpec,
         fetch::{Fetch, FetchSpec},
@@ -83,7 +83,7 @@ impl Program {
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
         let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
             let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0, fetches: Vec::new() };
-            let readers = compiler.readers(&stage.pipes, true, false);
+            let (readers, _) = compiler.readers(&stage.pipes, true, false);
             let operators = stage.operators();
             let is_prepared = matches!(stage.source, Source::Table(table) if plan.tables[table].scope == Scope::Once);
             let streams = kernels == Kernels::Fast && operators.iter().any(|pipe| pipe.reuse.is_streaming);
@@ -193,10 +193,10 @@ impl CompiledPipe {
     }
 }
 
-fn edges_of(pipe: &Pipe) -> Vec<EdgeId> {
+fn edges_of(pipe: &Pipe, readers: &CompiledReaders) -> Vec<EdgeId> {
     match pipe.operator {
         Operator::Send(edge) => vec![edge],
-        _ => pipe.readers.iter().flat_map(edges_of).collect(),
+        _ => readers.pipes.iter().flat_map(|reader| &reader.edges).copied().collect(),
     }
 }
 
@@ -228,34 +228,40 @@ struct Compiler<'a> {
 }
 
 impl Compiler<'_> {
-    /// `are_scored` says that an earlier operator has applied rules to their rows.
-    fn readers(&mut self, pipes: &[Pipe], may_be_sparse: bool, are_scored: bool) -> CompiledReaders {
+    /// `are_scored` says that an earlier operator has applied rules to their rows. It also gives the columns that they
+    /// read, so that a long chain is not walked again from each of its operators.
+    fn readers(&mut self, pipes: &[Pipe], may_be_sparse: bool, are_scored: bool) -> (CompiledReaders, Option<Columns>) {
         // These gather their rows anyway.
         let gathers = |pipe: &Pipe| matches!(pipe.operator, Operator::Send(_) | Operator::Window(_));
         // These know which rules were true only of rows that have not been copied, so their rows are coalesced afterwards.
         let reuse_hits = are_scored && pipes.iter().all(applies_rules);
-        let coalesces = (may_be_sparse && self.kernels == Kernels::Fast && !reuse_hits && !pipes.iter().all(gathers))
-            .then(|| read_by(pipes));
+        let mut read = Some(Columns::new());
         let compile = |pipe: &Pipe| {
             baton_sandbox::Supervisor::checkpoint();
+            let position = self.operators;
             self.operators += 1;
+            let start = self.operator(pipe);
+            let (readers, later) = self.readers(
+                &pipe.readers,
+                gives_few_at_a_time(&pipe.operator) || (may_be_sparse && reuse_hits),
+                are_scored || applies_rules(pipe),
+            );
+            read = read_by_either(read.take(), read_through(pipe, later));
             CompiledPipe {
-                edges: edges_of(pipe),
-                position: self.operators - 1,
-                start: self.operator(pipe),
+                edges: edges_of(pipe, &readers),
+                position,
+                start,
                 origin: pipe.origin.clone(),
                 skips_readers_at_last: matches!(pipe.operator, Operator::UnlessLast),
-                readers: self.readers(
-                    &pipe.readers,
-                    gives_few_at_a_time(&pipe.operator) || (may_be_sparse && reuse_hits),
-                    are_scored || applies_rules(pipe),
-                ),
+                readers,
             }
         };
         let compiled: Vec<CompiledPipe> = pipes.iter().map(compile).collect();
+        let coalesces = (may_be_sparse && self.kernels == Kernels::Fast && !reuse_hits && !pipes.iter().all(gathers))
+            .then(|| read.clone().map(Arc::new));
         let has_fixed_keys = self.kernels == Kernels::Fast
             && pipes.iter().zip(&compiled).any(|(pipe, of)| pipe.reuse.has_fixed_keys || of.readers.has_fixed_keys);
-        CompiledReaders { pipes: compiled, coalesces, has_fixed_keys }
+        (CompiledReaders { pipes: compiled, coalesces, has_fixed_keys }, read)
     }
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {

@@ -10,7 +10,7 @@ use super::{
     descent::{Descent, descend, widen_side},
     rebuild,
     scopes::node_varies,
-    thresholds::one_row_states,
+    thresholds::{follows_look_up, one_row_states},
 };
 
 /// Moves what can be moved, through nodes that nothing else reads.
@@ -23,7 +23,8 @@ pub(crate) fn push_down(graph: Graph) -> Graph {
 pub(crate) fn push_down_with(graph: Graph, is_cautious: bool) -> Graph {
     let readers = graph.reader_counts();
     let one_row_states = one_row_states(&graph);
-    let mut pusher = Pusher { varies: Vec::new(), is_shared: Vec::new(), one_row_states, is_cautious };
+    let mut pusher =
+        Pusher { varies: Vec::new(), follows_look_up: Vec::new(), is_shared: Vec::new(), one_row_states, is_cautious };
     rebuild(graph, |graph, old, node| {
         let new = match &node.relation {
             Relation::Filter(input, condition) => pusher.filter(graph, &node, *input, condition),
@@ -42,7 +43,8 @@ pub(crate) fn push_down_with(graph: Graph, is_cautious: bool) -> Graph {
 
 /// What is known of each node of the new graph, and of each state table.
 pub(super) struct Pusher {
-    pub varies: Vec<bool>,
+    varies: Vec<bool>,
+    pub follows_look_up: Vec<bool>,
     is_shared: Vec<bool>,
     pub one_row_states: Vec<bool>,
     is_cautious: bool,
@@ -51,7 +53,9 @@ pub(super) struct Pusher {
 impl Pusher {
     fn catch_up(&mut self, graph: &Graph) {
         for node in &graph.nodes[self.varies.len()..] {
-            self.varies.push(node_varies(graph, node, &self.varies));
+            let varies = node_varies(graph, node, &self.varies);
+            self.varies.push(varies);
+            self.follows_look_up.push(varies && follows_look_up(node, &self.follows_look_up));
             self.is_shared.push(false);
         }
     }

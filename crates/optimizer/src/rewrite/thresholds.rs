@@ -22,7 +22,7 @@ impl Pusher {
         }
         let mut values: Vec<Expr> = read.iter().map(|&column| graph.column(left, column)).collect();
         let (mut path, mut bottom, mut lowest) = (Vec::new(), left, None);
-        while self.varies[bottom]
+        while self.follows_look_up[bottom]
             && self.may_pass(graph, node, bottom)
             && let Some(descent) = descend(graph, bottom, &values, |_| false).filter(|descent| descent.side == 0)
         {
@@ -42,6 +42,16 @@ impl Pusher {
         let schema = schema_of([bottom, right].into_iter().flat_map(|side| fields_of(&graph.nodes[side].schema)));
         let tested = graph.add(Node { relation: Relation::Join(bottom, right, join), schema, ..node.clone() });
         Some(path[..depth].iter().rev().fold(tested, |wide, &passed| widen_side(graph, passed, 0, wide)))
+    }
+}
+
+/// Whether a node that varies is a join with keys, or has its rows from one that varies too. Otherwise a threshold has
+/// nothing to pass, and need not search a chain that may be thousands long. `earlier` has the answers for its inputs.
+pub(super) fn follows_look_up(node: &Node, earlier: &[bool]) -> bool {
+    match &node.relation {
+        Relation::Join(left, _, join) => !join.keys.is_empty() || earlier[*left],
+        Relation::Filter(input, _) | Relation::Project(input, _) => earlier[*input],
+        _ => false,
     }
 }
 
