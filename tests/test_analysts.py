@@ -14,6 +14,7 @@ import pytest
 import oracle
 from faults import trace
 from harness import Cluster, baton, claims_data, wait_for
+from harness.client import is_settled
 
 CUTOFFS = """
 name: cutoffs
@@ -134,16 +135,16 @@ def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what, k
         office = Office(cluster, tmp_path, data)
         office.submit("bad", "bob", bad, data="synthetic:claims=2000000")
         office.submit("good", "ann", iterations=50)
-        paused = cluster.wait_for_phase("bad", "paused")
+        paused = cluster.wait_for_own_pause("bad")
         assert "too little room" in paused["reason"]
         office.check("good")
         assert cluster.status("good")["epoch"] == 1
         assert max(map(peak_bytes, cluster.nodes("worker"))) < 800 << 20
         cluster.command("resume", "bad")
         again = cluster.wait_for_status(
-            "bad", "a second try", lambda status: status["epoch"] > paused["epoch"] and status["phase"] == "paused"
+            "bad", "a second try", lambda status: status["epoch"] > paused["epoch"] and is_settled(status)
         )
-        assert "too little room" in again["reason"]
+        assert again["phase"] == "paused" and "too little room" in again["reason"]
 
 
 def test_a_step_that_would_take_days_holds_up_no_one_and_can_be_cancelled(tmp_path, data):

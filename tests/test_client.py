@@ -1,7 +1,6 @@
 """A client moves between nodes, and misses and repeats nothing."""
 
 import contextlib
-import glob
 import json
 import os
 import signal
@@ -13,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from harness import BATON, Case, Cluster, baton, wait_for
+from harness import BATON, Case, Cluster, baton, find, wait_for
 from harness.feed import FedRun
 
 
@@ -71,8 +70,8 @@ def test_a_follower_waits_out_a_restart_while_other_commands_give_up(tmp_path):
 
 
 def files_in(folder):
-    """With those that are being written. `Path.glob` would fail if their folder were cleared just then."""
-    return len(glob.glob("*/*/*", root_dir=folder, include_hidden=True))
+    """With those that are being written."""
+    return len(find(folder, "*/*/*"))
 
 
 def test_results_carry_on_after_kills(cluster, tmp_path):

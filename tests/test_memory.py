@@ -9,6 +9,7 @@ import yaml
 
 import oracle
 from harness import ROOT, Cluster, wait_for
+from harness.client import is_settled
 from hostile.make.optimizing import write
 from hostile.watch import Watch
 
@@ -96,7 +97,7 @@ def test_a_value_that_is_too_large_fails_its_run(cluster, claims, tmp_path, func
 def test_values_that_are_too_large_together_pause_their_run(tmp_path, what):
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
         run = cluster.submit(one_step(tmp_path, PAUSING[what]), "synthetic:claims=1000000")
-        status = cluster.wait_for_phase(run, "paused")
+        status = cluster.wait_for_own_pause(run)
         logs = "".join(log.read_text() for log in (cluster.folder / "logs").iterdir())
         assert "too little room" in status["reason"] and status["epoch"] == 1 + logs.count("with a plainer plan")
         assert max(sizes_mib(cluster, "VmHWM")) < 800
@@ -127,7 +128,7 @@ def test_a_join_holds_the_side_of_which_a_range_keeps_three_rows(tmp_path, few):
     (tmp_path / "workflow.yaml").write_text(yaml.safe_dump(workflow | {"sinks": {"out": {"from": "pairs"}}}))
     with Cluster(tmp_path / "cluster", 2, "--memory", "256MiB") as cluster:
         run = cluster.submit(tmp_path / "workflow.yaml", tmp_path)
-        status = cluster.wait_for_status(run, "an end", lambda status: status["phase"] in ("finished", "paused"))
+        status = cluster.wait_for_status(run, "an end", is_settled)
     assert status["phase"] == "finished"
 
 
@@ -168,7 +169,7 @@ def test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it(claims
         before = cluster.wait_for_version(innocent, 1)
         runs = [cluster.submit(one_step(tmp_path, f"SELECT count(*) + {n} FROM ({query})"), claims) for n in range(2)]
         for run in runs:
-            assert "too little room" in cluster.wait_for_phase(run, "paused")["reason"]
+            assert "too little room" in cluster.wait_for_own_pause(run)["reason"]
         after = cluster.wait_for_version(innocent, cluster.status(innocent)["saved_version"] + 1)
         assert (after["phase"], after["epoch"]) == ("running", before["epoch"])
         assert max(sizes_mib(cluster, "VmHWM")) < 800
@@ -186,7 +187,7 @@ def test_a_run_that_grows_without_end_is_stopped_at_a_small_budget(tmp_path, wha
     workflow = one_step(tmp_path, f"SELECT count(*) AS n FROM ({GROWING[what]})")
     with Cluster(tmp_path / "cluster", 2, "--memory", f"{budget_mib}MiB") as cluster, Watch(cluster, 1536 << 20):
         run = cluster.submit(workflow, "synthetic:claims=1000000")
-        assert "too little room" in cluster.wait_for_phase(run, "paused")["reason"]
+        assert "too little room" in cluster.wait_for_own_pause(run)["reason"]
         assert max(sizes_mib(cluster, "VmHWM")) <= budget_mib + OWN_MIB
 
 

@@ -9,7 +9,7 @@ import stat
 import pytest
 
 from faults.fleet import Fleet
-from harness import Cluster, wait_for
+from harness import Cluster, find, wait_for
 from harness.feed import FedRun
 from harness.flood import flood, open_files, resident_mib
 from harness.secured import SecuredCluster, request
@@ -164,7 +164,7 @@ def test_every_file_of_a_node_is_private(tmp_path):
     try:
         with SecuredCluster(tmp_path, 2, "--etcd", 1, BATON_TRACE="1") as cluster:
             FedRun(cluster, cluster.data / "run").finish()
-            wait_for("etcd's log", lambda: list(cluster.folder.rglob("*.wal")))
+            wait_for("etcd's log", lambda: find(cluster.folder, "**/*.wal"))
     finally:
         os.umask(earlier)
     folders = [cluster.folder / "logs", *(cluster.folder / node["name"] for node in cluster.nodes())]

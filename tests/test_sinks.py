@@ -10,7 +10,7 @@ import pytest
 import yaml
 
 import oracle
-from harness import Cluster, wait_for
+from harness import Cluster, find, wait_for
 from harness.postgres import Postgres
 from harness.secured import SecuredCluster, request
 
@@ -56,7 +56,7 @@ def finish(cluster, workflow, data):
 def sink_files(cluster, run):
     """The files that the workers have written for the run. Those of Loop End are of group 0."""
     folders = [cluster.folder / node["dir"] for node in cluster.nodes("worker")]
-    return [file for folder in folders for file in folder.glob(f"checkpoints-*/{run}@*/[1-9]*")]
+    return [file for folder in folders for file in find(folder, f"checkpoints-*/{run}@*/[1-9]*")]
 
 
 def rows_of(out):
@@ -123,7 +123,7 @@ def test_every_reader_sees_across_the_batches(ranged, claims, tmp_path):
 def test_the_files_count_towards_the_quota(claims, tmp_path):
     workflow = write_workflow(tmp_path, "SELECT claim_id, amount_cents FROM claims", [], 1000)
     with Cluster(tmp_path / "cluster", 2, "--max-run-output", "1MiB", **RANGES) as cluster:
-        status = cluster.wait_for_phase(cluster.submit(workflow, claims), "paused")
+        status = cluster.wait_for_own_pause(cluster.submit(workflow, claims))
         assert "over its quota" in status["reason"]
 
 

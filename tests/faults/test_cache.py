@@ -9,7 +9,7 @@ import threading
 import pytest
 
 import oracle
-from harness import wait_for
+from harness import find, wait_for
 from harness.data import write_data
 from harness.s3 import S3, Proxy
 
@@ -138,7 +138,7 @@ class Runs:
 
 
 def cache_files(fleet, kind="*"):
-    return sorted(file for worker in fleet.workers for file in worker.dir.glob(f"cache/*/{kind}/*"))
+    return sorted(file for worker in fleet.workers for file in find(worker.dir, f"cache/*/{kind}/*"))
 
 
 def test_another_workflow_and_a_restarted_fleet_read_no_column_twice(data, tmp_path):
@@ -251,7 +251,7 @@ def test_the_cache_keeps_to_its_budget_and_gives_way_on_a_disk_that_fills(data, 
     disk = fleet.network.mount_small_disk(filling.dir, 16)
 
     def count(folder):
-        return len(list(folder.glob("cache/*/*/*")))
+        return len(find(folder, "cache/*/*/*"))
 
     with fleet:
         runs = Runs(fleet, data)

@@ -10,7 +10,7 @@ import pyarrow.parquet
 import pytest
 
 import oracle
-from harness import baton, wait_for
+from harness import baton, find, wait_for
 from harness.feed import FedRun
 from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
@@ -87,7 +87,7 @@ def test_runs_wait_for_witnesses_that_start_late_after_a_power_cut(how, tmp_path
         for order in ("pause", "cancel", "delete"):
             fleet.command(order, runs[order].id)
         late = [fleet.worker(name) for name in WITNESSES]
-        assert all(sum(any(it.dir.glob(f"**/records*/{id}@*")) for it in late) >= 1 for id in IDS.values())
+        assert all(sum(any(find(it.dir, f"**/records*/{id}@*")) for it in late) >= 1 for id in IDS.values())
         early = [worker for worker in fleet.workers if worker not in late]
 
         kill(fleet.nodes)
@@ -394,7 +394,7 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
         old.data.rename(tmp_path / "away")
         second.start()
         [old.id] = wait_for("the old run", lambda: ids_of(fleet, uid))
-        wait_for("the originals' removal", lambda: not list(originals.glob("*")))
+        wait_for("the originals' removal", lambda: not find(originals, "*"))
         assert oracle.read_output(old.results()) == released
         fleet.command("delete", old.id)
         wait_for("every copy's removal", lambda: not any(files_of(it, "twice*", f"*{uid}") for it in fleet.workers))
@@ -463,7 +463,7 @@ def copy_many_rows(fleet, folder):
 
 
 def files_of(worker, id, names="*"):
-    return list(worker.dir.glob(f"**/checkpoints*/{id}@*/{names}"))
+    return find(worker.dir, f"**/checkpoints*/{id}@*/{names}")
 
 
 @pytest.mark.parametrize("witnesses", ["at once", "last", "alone with records"])

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import oracle
-from harness import wait_for
+from harness import find, wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, full, kill, start
@@ -118,7 +118,7 @@ def test_a_run_whose_workers_cannot_store_their_ranges_pauses_and_says_why(names
     with fleet:
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
-        assert any(disks[0].glob("checkpoints-*/*/[1-9]*"))
+        assert find(disks[0], "checkpoints-*/*/[1-9]*")
         with contextlib.ExitStack() as stack:
             for disk in disks:
                 stack.enter_context(full(disk))

@@ -2,7 +2,7 @@
 
 from .cases import Case, load_case, load_cases
 from .cluster import Cluster
-from .command import BATON, ROOT, Processes, baton, wait_for
+from .command import BATON, ROOT, Processes, baton, find, wait_for
 from .data import claims_data, write_data
 
 __all__ = [
@@ -13,6 +13,7 @@ __all__ = [
     "Processes",
     "baton",
     "claims_data",
+    "find",
     "load_case",
     "load_cases",
     "wait_for",

@@ -8,6 +8,16 @@ from .command import BATON, baton, wait_for
 ENDED = ("finished", "failed", "cancelled")
 
 
+def waits_for_disks(status):
+    """A busy host's disk may stall for seconds. That pauses any run meanwhile, and says nothing of the run."""
+    return status["phase"] == "paused" and (status["reason"] or "").startswith("a checkpoint needs")
+
+
+def is_settled(status):
+    """Whether the run has ended, or is paused for a reason of its own."""
+    return status["phase"] in (*ENDED, "paused") and not waits_for_disks(status)
+
+
 class Client:
     """`addresses` is whatever `--cluster` takes. Runs are spread over `width` workers, however small they are."""
 
@@ -47,3 +57,6 @@ class Client:
 
     def wait_for_phase(self, run, phase):
         return self.wait_for_status(run, f"the phase {phase}", lambda status: status["phase"] == phase)
+
+    def wait_for_own_pause(self, run):
+        return self.wait_for_status(run, "a pause", lambda status: status["phase"] == "paused" and is_settled(status))

@@ -1,6 +1,7 @@
 """Runs the binary, and keeps track of the processes that it leaves behind."""
 
 import contextlib
+import glob
 import os
 import signal
 import subprocess
@@ -32,6 +33,11 @@ def assert_no_panic(logs):
     for log in Path(logs).glob("*.log"):
         _, panicked, cause = log.read_text(errors="replace").partition("panicked at")
         assert not panicked, f"{log}: panicked at{cause[:600]}"
+
+
+def find(folder, pattern):
+    """`Path.glob` for a folder that a process is changing. That fails if a folder in it goes while it is listed."""
+    return [Path(folder, path) for path in glob.glob(pattern, root_dir=folder, recursive=True, include_hidden=True)]
 
 
 def wait_for(what, probe, timeout=TIMEOUT_S):

@@ -6,6 +6,7 @@ import numpy as np
 
 import oracle
 from harness import Cluster, wait_for
+from harness.client import is_settled
 
 from .make.optimizing import text, write
 from .watch import Watch
@@ -46,7 +47,7 @@ def submitted(folder, first, other="SELECT day FROM today"):
 
 def settled(cluster, run):
     def status():
-        return (status := cluster.status(run))["phase"] in ("paused", "finished", "failed") and status
+        return is_settled(status := cluster.status(run)) and status
 
     return wait_for("the run to end or pause", status, 300)
 

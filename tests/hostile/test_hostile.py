@@ -14,6 +14,7 @@ import pytest
 
 import oracle
 from harness import Cluster, load_case, wait_for
+from harness.client import waits_for_disks
 from harness.postgres import Postgres
 
 from .case import load_hostile_cases
@@ -105,7 +106,7 @@ def submit_and_settle(cluster, watch, workflow, data, phases):
 
     def settled():
         assert watch.all_live(), "a worker has died"
-        return (status := cluster.status("bad"))["phase"] in phases and status
+        return (status := cluster.status("bad"))["phase"] in phases and not waits_for_disks(status) and status
 
     status = wait_for("the hostile run to end or pause", settled, deadline - time.monotonic())
     return status["phase"], status["reason"] or ""

@@ -3,7 +3,8 @@
 import re
 from pathlib import Path
 
-from harness import Cluster, wait_for
+from harness import Cluster
+from harness.client import is_settled
 
 from .make.optimizing import write
 
@@ -24,7 +25,7 @@ def test_a_large_reply_from_a_sandbox_stays_within_the_budget(tmp_path):
     (workflow := tmp_path / "workflow.yaml").write_text(WORKFLOW)
     with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB", threads=4) as cluster:
         run = cluster.submit(workflow, tmp_path)
-        wait_for("the run to end or pause", lambda: cluster.status(run)["phase"] in ("paused", "finished"))
+        assert cluster.wait_for_status(run, "an end", is_settled)["phase"] in ("paused", "finished")
         for worker in cluster.nodes("worker"):
             peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker['pid']}/status").read_text())[1]
             assert int(peak_kib) >> 10 <= 512 + 130

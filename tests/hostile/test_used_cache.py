@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 
 import oracle
 from harness import Cluster, load_case, wait_for
+from harness.client import is_settled
 
 from .watch import Watch
 
@@ -23,7 +24,7 @@ def totals(cluster, data, columns):
     """The one row of a run that has not had to go on without the cache."""
     (workflow := data / "totals.yaml").write_text(WORKFLOW.replace("COLUMNS", ", ".join(columns)))
     run = cluster.submit(workflow, data)
-    status = cluster.wait_for_status(run, "the run to end", lambda status: status["phase"] in ("finished", "paused"))
+    status = cluster.wait_for_status(run, "the run to end", is_settled)
     assert status["phase"] == "finished" and "Planned again" not in cluster.command("explain", run).stdout, status
     cluster.command("results", run, "--out", data / run)
     (row,) = oracle.read_output(data / run)["sinks/totals"].to_pylist()
