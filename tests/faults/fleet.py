@@ -100,7 +100,7 @@ class Node:
 
 
 class Fleet(Client):
-    """Up inside a `with` block, at whose end no node may have panicked or stopped by itself.
+    """Up and founded inside a `with` block, at whose end no node may have panicked or stopped by itself.
 
     Spare workers are known to clients, but are left for the test to start.
     """
@@ -168,6 +168,8 @@ class Fleet(Client):
         try:
             start(self.members + self.workers[: self.width])
             self.wait_for_workers()
+            # Workers list each other before that, and a fault that came in between would keep it from happening.
+            wait_for("the cluster to be founded", lambda: self._ask(self.workers[0], "status").returncode == 0)
         except BaseException as failure:
             self.__exit__(failure)
             raise

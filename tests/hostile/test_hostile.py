@@ -91,7 +91,8 @@ def test_pages_that_nobody_reads_keep_out_no_other_reader(claims, tmp_path):
     (case,) = (case for case in load_hostile_cases() if case.name == "requests/pages_that_nobody_reads")
     cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS)
     with cluster, Watch(cluster, MACHINE_BYTES) as watch:
-        assert submit_and_settle(cluster, watch, *case.write(tmp_path, claims), SETTLED)[0] == "finished"
+        outcome, reason = submit_and_settle(cluster, watch, *case.write(tmp_path, claims), SETTLED)
+        assert outcome == "finished", reason
         with flooded(cluster, watch, case.floods[0]["path"], 20):
             cluster.command("results", "bad", "--out", tmp_path / "got", "--timeout", 10)
 
