@@ -26,7 +26,9 @@ class S3:
     def __enter__(self):
         self._reserved = reserve_port()
         self.port = self._reserved.getsockname()[1]
-        command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(self.port)]
+        # With -P, `types.py` in that folder does not hide the standard module.
+        server = [sys.executable, "-P", Path(__file__).with_name("moto_server.py")]
+        command = [*server, "--host", "127.0.0.1", "--port", str(self.port)]
         self._server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
         def listens():
