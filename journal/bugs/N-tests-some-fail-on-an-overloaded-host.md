@@ -1,21 +1,21 @@
-# N: Some tests fail on a host that is far overloaded
+# N: A test of a large fleet fails on a host that is far overloaded
 
 **State:** open. **Against:** none.
 
-**How it showed.** With five to ten times as many runnable threads as cores, each of these failed once or more, and passed on a calmer host.
+**How it showed.** `test_those_who_have_not_heard_of_a_deletion_do_not_copy_the_files_back` restarts ten workers in a fleet that lists 5,000, and submits
+a run at once. With thirteen times as many runnable threads as cores, etcd did not answer the submission within 15 s in five runs of six. With five times as many, that took 6.5 s.
 
-| test | what happened |
-| --- | --- |
-| `test_planning_ends_with_a_cancel` | Its dry run took 14 s of processor time or more, where the limit is 15 s, so the workflow was refused. It takes as long at 24b9b77. |
-| `test_only_the_columns_that_are_read_are_fetched_and_only_once` | A third more bytes were fetched. We infer that requests passed their 10 s and were repeated. |
-| `test_those_who_have_not_heard_of_a_deletion_do_not_copy_the_files_back` | With 5,000 members listed, etcd did not answer the submission in time. |
+Two other tests that failed on such hosts are mended: see [the long chain](N-submission-the-hosts-load-decides-on-a-long-chain.md) and
+[the harness](N-tests-four-races-in-the-harness.md).
 
-With up to 26 times as many, and the host's disk stalling, seven cases in `tests/faults` failed whose messages were not kept. Their folders were those of
-`test_a_run_waits_for_replicas…`, `test_a_partial_copy_is_not_believed…`, `test_a_follower_leaves_workers…`, `test_c_a_kill_with_200_markers…` and the last test above.
-All passed minutes later. Their causes were not traced.
+With up to 26 times as many, and the host's disk stalling, seven cases in `tests/faults` once failed whose messages were not kept. Their folders were those of
+`test_a_run_waits_for_replicas…`, `test_a_partial_copy_is_not_believed…`, `test_a_follower_leaves_workers…`, `test_c_a_kill_with_200_markers…` and the test above.
+All passed minutes later. Their causes were not traced. Faults that came before the founding may explain some.
 
-**Cause.** Each test in the table comes near a limit on time. The first also shows that a workflow close to the limit of its dry run is accepted or not by the host's load.
+**Cause.** Before the submission was answered, etcd had sent the ten workers 166 MB, where the list has about 1 MB. That took it 10 s of processor time.
+Each task of a starting worker reads the list for itself (`Fleet::refresh`), and a read that takes over 200 ms is sent again (`etcd/failover.rs`).
+The share of each was not measured.
 
-**Test.** None can be marked, as they pass as a rule.
+**Test.** `test_a_worker_that_starts_does_not_read_a_long_list_many_times`, which is expected to fail.
 
-**Attempts.** None. Their limits and workloads are unchanged.
+**Attempts.** None. Tasks could share one read, but each must still get a list that is no older than its call, and none may wait out another's timeout.

@@ -3,12 +3,15 @@
 import base64
 import itertools
 import json
+import re
 import urllib.request
+
+import pytest
 
 from harness import wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet
+from .fleet import Fleet, kill, start
 from .test_sink_ranges import export, sink_files
 
 
@@ -48,8 +51,7 @@ def list_drained_workers(fleet, count):
         place = {"name": name, "machine": name, "host": name, "address": "127.0.0.1:1"}
         return json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True})
 
-    # The cluster is founded first, or it would wait for them. The roster tells workers that the list has changed.
-    fleet.command("status")
+    # The roster tells workers that the list has changed.
     write_entries(fleet, {f"members/x{number}": listing(f"x{number}") for number in range(count)} | {"roster": ""})
 
 
@@ -80,3 +82,21 @@ def test_those_who_have_not_heard_of_a_deletion_do_not_copy_the_files_back(claim
         assert sink_files(fleet)
         fleet.command("delete", run)
         wait_for("the files to go", lambda: not sink_files(fleet))
+
+
+def bytes_sent_by_etcd(fleet):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{fleet.members[0].address}/metrics") as answer:
+        return float(re.search(r"\netcd_network_client_grpc_sent_bytes_total (\S+)", answer.read().decode())[1])
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-tests-some-fail-on-an-overloaded-host")
+def test_a_worker_that_starts_does_not_read_a_long_list_many_times(tmp_path):
+    """The list has about 1 MB, and each of the two starts changes it."""
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        kill(fleet.workers)
+        list_drained_workers(fleet, 5000)
+        before = bytes_sent_by_etcd(fleet)
+        start(fleet.workers)
+        FedRun(fleet, tmp_path / "run")
+        assert bytes_sent_by_etcd(fleet) - before < 8e6
