@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use crate::{Version, checkpoint::Checkpoints, failure::Failure};
 
-/// The loop waits once this many versions are open or unsaved, unless `in_flight` asks for more.
+/// The loop waits once this many versions are open or unsaved, whatever `in_flight` is. No version needs a later one.
 const MAX_UNSAVED_VERSIONS: u64 = 256;
 /// It also waits once their states and their output take this much. That also bounds the `Open`s that wait on a link.
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
@@ -115,7 +115,7 @@ impl<S: Clone, O> Ledger<S, O> {
     /// The next version and its state, if it may open now.
     pub fn openable(&self) -> Option<(Version, S)> {
         let version = self.opened + 1;
-        let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS.max(self.in_flight)
+        let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS
             && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES
             && version - self.complete_through() <= most_unfinished(self.in_flight, self.has_relays);
         let state = self.states.get(&version)?;
@@ -290,5 +290,21 @@ mod tests {
         assert_eq!(ledger.openable(), None);
         ledger.saved();
         assert!(ledger.openable().is_some());
+    }
+
+    #[test]
+    fn a_large_in_flight_runs_no_further_ahead() {
+        let mut ledger = Ledger::<_, ()>::new(1, 600, 0);
+        (1..=600).for_each(|version| ledger.set_state(version, version));
+        while let Some((version, _)) = ledger.openable() {
+            ledger.open(version, false);
+        }
+        assert_eq!(ledger.opened, MAX_UNSAVED_VERSIONS);
+        ledger.set_state(601, 601);
+        ledger.set_output(1, (), 0);
+        ledger.checkpoint(1, of_workers(1));
+        assert_eq!(ledger.cut().unwrap().pending.len(), 600);
+        ledger.saved();
+        assert_eq!(ledger.openable(), Some((257, 257)));
     }
 }
