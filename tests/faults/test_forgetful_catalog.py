@@ -401,8 +401,8 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
         new.finish()
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-originals-of-later-epochs-stay")
-def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch(tmp_path):
+@pytest.mark.parametrize("is_other_going", [False, True])
+def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch(tmp_path, is_other_going):
     with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
@@ -412,15 +412,22 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch
         old.advance(1)
         wait_for("a high epoch", lambda: resumed_epoch(fleet, old.id) >= 3)
         uid = old.advance(3)["uid"]
+        released = oracle.read_output(old.results().rename(tmp_path / "before"))
         restore_without_the_second_machine(fleet)
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
-        fleet.command("cancel", FedRun(fleet, tmp_path / "new", "--id", "twice").id)
+        new = FedRun(fleet, tmp_path / "new", "--id", "twice")
+        if not is_other_going:
+            fleet.command("cancel", new.id)
+        old.data.rename(tmp_path / "away")
         second.start()
-        [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
-        fleet.command("delete", recovered)
+        [old.id] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        # The other run has only its first batch.
+        wait_for("the originals' removal", lambda: not any(files_of(it, "twice", "0-*-3-*") for it in fleet.workers))
+        assert oracle.read_output(old.results()) == released
+        fleet.command("delete", old.id)
         wait_for("its removal", lambda: not any(files_of(it, "twice*", f"*{uid}") for it in fleet.workers))
-        time.sleep(5)
-        assert not files_of(second, "twice", "0-*-3-*")
+        if is_other_going:
+            new.finish()
 
 
 def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):

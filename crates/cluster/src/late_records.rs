@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_host::Shared;
 use baton_protocol::record::RunRecord;
+use futures::TryFutureExt;
 use tokio::time::sleep;
 
 use crate::{Cluster, Registry, old_files};
@@ -64,7 +65,8 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         noted.until(|noted| !noted.is_empty()).await;
         let mut has_failed = false;
         for late in noted.peek(Clone::clone) {
-            match rescue(&cluster, &late.run.id, late.clone()).await {
+            let rescued = rescue(&cluster, &late.run.id, late.clone());
+            match rescued.and_then(|()| skip_epochs(&cluster.registry, &late)).await {
                 Ok(()) => noted.update(|noted| noted.retain(|it| *it != late)),
                 Err(_) => has_failed = true,
             }
@@ -106,5 +108,15 @@ async fn rescue(cluster: &Cluster, id: &str, mut late: RunRecord) -> Result<(), 
         };
         tracing::warn!(run = late.run.id, "a returning witness has what the catalog had lost; putting it back");
         registry.put_back(&entry, rescued).await?;
+    }
+}
+
+/// Lets repair remove the files that `late` has left with the run that took its id. It comes after the [`rescue`], which may
+/// need them.
+async fn skip_epochs(registry: &Registry, late: &RunRecord) -> Result<(), Unavailable> {
+    loop {
+        let entry = registry.get(&late.run.id).await?;
+        let Some(record) = entry.live().and_then(|record| record.past_epochs_of(late)) else { return Ok(()) };
+        registry.put_back(&entry, record).await?;
     }
 }

@@ -60,6 +60,13 @@ impl RunRecord {
         late.facts.submission != self.facts.submission && !self.follows(late) && self.with_order_of(late).is_none()
     }
 
+    /// This record with as high an epoch as a run that it has displaced, if that one's files lie among its own and it has a lower
+    /// one. Files of an epoch that may yet begin are never garbage. If this run is going, its present epoch ends.
+    pub fn past_epochs_of(&self, late: &Self) -> Option<Self> {
+        let is_behind = self.run == late.run && self.may_have_displaced(late) && self.epoch < late.epoch;
+        is_behind.then(|| Self { epoch: late.epoch, coordinator: None, ..self.clone() })
+    }
+
     /// The id under which this run returns if it is displaced.
     pub fn recovered_id(&self) -> String {
         format!("{}{:.8}", recovered_prefix(&self.run.id), self.facts.submission.to_string())
