@@ -112,7 +112,11 @@ late records, and then leaving a note. It takes the note back when it is heard i
    name before it removes anything, and between two rounds of repair, so that no earlier record can still condemn a copy. A file's name holds its digest, so it does not matter whose the file was.
 
 The holder notes nothing on disk, as all files are old to its next process. Files that it takes later are either of the present history, or copies whose
-originals are held.
+originals are held, or come from a drain.
+
+A worker that drains gives up its originals, so it hands over point 3 with them (`cluster/src/handovers.rs`). It has seen every note by then. It asks each
+receiver about the files, and the receiver keeps those until it has read the run's record again. Last, it reads the term. If that is still its own, the
+files are old to the receivers in any later one.
 
 ## Tombstones stay
 

@@ -18,6 +18,7 @@
 //! | `watermarks` | how far readers may see each run |
 //! | `recovery`, `evidence`, `late_records` | bringing a restarted catalog up to date from the witnesses |
 //! | `check_in`, `old_files` | which files must stay until it has heard every member |
+//! | `handovers` | which must stay because a draining worker counts on them |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
@@ -32,6 +33,7 @@ mod enrolment;
 mod event_log;
 mod evidence;
 mod fleet;
+mod handovers;
 mod identity;
 mod kept;
 mod late_records;
@@ -91,6 +93,7 @@ pub struct Cluster {
     /// Those on all workers.
     pub store: Store,
     old_files: old_files::OldFiles,
+    handovers: handovers::Handovers,
     bootstrap_expect: Option<usize>,
 }
 
@@ -120,6 +123,7 @@ impl Cluster {
             local_store,
             store,
             old_files: Default::default(),
+            handovers: Default::default(),
             bootstrap_expect,
         })
     }

@@ -213,7 +213,12 @@ impl Cluster {
             Request::LocalStore(request @ baton_store::Request::Put(..)) => {
                 Reply::LocalStore(old_files::put(self, request).await)
             }
-            Request::LocalStore(request) => Reply::LocalStore(local_store.handle(request).await),
+            Request::LocalStore(request) => {
+                if let baton_store::Request::Verify(run, files) = &request {
+                    self.handovers.note(run, files.iter().copied());
+                }
+                Reply::LocalStore(local_store.handle(request).await)
+            }
         }
     }
 

@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::Arc,
     time::Duration,
 };
@@ -76,27 +77,41 @@ impl Stock {
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
-    // A worker may be given files before it learns the term. Those are not old, if it is still the one that its disk knows.
-    let known_term = cluster.registry.witness.state.peek(|state| state.promised).await;
-    let mut at_start = list_files(&cluster).await;
     loop {
-        if let Some(term) = cluster.registry.term() {
-            let files = match at_start.take().filter(|_| term == known_term) {
-                Some(files) => Some(files),
-                None => list_files(&cluster).await,
-            };
-            if let Some(files) = files {
-                *cluster.old_files.0.lock() = Some(Stock { term, files, absent: None });
-                keep_stock(&cluster, term).await;
-            }
+        if let Some(term) = cluster.registry.term()
+            && take_stock(&cluster, term, |stock| stock.term == term).await.is_ok()
+        {
+            keep_stock(&cluster, term).await;
         }
         sleep(PAUSE).await;
     }
 }
 
-async fn list_files(cluster: &Cluster) -> Option<BTreeMap<RunKey, Arc<[FileName]>>> {
-    cluster.local_store.discover().await.ok()?;
-    Some(cluster.local_store.inventory().into_iter().map(|(run, files)| (run, files.into())).collect())
+/// Lists the files that are old in `term`, which must have begun, unless there is a list that `will_do`.
+async fn take_stock(cluster: &Cluster, term: TermNumber, will_do: impl Fn(&Stock) -> bool) -> io::Result<()> {
+    let OldFiles(stock) = &cluster.old_files;
+    if stock.lock().as_ref().is_some_and(&will_do) {
+        return Ok(());
+    }
+    cluster.local_store.discover().await?;
+    let files = cluster.local_store.inventory().into_iter().map(|(run, files)| (run, files.into())).collect();
+    let mut stock = stock.lock();
+    *stock = stock.take().filter(will_do).or(Some(Stock { term, files, absent: None }));
+    Ok(())
+}
+
+/// Comes before this process takes a file, which may be before it goes by any term. That file would otherwise count as old.
+async fn take_first_stock(cluster: &Cluster) -> Result<(), Unavailable> {
+    let Cluster { old_files, registry, .. } = cluster;
+    if old_files.with_stock(|_| ()).is_none() {
+        let term = match registry.witness.state.peek(|state| state.promised).await {
+            0 => registry.recovery.current_number().await?,
+            known => known,
+        };
+        // A disk that cannot be listed may still take files. They are all held until it can.
+        let _ = take_stock(cluster, term, |_| true).await;
+    }
+    Ok(())
 }
 
 /// Waits for the members, and meanwhile gives recovered runs their files. Returns when another term has begun.
@@ -183,7 +198,7 @@ pub(crate) async fn put(cluster: &Cluster, request: Request) -> Reply {
         state.update(|state| state.note(&members, &Standings::default())).await.map_err(|error| error.to_string())
     };
     let noted = async {
-        state.peek(|_| ()).await;
+        take_first_stock(cluster).await.map_err(|error| error.to_string())?;
         if state.has_stored_members() { Ok(()) } else { note.await }
     };
     match timeout(NOTE_TIMEOUT, noted).await.unwrap_or_else(|_| Err("it cannot note the members on its disk".into())) {

@@ -14,7 +14,11 @@ use std::{
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::{Host, Shared};
 use baton_net::NetError;
-use baton_protocol::{copies::Member, quorum::Quorum, recovery::Term};
+use baton_protocol::{
+    copies::Member,
+    quorum::Quorum,
+    recovery::{Term, TermNumber},
+};
 use baton_store::LocalStores;
 use futures::{
     StreamExt, TryStreamExt,
@@ -100,6 +104,11 @@ impl Recovery {
     pub(crate) fn trusted(&self) -> Option<Trust> {
         let (era, promised) = (self.catalog.era(), self.witness.state.promised());
         self.trusted.lock().clone().filter(|trust| trust.era == era && trust.term.number >= promised)
+    }
+
+    /// The number of the present term, even if its recovery is under way.
+    pub(crate) async fn current_number(&self) -> Result<TermNumber, Unavailable> {
+        Ok(self.current_term().await?.0.number)
     }
 
     /// Has the term read again, as someone has shown a later one.

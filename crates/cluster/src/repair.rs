@@ -94,6 +94,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         let waiting = known.iter().filter(|(_, known)| known.has_waiting_files && has_quorum.load(Relaxed));
         let releases = Vec::from_iter(waiting.map(|(run, _)| old_files::release(&cluster, run)));
         stream::iter(releases).buffer_unordered(RUNS_AT_ONCE).count().await;
+        cluster.handovers.release(&cluster.registry, &has_quorum).await;
     }
 }
 
@@ -184,7 +185,8 @@ async fn restore_submission(
     Ok(())
 }
 
-/// Gives the files that are worth keeping, and the garbage. An out-of-date record is safe to go by: it only keeps more.
+/// Gives the files that are worth keeping, and the garbage. An out-of-date record only keeps more, unless a late one has
+/// followed it. So [old files](old_files) and [those from a drain](crate::handovers) must wait for a newer one.
 async fn find_garbage(
     cluster: &Cluster,
     run: &RunKey,
@@ -236,7 +238,7 @@ async fn find_originals(cluster: &Cluster, run: &RunKey, files: Vec<FileName>) -
 
 async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
     for file in files {
-        cluster.local_store.remove(run, file).await;
+        cluster.local_store.remove_unless(run, file, || cluster.handovers.has(run, file)).await;
     }
 }
 
@@ -258,10 +260,16 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName], is_held: im
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
         let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
-        if machines >= DURABLE_COPIES && purpose == Purpose::Handover {
+        if machines >= DURABLE_COPIES && purpose == Purpose::Handover && is_term_current(cluster).await {
             for file in group.iter().filter(|file| !is_held(file)) {
                 cluster.local_store.remove(run, file).await;
             }
         }
     }
+}
+
+/// Ends a handover. If a term has begun that this worker has not heard of, the peers may go by a record that lacks the files.
+/// In one that begins after this read, the files are old to them.
+async fn is_term_current(cluster: &Cluster) -> bool {
+    cluster.registry.recovery.current_number().await.is_ok_and(|term| cluster.registry.term() == Some(term))
 }

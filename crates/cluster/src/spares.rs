@@ -17,7 +17,7 @@ use baton_protocol::{
 use baton_store::Request;
 use tokio::time::sleep;
 
-use crate::Cluster;
+use crate::{Cluster, old_files};
 
 const PAUSE: Duration = Duration::from_secs(2);
 /// Each member lengthens the pause after a run by this, as it is one more to put in order.
@@ -44,7 +44,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
                 && let Ok(Some(bytes)) = cluster.submissions.read(record.facts.submission).await
                 && !cluster.fleet.is_draining()
             {
-                cluster.local_store.handle(Request::Put(record.run.clone(), record.submission_file(), bytes)).await;
+                old_files::put(&cluster, Request::Put(record.run.clone(), record.submission_file(), bytes)).await;
             }
             sleep(PAUSE_PER_MEMBER * cluster.fleet.known().len() as u32).await;
         }

@@ -115,6 +115,21 @@ fn no_file_waits_for_a_retired_worker_whose_note_the_catalog_has_lost() {
 }
 
 #[test]
+fn the_first_files_of_a_worker_with_an_empty_disk_are_not_old() {
+    check("unheard_member", 12, ("newcomers that freed their disks beside an unheard member", 12));
+}
+
+#[test]
+fn peers_with_a_stale_record_keep_what_a_drain_hands_them() {
+    check("stale_peers", 8, ("drains to peers with a stale record", 8));
+}
+
+#[test]
+fn a_drain_keeps_its_files_if_another_term_has_begun_without_its_knowledge() {
+    check("outdated_drain", 8, ("drains that began in an earlier term", 8));
+}
+
+#[test]
 fn a_recovered_run_keeps_its_files_if_its_record_advances_during_a_round_of_repair() {
     check("advancing_record", 60, ("recovered runs whose records advanced", 60));
 }

@@ -42,7 +42,7 @@ pub enum Request {
     Get(RunKey, FileName),
     /// Say which of these files are not there.
     Lacks(RunKey, Vec<FileName>),
-    /// The same, but read each of them first.
+    /// The same, but read each of them first, as the one who asks is about to remove its own.
     Verify(RunKey, Vec<FileName>),
 }
 
@@ -167,8 +167,15 @@ impl LocalStore {
 
     /// Removes a file.
     pub async fn remove(&self, run: &RunKey, name: &FileName) {
+        self.remove_unless(run, name, || false).await;
+    }
+
+    /// The same, unless it is wanted at the last moment. After that, no [`Request::Verify`] finds it.
+    pub async fn remove_unless(&self, run: &RunKey, name: &FileName, is_wanted: impl FnOnce() -> bool) {
         let _turn = self.turns.take(path_of(run, name)).await;
-        self.unlink(run, name).await;
+        if !is_wanted() {
+            self.unlink(run, name).await;
+        }
     }
 
     async fn put(&self, run: &RunKey, name: FileName, contents: Bytes) -> io::Result<()> {

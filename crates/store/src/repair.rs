@@ -38,6 +38,15 @@ pub enum Purpose {
     Handover,
 }
 
+impl Purpose {
+    fn patience(self) -> Duration {
+        match self {
+            Self::Upkeep => PATIENCE,
+            Self::Handover => LONG_PATIENCE,
+        }
+    }
+}
+
 impl Store {
     /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives how many
     /// machines have said that they have them all, not counting members that drain. `is_wanted` is awaited only if a
@@ -77,35 +86,49 @@ impl Store {
         purpose: Purpose,
         is_wanted: impl Future<Output = bool>,
     ) -> Option<(String, bool)> {
-        let (patience, questions) = match purpose {
-            Purpose::Upkeep => (PATIENCE, vec![Request::Lacks(run.clone(), names.to_vec())]),
-            Purpose::Handover => {
-                let verify = |names: &[FileName]| Request::Verify(run.clone(), names.to_vec());
-                (LONG_PATIENCE, names.chunks(VERIFIED_AT_ONCE).map(verify).collect())
-            }
-        };
-        let (mut machine, mut lacking) = (None, Vec::new());
-        for question in questions {
-            let Reply::Holding(holding) = self.ask_within(patience, member, question).await? else { return None };
-            machine = Some(holding.machine);
-            lacking.extend(holding.lacking);
-        }
-        let (machine, mut has_all) = (machine?, true);
+        let ((machine, lacking), mut has_all) = (self.ask_lacking(member, run, names, purpose).await?, true);
         if !lacking.is_empty() && !is_wanted.await {
             return Some((machine, false));
         }
-        for name in lacking {
+        for &name in &lacking {
             // Our own copy is damaged, or cannot be read just now.
             let Some(contents) = self.local_store.get(run, &name).await else {
                 has_all = false;
                 continue;
             };
-            let (patience, put) = (patience + time_to_send(&contents), Request::Put(run.clone(), name, contents));
+            let patience = purpose.patience() + time_to_send(&contents);
+            let put = Request::Put(run.clone(), name, contents);
             if !matches!(self.ask_within(patience, member, put).await?, Reply::Fsynced(label) if label == machine) {
                 return None;
             }
         }
+        // The question tells the member that its copies are counted on, and it may have restarted since the first.
+        if has_all && purpose == Purpose::Handover && !lacking.is_empty() {
+            has_all = self.ask_lacking(member, run, &lacking, purpose).await?.1.is_empty();
+        }
         Some((machine, has_all))
+    }
+
+    /// Gives the member's machine, by its own word, and those of the files that it lacks.
+    async fn ask_lacking(
+        &self,
+        member: &Member,
+        run: &RunKey,
+        names: &[FileName],
+        purpose: Purpose,
+    ) -> Option<(String, Vec<FileName>)> {
+        let verify = |names: &[FileName]| Request::Verify(run.clone(), names.to_vec());
+        let questions = match purpose {
+            Purpose::Upkeep => vec![Request::Lacks(run.clone(), names.to_vec())],
+            Purpose::Handover => names.chunks(VERIFIED_AT_ONCE).map(verify).collect(),
+        };
+        let (mut machine, mut lacking, patience) = (None, Vec::new(), purpose.patience());
+        for question in questions {
+            let Reply::Holding(holding) = self.ask_within(patience, member, question).await? else { return None };
+            machine = Some(holding.machine);
+            lacking.extend(holding.lacking);
+        }
+        Some((machine?, lacking))
     }
 
     /// Gives `None` if the member is overdue, or becomes so.

@@ -17,6 +17,7 @@ mod forgotten_witness;
 mod frozen_voter;
 mod full_witness;
 mod half_cut_off;
+mod handovers;
 mod hasty_takeover;
 mod idle_stream;
 mod impaired_witness;
@@ -141,6 +142,9 @@ const STORIES: &[(&str, Story)] = &[
     ("relayed_versions", |cluster, seed| impaired_witness::with_many_records(cluster, seed).boxed()),
     ("lost_newcomer", |cluster, seed| old_files::beside_a_lost_newcomer(cluster, seed).boxed()),
     ("lost_note", |cluster, seed| old_files::after_a_lost_note(cluster, seed).boxed()),
+    ("stale_peers", |cluster, seed| handovers::to_stale_peers(cluster, seed).boxed()),
+    ("outdated_drain", |cluster, seed| handovers::from_an_earlier_term(cluster, seed).boxed()),
+    ("unheard_member", |cluster, seed| old_files::beside_an_unheard_member(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

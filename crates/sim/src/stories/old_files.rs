@@ -83,6 +83,25 @@ pub async fn after_a_lost_note(cluster: Arc<Cluster>, seed: u64) {
     world.count("fleets that freed their disks without a retired worker's note");
 }
 
+/// A worker is lost before it has checked in, and then others join. The files that those are given do not wait for it.
+pub async fn beside_an_unheard_member(cluster: Arc<Cluster>, seed: u64) {
+    let world = &cluster.world;
+    start_machines(&cluster, 4).await;
+    sleep(AT_REST).await;
+    world.catalog.lock().restart();
+    while world.catalog.lock().entries.contains_key(&format!("checked-in/{}", name(3))) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.lose(3);
+    sleep(2 * AT_REST).await;
+    let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
+    (4..12).for_each(|machine| _ = cluster.add(machine));
+    sleep(2 * AT_REST).await;
+    in_time(&cluster, "the delete", run.delete()).await;
+    settle(&cluster).await;
+    world.count("newcomers that freed their disks beside an unheard member");
+}
+
 /// A run returns under a recovered id, with a witness that has the files of its last version but an earlier record. The other
 /// witness brings the last record, and dies.
 pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
