@@ -5,12 +5,83 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit f90e28f, the last that was checked
+## Commit 66be8e8, the last that was checked
+
+Each scene ran once, to its end, beside builds and tests. The host had up to 20 times as many runnable threads as cores. **No record showed
+lost data or a wrong answer.** There is one new bug, since fixed: [with `in_flight` above 256 a run got too far ahead](bugs/N-protocol-a-large-in-flight-runs-further-ahead.md).
+One open bug showed. All other complaints of the checkers were judged by hand to be no breach, for the reasons below.
+
+The first five scenes had 150 s of faults. Of the seventeen staged histories, with the seed 279606, the checker failed that for P76.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 279101 | 8 | 46 | 8,283 | the checker failed it for P45 |
+| `tiny` | 279202 | 13 | 45 | 9,644 | no breach |
+| `fetching` | 279303 | 11 | 58 | 10,883 | the checker failed it for P45 |
+| `secured` | 279404 | 8 | 42 | 7,720 | no breach |
+| `wide` | 279505 | 7 | 23 | 8,439 | no breach |
+
+- **P45, 129 statuses.** They said that a worker `is left out, as its disk does not answer`, which the checker's list still lacks. Each named
+  a worker whose disk had been stalled on purpose. The last came 1.3 s after the stall.
+- **P76 was the checker's error,** here (280 ahead) and at f90e28f. The history was staged three more times, and the catalog read directly. Each
+  time exactly 256 versions were open beyond the last commit, and the catalog had that commit or the next. The last machine showed the
+  [high watermark](../docs/guarantees.md#4-only-saved-versions-in-increasing-order), which was 9 to 21 versions behind the commit. The history now
+  compares with the trace's last commit, and allows 256 where it allowed 259. So changed, it passed with the seed 279607.
+
+The scenes of `faults.ordeal`:
+
+| scene | seed | faults | runs | operations recorded | a follower's longest wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `secured` | 279801 | 17 | 31 | 4,777 | 2.29 s | no breach |
+| `spilling` | 279802 | 9 | 44 | 5,002 | 6.76 s | the checker failed it for that wait |
+| `s3` | 279803 | 12 | 23 | 4,274 | 4.27 s | no breach |
+| `wide` | 279804 | 14 | 32 | 5,956 | 1.44 s | no breach |
+| `replanning` | 279805 | 7 | 13 | 1,464 | 16.75 s | the checker failed it for two waits |
+| `slow` | 279806 | 9 | 9 | 3,717 | 0.00 s | no breach |
+
+P29 says that a follower does not stall while others can read. In none of the three waits did another client read the version much sooner.
+In those of 6.8 and 16.8 s a storm had taken the catalog's quorum, which the log of faults does not call an outage. Other clients were refused
+with `no catalog quorum`, and each follower was the first to be served again. In that of 6.4 s three disks had been emptied at once, so the status
+named a version that no one could read. The checker was left as it is.
+
+The added histories had a stream and one or two analysts as their load.
+
+| history | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| power cuts that drop what workers have not synced, also with one disk or the whole catalog emptied | 279701 | 12 | 24 | 6,099 | no breach, and nothing had to be computed again |
+| the faults of `wide` at f90e28f, on disks in memory, and then every disk stalls | 279704 | 5 | 48 | 14,674 | no breach |
+| a hung disk, random bytes, a rotting member, a drain, a cut for large packets, and a dead machine at a restart of the catalog and at a power cut | 279705 | 9 | 49 | 11,110 | **P43**; the checker also failed it for P24 and P45 |
+| all disks are full, alone and with three kinds of cut | 279706 | 4 | 26 | 10,419 | no breach |
+
+The last two had first been run with the seeds 279702 and 279703. Other work filled the host's disk meanwhile, so the recorder lost events
+and the stream's batches stopped. Those records prove little. They show no wrong row, and the same complaint about P24.
+
+- **P43.** After [a power cut from which one machine did not return](bugs/N-catalog-a-power-cut-waits-for-a-dead-machine.md), nothing was saved
+  for 56 s, until it had. That bug was open.
+- **P24.** The cut for large packets stopped saving for 21 s, where the checker allows 20. That is the 20 s of P69, and a takeover. The run
+  paused with the true reason after 5 s.
+- **P45, 8 statuses** after that power cut said `waiting for _SUCCESS`. For under a second that was the reason from before the cut, until the next
+  epoch began. Later ones were true: the run was over 160 versions ahead of what it showed, which the checker does not expect.
+- **The 24 s without a save at f90e28f did not come back.** With its faults, and no disk of the host's, the stream stood still for 3.8 s at most.
+  In `wide` above it was 6.5 s. This fits a stall of the host's disk. It is no proof, as that record was not kept.
+
+The 161 scripts that had first shown the bugs were run once each. None showed its bug, 157 passed, and four did not reach their situation.
+
+- That of W36 needs a switch that is gone.
+- The control of [H23](bugs/H23-removed-input-never-ends-the-run.md) expects a run to fail if a stranger's file is left beside its removed input.
+  Now that must be [a file that the run has seen](../docs/guarantees.md#inputs). With such a control, the script passed.
+- Those of H3 and O1 met a crowded host: files had more than three copies, and no run was queued. Both passed on a calmer one. That of H3 had missed
+  its situation once more before that.
+
+**Not covered.** Moved clocks, a failover of PostgreSQL, five members of etcd, bad mounts and the hostile workflows were in no scene. The added
+histories of 24b9b77 for stalled logs, sandboxes, fallbacks and `why` were not run again. No write of etcd's was dropped.
+
+## Commit f90e28f
 
 Each scene ran once, to its end. All ran at the same time, beside builds, so the host had up to 26 times as many runnable threads as cores,
 and its own disk stalled twice. Far fewer faults and runs fitted into the 150 s than before. **No record showed lost data or a wrong answer.**
 Without faults, all twelve workflows agreed with DuckDB. The checker failed three scenes and one staged history. Its complaints were judged by
-hand, below, and that about P76 is not settled.
+hand, below, and that about P76 was settled only by the next check.
 
 | scene | seed | faults | runs | operations recorded | result |
 | --- | --- | --- | --- | --- | --- |
