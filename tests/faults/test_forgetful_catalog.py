@@ -705,6 +705,11 @@ def enrolled(fleet, notes="enrolled"):
     )
 
 
+def is_whole(status):
+    """Until two machines have synced a record, a status has its count of orders, but withholds the rest and says so."""
+    return not any(words in (status["reason"] or "") for words in ("before it is shown", "have yet to sync"))
+
+
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])
 def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too(order, phase, tmp_path):
     with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
@@ -721,7 +726,7 @@ def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too
         start([*fleet.members, first])
         wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         second.start()
-        status = wait_for("the order", lambda: (it := fleet.status(run.id))["orders"] >= orders and it)
+        status = wait_for("the order", lambda: is_whole(it := fleet.status(run.id)) and it["orders"] >= orders and it)
         assert (status["phase"], status["saved_version"]) == (phase, 2)
         assert oracle.read_output(run.results()) == released
         if order == "pause":
