@@ -11,7 +11,7 @@ use crate::Revision;
 /// What all our keys begin with.
 pub(crate) const NAMESPACE: &str = "baton/";
 pub(crate) const VALUES: &str = "baton/value/";
-pub(super) const REVISIONS: &str = "baton/revision/";
+pub(crate) const REVISIONS: &str = "baton/revision/";
 /// The key of the [stamp](super::incarnation).
 pub(super) const STAMP: &str = "baton/incarnation";
 

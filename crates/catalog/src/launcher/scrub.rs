@@ -3,7 +3,7 @@
 //! Checksums show damaged records. What has none, such as a record that is missing or a write that was skipped, shows
 //! in a comparison with the other members.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{PROBE_WITHIN, disk::Damage, peers::Peers, report::Stage};
 use crate::etcd::{
     gateway::{Failure, Gateway, decode, encode, items, prefix_end},
-    record::{NAMESPACE, VALUES, is_damaged},
+    record::{NAMESPACE, REVISIONS, VALUES, is_damaged},
 };
 
 /// Each may have 1 MiB.
@@ -69,20 +69,22 @@ async fn is_out_of_step(own: &Gateway, others: &[Gateway]) -> Result<bool, Failu
 /// Reads all our records from `own`, which may be a learner, and compares them with those of the `others`.
 pub(super) async fn pass(own: &Gateway, mut others: Vec<Gateway>) -> Result<Option<Damage>, Failure> {
     let (members, mut start, mut is_outvoted) = (others.len() + 1, Vec::from(NAMESPACE), false);
-    loop {
-        let is_at_values = *start >= *VALUES.as_bytes();
-        let (end, limit) = match is_at_values {
-            true => (encode(prefix_end(NAMESPACE)), VALUES_AT_ONCE),
-            false => (encode(VALUES), REVISIONS_AT_ONCE),
-        };
-        let mut range = json!({ "key": encode(&start), "range_end": end, "limit": limit, "serializable": true });
+    // Where the ranges end that are still to be read. The revisions tell where to cut that of the values, a page at a time.
+    let mut ends = BTreeSet::from([VALUES.into(), prefix_end(NAMESPACE)]);
+    while let Some(end) = ends.first().cloned() {
+        let limit = if *start >= *VALUES.as_bytes() { VALUES_AT_ONCE } else { REVISIONS_AT_ONCE };
+        let mut range =
+            json!({ "key": encode(&start), "range_end": encode(&end), "limit": limit, "serializable": true });
         let page = own.call("kv/range", &range).await?;
-        for pair in items(&page["kvs"]) {
+        for (pair, count) in items(&page["kvs"]).iter().zip(1..) {
             let [key, record] = ["key", "value"].map(|field| decode(&pair[field]).unwrap_or_default());
             if key < start || is_damaged(&key, &record) {
                 return Ok(Some(Damage::Record));
             }
             start = [key, vec![0]].concat();
+            if let Some(name) = start.strip_prefix(REVISIONS.as_bytes()).filter(|_| count % VALUES_AT_ONCE == 0) {
+                ends.insert([VALUES.as_bytes(), name].concat());
+            }
         }
 
         // The same keys at the same revision. A member that does not answer is left out of the rest of the pass.
@@ -99,15 +101,55 @@ pub(super) async fn pass(own: &Gateway, mut others: Vec<Gateway>) -> Result<Opti
         is_outvoted |= dissent.iter().any(|one| dissent.iter().filter(|&other| other == one).count() > members / 2);
 
         if page["more"] != true {
-            if is_at_values {
-                return Ok(is_outvoted.then_some(Damage::Diverged));
-            }
-            start = VALUES.into();
+            ends.pop_first();
+            start = end;
         }
     }
+    Ok(is_outvoted.then_some(Damage::Diverged))
 }
 
 /// Each key, and etcd's number for its last write.
 fn last_writes(page: &Value) -> Vec<[&Value; 2]> {
     items(&page["kvs"]).iter().map(|pair| [&pair["key"], &pair["mod_revision"]]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeMap, sync::Arc};
+
+    use axum::{Json, Router, routing::post};
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::{
+        etcd::record::seal,
+        http::{Address, Http},
+    };
+
+    #[tokio::test]
+    async fn a_pass_reads_each_record_once_and_has_etcd_walk_few_more() {
+        let keys = (0..5000).flat_map(|number| [VALUES, REVISIONS].map(|family| format!("{family}{number}")));
+        let keys = keys.chain(["0-without-a-revision", "z"].map(|name| format!("{VALUES}{name}")));
+        let records = Arc::new(BTreeMap::from_iter(keys.map(|key| (Vec::from(key.as_str()), seal(&key, 0, &[])))));
+        let counts = Arc::new(Mutex::new((Vec::new(), 0)));
+        let (served, counted) = (records.clone(), counts.clone());
+        let range = async move |Json(request): Json<Value>| {
+            let [start, end] = ["key", "range_end"].map(|field| decode(&request[field]).unwrap());
+            let found = Vec::from_iter(served.range(start..end));
+            let page = &found[..found.len().min(request["limit"].as_u64().unwrap() as usize)];
+            let (read, walked) = &mut *counted.lock();
+            read.extend(page.iter().map(|(key, _)| key.to_vec()));
+            *walked += found.len();
+            let pairs = page.iter().map(|(key, record)| json!({ "key": encode(key), "value": encode(record) }));
+            Json(json!({ "header": {}, "kvs": Vec::from_iter(pairs), "more": page.len() < found.len() }))
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = Address::parse(&listener.local_addr().unwrap().to_string()).unwrap();
+        tokio::spawn(axum::serve(listener, Router::new().route("/v3/kv/range", post(range))).into_future());
+
+        assert_eq!(pass(&Gateway::new(Http::new(None), address), Vec::new()).await.unwrap(), None);
+        let (read, walked) = &*counts.lock();
+        assert!(read.iter().eq(records.keys()));
+        assert!(*walked < 2 * records.len(), "it has walked {walked}");
+    }
 }
