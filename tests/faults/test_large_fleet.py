@@ -37,7 +37,7 @@ def write_entries(fleet, entries):
         return put(f"baton/value/{key}", value), put(f"baton/revision/{key}", "")
 
     def put(key, value):
-        key, value = key.encode(), bytes(8) + value.encode()
+        key, value = key.encode(), bytes(8) + (value.encode() if isinstance(value, str) else value)
         key, value = (base64.b64encode(data).decode() for data in (key, value + crc32c(key + value)))
         return {"request_put": {"key": key, "value": value}}
 

@@ -25,17 +25,20 @@ HANGS = 0
 
 def spoilable_fleet(tmp_path, cache, workers, at="amounts"):
     """`spoil` works on its workers, for the paths that contain `at`."""
+    fleet = mounted_fleet(tmp_path, workers)
+    make_spoilable(fleet.workers, cache, at)
+    return fleet
 
+
+def make_spoilable(workers, cache, at):
     def compile_into(folder):
         folder.mkdir()
         source = Path(__file__).with_name("bad_mount.c")
         subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "bad_mount.so"], check=True)
 
     library = made_once(cache / "bad-mount", compile_into) / "bad_mount.so"
-    fleet = mounted_fleet(tmp_path, workers)
-    for worker in fleet.workers:
+    for worker in workers:
         worker.variables = {"LD_PRELOAD": str(library), "BAD_MOUNT_AT": at, "BAD_MOUNT_WHILE": str(flag_of(worker))}
-    return fleet
 
 
 def flag_of(worker):

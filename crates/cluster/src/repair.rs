@@ -177,8 +177,10 @@ async fn restore_submission(
             cluster.local_store.handle(Request::Put(run.clone(), known.submission_file(), bytes)).await;
         }
     } else if remembered.has_submission_in != Some(era) {
-        if let Some(record) = cluster.registry.get(&run.id).await?.live() {
-            cluster.submissions.restore(record).await?;
+        if let Some(record) = cluster.registry.get(&run.id).await?.live()
+            && !cluster.submissions.restore(record).await?
+        {
+            return Ok(());
         }
         remembered.has_submission_in = Some(era);
     }

@@ -73,16 +73,17 @@ impl SubmissionStore {
         Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))
     }
 
-    /// Puts the spare copy into the catalog, if that lacks any of the submission. An earlier attempt may have stopped halfway.
-    pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
+    /// Sees to it that the catalog has all of the submission, and that no removal which is under way can take any of it.
+    /// Gives `false` if that needs a spare copy, and none can be read just now.
+    pub async fn restore(&self, record: &RunRecord) -> Result<bool, Unavailable> {
         let digest = record.facts.submission;
         leftovers::fence(&*self.catalog, digest).await?;
-        if self.read(digest).await?.is_none()
-            && let Ok(spare) = self.store.get(&record.run, record.submission_file()).await
-        {
-            self.write(digest, &spare).await?;
+        if self.catalog.get(&key(digest)).await?.is_some() {
+            return Ok(true);
         }
-        Ok(())
+        // Even if all pieces are there: an earlier attempt may have written their list, and stopped before it renewed them.
+        let Ok(spare) = self.store.get(&record.run, record.submission_file()).await else { return Ok(false) };
+        self.write(digest, &spare).await.map(|()| true)
     }
 
     /// Removes it from the catalog. The spare copies go with the run's other files.

@@ -25,10 +25,13 @@ const MOST_BYTES: usize = 32 << 10;
 const PIECES_AT_ONCE: usize = 32;
 
 /// The list comes first, so that later removals spare the pieces. Those that an earlier one may yet remove get a new revision.
+/// If there is nothing to do, this only reads.
 pub(crate) async fn write(catalog: &dyn Catalog, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
     let pieces = Vec::from_iter(cut(bytes).into_iter().map(|piece| (Digest::of(&piece), piece)));
     let list = Vec::from_iter(pieces.iter().map(|(name, _)| *name));
-    catalog.swap(&list_key(digest), None, codec::encode(&list)).await?;
+    if catalog.get(&list_key(digest)).await?.is_none() {
+        catalog.swap(&list_key(digest), None, codec::encode(&list)).await?;
+    }
     let doomed = doomed(catalog).await?;
     let write = async |(name, piece): (Digest, Bytes)| {
         let key = piece_key(name);
