@@ -1,6 +1,7 @@
 """What the catalog keeps of runs with long lists of pinned files."""
 
 import base64
+import errno
 import itertools
 import os
 import random
@@ -14,6 +15,7 @@ from harness.feed import FedRun
 
 from .fleet import Fleet, kill, start
 from .test_large_fleet import call_etcd, write_entries
+from .test_mounts import flag_of, make_spoilable, spoil
 
 WORKFLOW = """
 # {comment}
@@ -50,6 +52,14 @@ def catalog_bytes(fleet, folder=b""):
     return sum(len(base64.b64decode(pair["value"])) for pair in answer.get("kvs", []))
 
 
+def entries(fleet, folder):
+    """The name of each entry in a folder of the catalog, and etcd's number for its last write."""
+    prefix = b"baton/revision/%s/" % folder
+    ends = {"key": prefix, "range_end": prefix + b"\xff"}
+    answer = call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()})
+    return {base64.b64decode(it["key"])[len(prefix) :].decode(): it["mod_revision"] for it in answer.get("kvs", [])}
+
+
 def test_runs_over_the_same_files_share_their_room_in_the_catalog(tmp_path):
     with Fleet(tmp_path, 2, members=1) as fleet:
         data = make_input(tmp_path / "data")
@@ -71,6 +81,27 @@ def test_runs_over_the_same_files_share_their_room_in_the_catalog(tmp_path):
         assert catalog_bytes(fleet) < of_one / 10
 
 
+def test_digests_are_stored_by_column_and_still_pin_the_file(tmp_path):
+    """Only in that order can runs over other columns share their room."""
+    (data := tmp_path / "data" / "claims").mkdir(parents=True)
+    # 32 row groups, in which each column has four blocks of 64 KiB. At least two of those are its own.
+    table = pyarrow.table({name: pyarrow.array(range(1 << 20)) for name in ("id", "unread")})
+    options = {"row_group_size": 1 << 15, "compression": "none", "use_dictionary": False}
+    pyarrow.parquet.write_table(table, data / "all.parquet", **options)
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        run = finish_a_run(fleet, data.parent, 0)
+        key = base64.b64encode(b"baton/value/submissions/" + "".join(entries(fleet, b"submissions")).encode())
+        (stored,) = call_etcd(fleet, "range", {"key": key.decode()})["kvs"]
+        assert bytes(32 * 2 * 16) in base64.b64decode(stored["value"])
+
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.wipe()
+        start(fleet.workers)
+        out = tmp_path / "out"
+        wait_for("its rows", lambda: fleet.command("results", run, "--out", out, check=False).returncode == 0)
+
+
 def test_a_submission_that_was_put_back_only_in_part_is_completed(tmp_path):
     with Fleet(tmp_path, 2, members=1) as fleet:
         finish_a_run(fleet, make_input(tmp_path / "data"), 0)
@@ -82,6 +113,41 @@ def test_a_submission_that_was_put_back_only_in_part_is_completed(tmp_path):
             assert int(call_etcd(fleet, "deleterange", request)["deleted"]) > 1
         start(fleet.workers)
         wait_for("the pieces", lambda: catalog_bytes(fleet) > 2 << 20)
+
+
+def test_pieces_that_a_frozen_worker_is_about_to_remove_are_renewed_though_none_is_missing(tmp_path):
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        finish_a_run(fleet, make_input(tmp_path / "data"), 0)
+        kill(fleet.workers)
+        # One worker has found no list of them. Another has then put the list back, and has died before it renewed them.
+        doomed = dict(list(entries(fleet, b"pieces").items())[:9])
+        notice = bytes([len(doomed)]) + b"".join(int(name, 16).to_bytes(16, "little") for name in doomed)
+        write_entries(fleet, {f"piece-removals/{1:032x}": notice})
+        start(fleet.workers)
+        wait_for("new revisions", lambda: not doomed.items() & entries(fleet, b"pieces").items())
+
+
+def test_a_submission_is_put_back_once_its_spare_copy_can_be_read_again(cache, tmp_path):
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        data = make_input(tmp_path / "data", files=1)
+        assert is_accepted(fleet, data, "first")
+        (first,) = entries(fleet, b"submissions")
+        assert is_accepted(fleet, data, "second")
+        for run in ("first", "second"):
+            fleet.wait_for_phase(run, "finished")
+        kill(fleet.workers)
+        for family, name in itertools.product(["value", "revision"], entries(fleet, b"submissions")):
+            key = f"baton/{family}/submissions/{name}"
+            call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
+        make_spoilable(fleet.workers, cache, at=first)
+        for worker in fleet.workers:
+            spoil(worker, errno.EIO)
+        start(fleet.workers)
+        # Runs are looked after in the order of their ids.
+        wait_for("the second", lambda: entries(fleet, b"submissions"))
+        for worker in fleet.workers:
+            flag_of(worker).unlink()
+        wait_for("the first", lambda: first in entries(fleet, b"submissions"))
 
 
 class KeepsGrowing(Exception):

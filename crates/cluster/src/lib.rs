@@ -72,6 +72,7 @@ pub use crate::{
     evidence::Evidence,
     fleet::{Fleet, machines},
     message::{Health, Reply, Request},
+    pieces::piece_sizes,
     recovery::Recovery,
     registry::{Entry, Registry},
     roll_call::RollCall,

@@ -16,7 +16,7 @@ use tokio::{sync::Mutex, time::sleep};
 
 use crate::{Registry, leftovers};
 
-/// The most, as a day's runs over different columns of a few terabytes keep nearly 1 GiB.
+/// The most, as a day's runs over different large inputs may keep 1 GiB.
 pub const DEFAULT_CATALOG_BYTES: u64 = MOST_CATALOG_BYTES;
 /// Half of etcd's quota. The rest is for the runs that there are.
 pub const MOST_CATALOG_BYTES: u64 = 4 << 30;

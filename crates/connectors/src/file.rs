@@ -5,7 +5,7 @@ use std::{fs::Metadata, hash::Hash, ops::Range, os::unix::fs::MetadataExt};
 use baton_digest::{Digest, Digester};
 use serde::{Deserialize, Serialize};
 
-use crate::store::folder::Digests;
+use crate::{by_column::BlockColumns, store::folder::Digests};
 
 /// A smaller file is read whole in the time that it takes to make sense of its footer.
 const LEAST_BYTES_TO_OMIT: u64 = 1 << 20;
@@ -43,6 +43,12 @@ impl File {
     /// Whether it is a listed file that is worth pinning only in part.
     pub fn may_omit_columns(&self) -> bool {
         self.needs_digest() && self.bytes >= LEAST_BYTES_TO_OMIT
+    }
+
+    /// The size of its blocks, if it is a pinned file of which some may have been left out.
+    pub(crate) fn omissible_block_bytes(&self) -> Option<u64> {
+        let Revision::Contents(digests) = &self.revision else { return None };
+        (self.bytes >= LEAST_BYTES_TO_OMIT).then(|| digests.block_bytes())
     }
 
     /// Tells the pinned bytes in these ranges from any others. It does not depend on what else has been pinned.
@@ -112,7 +118,8 @@ impl Stamp {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Layout {
     /// It can be cut at any row, but most cheaply between row groups, if it is known how many there are.
-    RowGroups { count: Option<u64> },
+    /// `block_columns` has an entry for each of the file's first few digests, and says only [where that is stored](crate::by_column).
+    RowGroups { count: Option<u64>, block_columns: Vec<BlockColumns> },
     /// It can be cut only at these offsets, where a record is known to begin.
     Records { cuts: Vec<u64> },
     /// It can be cut at any row.

@@ -23,6 +23,7 @@
 //! Which of a folder's files count is decided in one place, `source/files/`. Partition folders, and tables with a log
 //! such as Delta, are refused there today, and that is where reading them belongs.
 
+pub mod by_column;
 mod confine;
 mod error;
 mod file;

@@ -61,11 +61,11 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
     let wanted = ((file.bytes + target_bytes / 2) / target_bytes).max(1);
     let evenly = |count: u64| (0..count).map(|part| scale(file.bytes, part, count)).collect();
     let mut starts: Vec<u64> = match &file.layout {
-        Layout::RowGroups { count: Some(groups) } if wanted >= *groups && file.is_object() => evenly(*groups),
+        Layout::RowGroups { count: Some(groups), .. } if wanted >= *groups && file.is_object() => evenly(*groups),
         // Each piece of a row group decompresses much of what the others do, so it is cut only if it is far too large.
-        Layout::RowGroups { count: Some(groups) } if wanted >= *groups => evenly(wanted / groups * groups),
-        Layout::RowGroups { count: Some(groups) } => evenly(groups.div_ceil(groups.div_ceil(wanted))),
-        Layout::RowGroups { count: None } | Layout::Rows => evenly(wanted),
+        Layout::RowGroups { count: Some(groups), .. } if wanted >= *groups => evenly(wanted / groups * groups),
+        Layout::RowGroups { count: Some(groups), .. } => evenly(groups.div_ceil(groups.div_ceil(wanted))),
+        Layout::RowGroups { count: None, .. } | Layout::Rows => evenly(wanted),
         Layout::Records { cuts } => {
             let next_cut = |offset| cuts.get(cuts.partition_point(|&cut| cut < offset)).copied();
             let evenly: Vec<u64> = evenly(wanted);
@@ -75,7 +75,8 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
     starts.dedup();
     let layout = match &file.layout {
         Layout::Records { .. } => Layout::Records { cuts: Vec::new() },
-        other => other.clone(),
+        Layout::RowGroups { count, .. } => Layout::RowGroups { count: *count, block_columns: Vec::new() },
+        Layout::Rows => Layout::Rows,
     };
     let file =
         File { path: file.path.clone(), bytes: file.bytes, revision: file.revision.clone(), layout, real_place: None };

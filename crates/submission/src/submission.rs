@@ -50,6 +50,7 @@ pub struct PinnedInput {
     /// Its path, and the columns that its pins may leave out.
     pub scope: InputScope,
     /// Each with its digest.
+    #[serde(with = "baton_connectors::by_column")]
     pub files: Vec<File>,
 }
 

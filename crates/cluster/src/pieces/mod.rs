@@ -114,6 +114,11 @@ async fn named_under(catalog: &dyn Catalog, prefix: &str) -> Result<BTreeSet<Dig
     Ok(catalog.list(prefix).await?.iter().flat_map(names).collect())
 }
 
+/// The name of each piece of a submission, and how many bytes the catalog keeps for it.
+pub fn piece_sizes(bytes: &Bytes) -> Vec<(Digest, usize)> {
+    cut(bytes).into_iter().map(|piece| (Digest::of(&piece), pack(piece).len())).collect()
+}
+
 /// Each cut is where a hash of the last 64 bytes is least. Two series of cuts that begin apart soon meet at such a place.
 fn cut(bytes: &Bytes) -> Vec<Bytes> {
     let (mut rest, mut pieces) = (bytes.clone(), Vec::new());

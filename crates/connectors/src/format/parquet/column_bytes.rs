@@ -4,7 +4,11 @@
 use std::{collections::HashSet, ops::Range};
 
 use super::{chunks::HEADER_BYTES, fetch::coalesced, footer::Footer};
-use crate::{File, source::Fingerprints};
+use crate::{
+    File,
+    by_column::{self, BlockColumns},
+    source::Fingerprints,
+};
 
 /// All that a reader of any columns but the `omitted` may touch.
 pub(super) fn ranges_without(footer: &Footer, omitted: &[String]) -> Vec<Range<u64>> {
@@ -20,6 +24,12 @@ pub(super) fn fingerprints(footer: &Footer, pinned: &File) -> Fingerprints {
         rows: pinned.fingerprint_of(&[range_of_footer(footer)]),
         columns: ranges_by_column(footer).iter().map(|ranges| pinned.fingerprint_of(ranges)).collect(),
     }
+}
+
+/// It is the same whichever columns are pinned.
+pub(super) fn block_columns(footer: &Footer, pinned: &File) -> Vec<BlockColumns> {
+    let Some(block_bytes) = pinned.omissible_block_bytes() else { return Vec::new() };
+    by_column::block_columns(&ranges_by_column(footer), pinned.bytes, block_bytes)
 }
 
 fn range_of_footer(footer: &Footer) -> Range<u64> {

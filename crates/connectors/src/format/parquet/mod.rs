@@ -41,13 +41,15 @@ impl Format for Parquet {
     }
 
     fn layout(&self) -> Layout {
-        Layout::RowGroups { count: None }
+        Layout::RowGroups { count: None, block_columns: Vec::new() }
     }
 
     fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey> {
         let survey = survey_each(opener, files, 32, |file| {
             let footer = Footer::read(&*opener.open(file)?)?;
-            let layout = Layout::RowGroups { count: Some(footer.full_row_groups()) };
+            let block_columns =
+                guarded(&file.path, || Ok(column_bytes::block_columns(&footer, file))).unwrap_or_default();
+            let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns };
             let fingerprints = guarded(&file.path, || Ok(column_bytes::fingerprints(&footer, file))).ok();
             Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout, fingerprints })
         })?;

@@ -28,16 +28,16 @@ const MOST_BLOCKS: u64 = 1 << 18;
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// Starting a thread and its helper costs about as much as one group.
 const GROUPS_PER_THREAD: usize = 2;
-const DIGEST_BYTES: usize = 16;
+pub(crate) const DIGEST_BYTES: usize = 16;
 /// Stands in the list for a block that was left out.
 const OMITTED: [u8; DIGEST_BYTES] = [0; DIGEST_BYTES];
 
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Digests {
-    block_bytes: u64,
+    pub block_bytes: u64,
     /// A [`Digest`] for each block, and then for the tail.
-    list: Bytes,
+    pub list: Bytes,
 }
 
 impl Digests {

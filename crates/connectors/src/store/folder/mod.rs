@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 
-pub(crate) use self::digests::Digests;
+pub(crate) use self::digests::{DIGEST_BYTES, Digests};
 use self::local_file::LocalFile;
 pub use self::{digests::block_bytes, mount::watch_mounts};
 use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store};
