@@ -122,6 +122,30 @@ def test_a_date_begins_at_the_first_of_two_midnights(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, columns, conditions)
 
 
+@pytest.mark.parametrize(
+    ("zone", "start"),
+    [("America/Sao_Paulo", datetime.datetime(2018, 11, 4, 3)), ("America/Havana", datetime.datetime(2023, 11, 5, 4))],
+    ids=["skipped", "repeated"],
+)
+def test_a_date_equals_its_first_instant_and_no_other(zone, start, cluster, tmp_path):
+    instants = pa.array([start, start + datetime.timedelta(hours=1)], pa.timestamp("us", zone))
+    columns = {"x": instants, "day": [start.date()] * 2, "is_first": [True, False]}
+    tests = [
+        "x IN (day)",
+        "x = day",
+        f"x <= DATE '{start.date()}'",
+        "day IS NOT DISTINCT FROM x",
+        "[x] = [day]",
+        "(x, 1) IN ((day, 1), (day, 2))",
+        "x = (SELECT max(day) FROM t)",
+        "x IN (SELECT day FROM t)",
+        "(x, 1) IN (SELECT day, 1 FROM t)",
+        "day >= ALL (SELECT u.x FROM t u WHERE u.is_first = t.is_first)",
+        "EXISTS (SELECT 1 FROM t u WHERE u.day = t.x)",
+    ]
+    assert_all_true(cluster, tmp_path, columns, [f"({test}) = is_first" for test in tests])
+
+
 # It is 22:00 on 1 January in New York, and 2 January in UTC.
 EVENING = {
     "x": pa.array([datetime.datetime(2024, 1, 2, 3)], pa.timestamp("us", NEW_YORK)),
@@ -176,6 +200,8 @@ def test_times_of_day_are_compared_in_any_units(cluster, tmp_path):
         "us < TIME '12:00:00' AND ms < us AND ms = TIME '00:00:00.001'",
         "us BETWEEN ms AND TIME '00:00:01' AND us NOT IN (ms, TIME '00:00:00.001001001')",
         "ms < '00:00:00.0015' AND ms IN ('00:00:00.001')",
+        "ms IS DISTINCT FROM '00:00:00.0015'",
+        "CASE ms WHEN '00:00:00.0015' THEN false WHEN '00:00:00.001' THEN true END",
     ]
     assert_all_true(cluster, tmp_path, columns, conditions)
 
@@ -186,6 +212,10 @@ def test_a_map_finds_only_an_equal_key(cluster, tmp_path):
         "empty(map_extract(map([CAST(1.25 AS DECIMAL(3, 2))], [7]), 1.251))",
         "empty(element_at(map([day], [7]), utc)) AND element_at(map([day], [7]), date_trunc('day', utc)) = [7]",
         "map_extract(map([date_trunc('day', x)], [7]), day - 1) = [7]",
+        "empty(map_extract(map([[1]], [7]), [1.5])) AND map_extract(map([[1]], [7]), [1.0]) = [7]",
+        "empty(map_extract(map([CAST(1 AS FLOAT)], [7]), 1.00000001))",
+        "empty(map_extract(map([arrow_cast('00:00:01', 'Time32(Second)')], [7]), TIME '00:00:01.5'))",
+        "map_extract(map([arrow_cast('00:00:01', 'Time32(Second)')], [7]), '00:00:01') = [7]",
     ]
     assert_all_true(cluster, tmp_path, EVENING, conditions)
 

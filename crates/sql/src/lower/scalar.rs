@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     algebra::{Column, Rel, expr::*, instants::unwidened},
-    query::{FIRST, RuleSetFunction, ToTimestamp},
+    query::{FIRST, RuleSetFunction, ToTimestamp, has_zone},
     sql_error::SqlError,
 };
 
@@ -149,9 +149,10 @@ impl Site<'_, '_> {
             return self.cast(text, data_type);
         }
         // A date or a text that meets an instant is read in its zone, and not by way of a timestamp without one.
-        if let (Some((inner, own)), DataType::Timestamp(_, Some(_))) = (ToTimestamp::of(value), data_type)
+        if let Some((inner, own)) = ToTimestamp::of(value)
             && !inner.is_written
-            && matches!(inner.wanted, DataType::Timestamp(_, None))
+            && has_zone(data_type)
+            && (data_type.is_nested() || !has_zone(&inner.wanted))
         {
             return self.cast(own, data_type);
         }

@@ -49,7 +49,8 @@ fn by_type(items: Vec<Expr>, schema: &DFSchema) -> Result<Vec<Vec<Expr>>> {
     Ok(groups.into_iter().map(|(_, group)| group).collect())
 }
 
-fn has_zone(data_type: &DataType) -> bool {
+/// Whether it is a timestamp with a zone, or holds one.
+pub fn has_zone(data_type: &DataType) -> bool {
     let mut found = false;
     _ = map_leaves(data_type, &mut |leaf| {
         found |= matches!(leaf, DataType::Timestamp(_, Some(_)));

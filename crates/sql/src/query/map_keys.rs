@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{
+    DataType::{self, Time32, Time64, Utf8},
+    TimeUnit,
+};
 use datafusion_common::Result;
 use datafusion_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, binary::comparison_coercion,
@@ -43,9 +46,17 @@ fn in_common_type(arguments: &[DataType]) -> Option<Vec<DataType>> {
     let [DataType::Map(entries, is_sorted), key] = arguments else { return None };
     let DataType::Struct(fields) = entries.data_type() else { return None };
     let own = fields[0].data_type();
-    let may_lose = (own.is_integer() || own.is_decimal()) && key.is_numeric() || own.is_temporal() && key.is_temporal();
-    let common = comparison_coercion(own, key).filter(|_| may_lose)?;
+    let common = match (own, key) {
+        (Time32(_) | Time64(_), Time32(_) | Time64(_) | Utf8) => Time64(TimeUnit::Nanosecond),
+        _ => comparison_coercion(own, key).filter(|_| may_lose(own, key))?,
+    };
     let fields = [fields[0].as_ref().clone().with_data_type(common.clone()).into(), fields[1].clone()];
     let entries = entries.as_ref().clone().with_data_type(DataType::Struct(fields.into()));
     Some(vec![DataType::Map(entries.into(), *is_sorted), common])
+}
+
+fn may_lose(own: &DataType, key: &DataType) -> bool {
+    let are_both = |test: fn(&DataType) -> bool| test(own) && test(key);
+    (own.is_integer() || own.is_decimal()) && key.is_numeric()
+        || [DataType::is_floating, DataType::is_temporal, DataType::is_nested].into_iter().any(are_both)
 }

@@ -26,6 +26,7 @@ mod times_of_day;
 mod written_types;
 
 pub use bind::Binder;
+pub use clocks::has_zone;
 pub use functions::{FIRST, RuleSetFunction, options, scalar_function};
 pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{Query, parse_condition, with_stack_for};

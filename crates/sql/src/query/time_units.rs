@@ -4,9 +4,9 @@
 //! So 9999-12-31 would be an error. Once it has coerced a plan, each such cast becomes a [`ToTimestamp`], whose unit
 //! follows its argument's type, and the plan is coerced again. What then meets real nanoseconds is still cast to them.
 //!
-//! Where a date meets a timestamp, coercion also drops the zone. That does no harm in a comparison of the two, but a
-//! `coalesce` or a `UNION` would give a time on a clock for an instant, and a `BETWEEN` may have a third value in another
-//! zone. So there the timestamp keeps its zone, and the next coercion reads the others on its clock.
+//! Where a date meets a timestamp, coercion also drops the zone. A `coalesce` or a `UNION` would then give a time on a clock
+//! for an instant, and a date would equal no instant where midnight is skipped, and two where it repeats. So the timestamp
+//! keeps its zone, and the next coercion reads the others on its clock.
 
 use std::{collections::HashMap, convert::Infallible};
 
@@ -17,8 +17,10 @@ use datafusion_common::{
     tree_node::{Transformed, TreeNode, TreeNodeContainer, TreeNodeRecursion},
 };
 use datafusion_expr::{
-    Cast, ColumnarValue, Expr, LogicalPlan, LogicalPlanBuilder, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, TryCast, Volatility, lit,
+    Cast, ColumnarValue, Expr, LogicalPlan, LogicalPlanBuilder, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, Subquery, TryCast, Volatility,
+    expr::{InSubquery, SetComparison},
+    lit,
 };
 
 use super::{
@@ -94,7 +96,7 @@ pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
         let function = ToTimestamp { wanted: wanted.clone(), is_try, is_written, keeps_zone: false, signature };
         Ok(Transformed::yes(ScalarUDF::from(function).call(vec![value])))
     };
-    expr.transform_up(|expr| {
+    expr.transform_up(|mut expr| {
         let is_try = matches!(expr, Expr::TryCast(_));
         match expr {
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
@@ -122,6 +124,13 @@ pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
             Expr::Between(_) | Expr::InList(_) | Expr::Case(_) | Expr::ScalarFunction(_) => {
                 expr.map_children(keep_zone)
             }
+            Expr::BinaryExpr(ref test) if is_comparison(test.op) => expr.map_children(keep_zone),
+            Expr::InSubquery(InSubquery { ref mut subquery, .. })
+            | Expr::SetComparison(SetComparison { ref mut subquery, .. }) => {
+                let items = keep_zones_of_subquery(subquery)?;
+                *subquery = items.data;
+                Transformed::new_transformed(expr, items.transformed).transform_data(|it| it.map_children(keep_zone))
+            }
             other => Ok(Transformed::no(other)),
         }
     })
@@ -135,10 +144,14 @@ fn keep_zones_of_items(query: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     })
 }
 
+fn keep_zones_of_subquery(subquery: &Subquery) -> Result<Transformed<Subquery>> {
+    let query = keep_zones_of_items(LogicalPlan::clone(&subquery.subquery))?;
+    Ok(query.update_data(|query| subquery.with_plan(query.into())))
+}
+
 fn keep_zone(operand: Expr) -> Result<Transformed<Expr>> {
     if let Expr::ScalarSubquery(scalar) = &operand {
-        let query = keep_zones_of_items(LogicalPlan::clone(&scalar.subquery))?;
-        return Ok(query.update_data(|query| Expr::ScalarSubquery(scalar.with_plan(query.into()))));
+        return Ok(keep_zones_of_subquery(scalar)?.update_data(Expr::ScalarSubquery));
     }
     Ok(match ToTimestamp::of(&operand) {
         Some((cast, value)) if !cast.is_written && !cast.keeps_zone => {
@@ -147,6 +160,11 @@ fn keep_zone(operand: Expr) -> Result<Transformed<Expr>> {
         }
         _ => Transformed::no(operand),
     })
+}
+
+fn is_comparison(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
 fn is_unasked(field: &FieldRef) -> bool {

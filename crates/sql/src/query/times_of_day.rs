@@ -4,7 +4,7 @@
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{DFSchema, Result, tree_node::Transformed};
 use datafusion_expr::{
-    Expr, ExprSchemable, cast,
+    Case, Expr, ExprSchemable, Operator, cast,
     planner::{ExprPlanner, PlannerResult, RawBinaryExpr},
 };
 use datafusion_sql::sqlparser::ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
@@ -22,11 +22,17 @@ impl ExprPlanner for TimesOfDay {
     }
 }
 
-/// For a `BETWEEN` or an `IN` that has not been coerced yet.
+/// For the other comparisons, before they are coerced.
 pub fn in_one_unit(mut test: Expr, schema: &DFSchema) -> Transformed<Expr> {
     let operands = match &mut test {
         Expr::Between(it) => vec![&mut *it.expr, &mut *it.low, &mut *it.high],
         Expr::InList(it) => [&mut *it.expr].into_iter().chain(&mut it.list).collect(),
+        Expr::BinaryExpr(it) if matches!(it.op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom) => {
+            vec![&mut *it.left, &mut *it.right]
+        }
+        Expr::Case(Case { expr: Some(value), when_then_expr: arms, .. }) => {
+            [&mut **value].into_iter().chain(arms.iter_mut().map(|(when, _)| &mut **when)).collect()
+        }
         _ => vec![],
     };
     let has_changed = to_nanoseconds(operands, schema);
