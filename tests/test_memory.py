@@ -52,6 +52,11 @@ def sizes_mib(cluster, field):
     return [int(re.search(rf"{field}:\s+(\d+)", status)[1]) >> 10 for status in statuses]
 
 
+def written_mib(cluster):
+    counts = [Path(f"/proc/{node['pid']}/io").read_text() for node in cluster.nodes("worker")]
+    return [int(re.search(r"^write_bytes: (\d+)", count, re.M)[1]) >> 20 for count in counts]
+
+
 def one_step(folder, query):
     (folder / "one_step.yaml").write_text(ONE_STEP.format(query=query))
     return folder / "one_step.yaml"
@@ -101,6 +106,7 @@ def test_values_that_are_too_large_together_pause_their_run(tmp_path, what):
         logs = "".join(log.read_text() for log in (cluster.folder / "logs").iterdir())
         assert "too little room" in status["reason"] and status["epoch"] == 1 + logs.count("with a plainer plan")
         assert max(sizes_mib(cluster, "VmHWM")) < 800
+        assert max(written_mib(cluster)) < 1024
 
 
 def test_large_values_on_the_way_are_made_a_few_rows_at_a_time(cluster, claims, tmp_path):
@@ -248,10 +254,16 @@ ALL_DIFFERENT = {
 }
 
 
-@pytest.mark.xfail(strict=False, reason="N-memory-wide-keys-of-a-shard-do-not-fit")
+@pytest.mark.parametrize("files", [1, 40])
 @pytest.mark.parametrize("what", ALL_DIFFERENT)
-def test_wide_keys_that_are_all_different_do_not_pause_a_run(tmp_path, what):
-    assert run_wide(tmp_path, ALL_DIFFERENT[what], 40, 2)["n"].to_pylist() == [40_000]
+def test_wide_keys_that_are_all_different_do_not_pause_a_run(tmp_path, what, files):
+    assert run_wide(tmp_path, ALL_DIFFERENT[what], files, 2)["n"].to_pylist() == [40_000]
+
+
+def test_long_texts_that_are_made_after_a_join_do_not_pause_a_run(tmp_path):
+    joined = "SELECT repeat('x', 10000 + b.id % 2) || a.id AS text FROM claims a JOIN claims b ON a.id = 39999 - b.id"
+    query = f"SELECT count(*) AS n FROM (SELECT DISTINCT text FROM ({joined}))"
+    assert run_wide(tmp_path, query, 1, 2)["n"].to_pylist() == [40_000]
 
 
 @pytest.mark.alone

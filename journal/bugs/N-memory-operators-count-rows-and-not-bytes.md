@@ -22,4 +22,4 @@ of 10 kB, made from a dictionary's text, on workers with 512 MiB. A top-k was pa
 **Cost.** A partial aggregate whose wide groups pass the bound sends some of them several times. A prepared column with more distinct
 text than the bound has no shared dictionary, and may take more room. The ranges of a sink of wide rows are less even. Time was not measured.
 
-**What is left.** [Long texts that are made from short values](N-memory-one-batch-makes-too-much-for-a-step.md).
+[Long texts that are made from short values](N-memory-one-batch-makes-too-much-for-a-step.md) were fixed later.

@@ -1,6 +1,6 @@
 # N: Wide keys of a window or a join pause a run, for the window by how its files are split
 
-**State:** open. **Against:** P5, P48.
+**State:** fixed. **Against:** P5, P48.
 
 **How it showed.** 40,000 rows have keys of 10 kB, `terms || id`, on two workers with 512 MiB. `count(*) OVER (PARTITION BY terms || id)`
 finishes from one file, and is paused with `too little room` from 40, although each partition has one row. A join on those keys is paused
@@ -11,9 +11,13 @@ anyone knows how wide the keys are. From one file `terms` is read as a dictionar
 as plain text (`connectors/src/format/parquet/group.rs`), and each row gets its own copy when it is sent. A join evaluates the keys of a
 whole shard at once, and those may take only half of a thread's memory.
 
-**Until it is fixed.** Give the run more workers or more memory, or use a shorter key.
+**Fix.** The [last plan that a run tries](N-memory-one-batch-makes-too-much-for-a-step.md) has 64 shards on each worker, and copies no table
+that can be sharded. The shards wait on disk, and each thread works on one at a time.
 
-**Test.** `test_wide_keys_that_are_all_different_do_not_pause_a_run` in `tests/test_memory.py` is expected to fail.
+**Test.** `test_wide_keys_that_are_all_different_do_not_pause_a_run` in `tests/test_memory.py`, from one file and from 40.
+`tests/hostile/cases/memory/join_of_spilled_long_texts.yaml` used to be paused, and now finishes within the same limit of memory.
 
-**Attempts.** None. Reading small files as dictionaries too would hide only this case. A fix needs windows and joins that can spill, or
-more shards for a run that has lacked room.
+**Cost.** As for that plan. What the run has prepared is made again, as its shards are others. A run is still paused if one of those 64
+shards does not fit, such as one with a huge partition.
+
+**Attempts that failed.** None.

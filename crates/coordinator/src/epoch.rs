@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord};
+use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
 use baton_submission::Submission;
 use futures::future::{join, try_join_all};
@@ -110,7 +110,11 @@ impl Coordinating<'_> {
             return Err(Outcome::Done);
         }
 
-        let sizing = sharding::sizing_of_run(service, &record, record.replans.fallback(), self.worker_group);
+        let fallback = record.replans.fallback();
+        let sizing = sharding::sizing_of_run(service, &record, fallback, self.worker_group);
+        let layout = sharding::layout_of_run(&record, fallback);
+        let is_piecemeal = fallback == Some(Fallback::Piecemeal);
+        let is_tight = is_piecemeal || sharding::overflow(service, self.submission, self.worker_group) > 0;
         let start = Start {
             run: record.run.clone(),
             crash_scope: self.crash_scope.clone(),
@@ -122,12 +126,17 @@ impl Coordinating<'_> {
             demand: self.submission.demand.clone(),
             sizing,
             revision: replan::revision(&record),
-            is_tight: sharding::overflow(service, self.submission, self.worker_group) > 0,
+            is_tight,
             may_be_slow: record.may_be_slow,
-            is_frugal: record.replans.fallback().is_some(),
-            capacities: record.layout.capacities(&record.workers),
-            parts_each: sharding::parts_each(service, self.submission, self.worker_group),
-            owners: record.layout.owners(&record.workers),
+            is_frugal: fallback.is_some(),
+            is_piecemeal,
+            capacities: layout.capacities(&record.workers),
+            parts_each: if is_tight {
+                usize::MAX
+            } else {
+                sharding::parts_each(service, self.submission, self.worker_group)
+            },
+            owners: layout.owners(&record.workers),
             tuning: service.tuning.within(service.executors.memory.budget_bytes),
             may_restore: !blocklist.has_damaged_cache,
             first: head.version + 1,

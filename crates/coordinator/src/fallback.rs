@@ -54,11 +54,15 @@ pub(crate) async fn try_plainer_plan(
             return true;
         }
         let Some(plainer) = plan(Some(fallback)).await else { return false };
+        if fallback == Fallback::Piecemeal {
+            let is_no_worse = failed.as_ref().is_none_or(|failed| cross_joins(&plainer) <= cross_joins(failed));
+            return lacks_room && !record.replans.has_kept_fallback() && is_no_worse && may_have_wide_rows(&plainer);
+        }
         let copies_less = |written: Arc<Plan>| lacks_room && broadcasts(&plainer) < broadcasts(&written);
         failed.as_ref().is_none_or(|failed| may_do_better(&plainer, failed))
             && (fallback != Fallback::Sharded || plan(Some(Fallback::AsWritten)).await.is_some_and(copies_less))
     };
-    for fallback in [Fallback::Frugal, Fallback::AsWritten, Fallback::NoRules, Fallback::Sharded] {
+    for fallback in [Fallback::Frugal, Fallback::AsWritten, Fallback::NoRules, Fallback::Sharded, Fallback::Piecemeal] {
         if Some(fallback) > present && is_worth_trying(fallback).await {
             tracing::info!(run = record.run.id, ?fallback, "the run goes on with a plainer plan");
             let after = record.saved_version();
@@ -88,9 +92,19 @@ pub(crate) async fn try_plainer_plan(
 
 /// A further cross join would not run out of room, but go on for days, where a pause says what is wrong.
 fn may_do_better(plainer: &Plan, failed: &Plan) -> bool {
-    let is_cross_join = |pipe: &&Pipe| matches!(&pipe.operator, Operator::Join(_, join) if join.keys.is_empty());
-    let cross_joins = |plan: &Plan| plan.stages.iter().flat_map(Stage::operators).filter(is_cross_join).count();
     cross_joins(plainer) <= cross_joins(failed) && format!("{plainer:#}") != format!("{failed:#}")
+}
+
+/// Whether it sends texts or lists. The size of any other rows is known from their types, and batches and shards have been cut to suit it.
+fn may_have_wide_rows(plan: &Plan) -> bool {
+    let sent = plan.stages.iter().flat_map(Stage::operators).filter(|pipe| matches!(pipe.operator, Operator::Send(_)));
+    let mut types = sent.flat_map(|pipe| pipe.schema.fields()).map(|field| field.data_type());
+    types.any(|it| it.is_string() || it.is_binary() || it.is_nested())
+}
+
+fn cross_joins(plan: &Plan) -> usize {
+    let is_cross_join = |pipe: &&Pipe| matches!(&pipe.operator, Operator::Join(_, join) if join.keys.is_empty());
+    plan.stages.iter().flat_map(Stage::operators).filter(is_cross_join).count()
 }
 
 fn broadcasts(plan: &Plan) -> usize {

@@ -35,6 +35,16 @@ pub(crate) fn layout(service: &CoordinatorService, rows: u64, footprint_bytes: u
     Layout { homes: names(worker_group), shards: worker_group.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
 }
 
+/// The run's layout with this `fallback`. The last one has all the shards that it can, as the footprint was misjudged.
+pub(crate) fn layout_of_run(record: &RunRecord, fallback: Option<Fallback>) -> Layout {
+    let Layout { homes, shards, .. } = &record.layout;
+    if fallback != Some(Fallback::Piecemeal) {
+        return record.layout.clone();
+    }
+    let most = homes.len() * (MOST_SHARDS_EACH as usize).min(MOST_SHARDS / homes.len());
+    Layout { homes: homes.clone(), shards: most.max(*shards), moved: BTreeMap::new() }
+}
+
 /// What the planner is told for a run's first plan.
 pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group: &[Member]) -> Sizing {
     Sizing {
@@ -64,7 +74,7 @@ pub(crate) fn sizing_of_run(
     let disabled = match fallback {
         None => disabled,
         Some(Fallback::Frugal) => disabled.and_spending(),
-        Some(Fallback::AsWritten | Fallback::Sharded) => disabled.and_spending().and_venturing(),
+        Some(Fallback::AsWritten | Fallback::Sharded | Fallback::Piecemeal) => disabled.and_spending().and_venturing(),
         Some(Fallback::NoRules) => DisabledRules::all(),
     };
     Sizing {
@@ -72,17 +82,14 @@ pub(crate) fn sizing_of_run(
         all_tie_breakers: record.all_tie_breakers,
         tracks_errors: record.tracks_errors || service.tuning.always_tracks_errors,
         disabled_rules: disabled.into(),
-        strategy: if fallback == Some(Fallback::Sharded) { Strategy::Shuffle } else { service.tuning.strategy },
-        ..sizing(service, &record.layout, worker_group)
+        strategy: if fallback >= Some(Fallback::Sharded) { Strategy::Shuffle } else { service.tuning.strategy },
+        ..sizing(service, &layout_of_run(record, fallback), worker_group)
     }
 }
 
 /// Every lane of an exchange has a piece for every part, so a worker's pieces grow with the square of its parts. Many
 /// small parts are still best where that is affordable, as their hash tables fit the cache.
 pub(crate) fn parts_each(service: &CoordinatorService, submission: &Submission, worker_group: &[Member]) -> usize {
-    if overflow(service, submission, worker_group) > 0 {
-        return usize::MAX;
-    }
     let affordable_pieces = (submission.rows / service.tuning.rows_per_piece) as usize / worker_group.len();
     let affordable = (affordable_pieces / worker_group.len()).isqrt();
     // A worker that has inherited a shard is still busy on all threads, as versions overlap.

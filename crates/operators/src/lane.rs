@@ -115,6 +115,13 @@ pub(crate) struct Readers {
     pub coalescer: Option<Coalescer>,
 }
 
+impl Readers {
+    fn drop_coalescers(&mut self) {
+        self.coalescer = None;
+        self.nodes.iter_mut().for_each(|node| node.readers.drop_coalescers());
+    }
+}
+
 /// What the plan says of a stage's source.
 #[derive(Clone, Copy)]
 pub(crate) struct SourceSpec {
@@ -137,6 +144,7 @@ pub struct Lane {
     destinations: Vec<(EdgeId, Destinations)>,
     bundle_bytes: Vec<(EdgeId, usize)>,
     relies_on_source: bool,
+    keeps_batches_small: bool,
     source: SourceSpec,
     entries: Option<Entries>,
     /// See [`punctuation::places`].
@@ -163,6 +171,7 @@ impl Lane {
             destinations: Vec::new(),
             bundle_bytes: Vec::new(),
             relies_on_source: false,
+            keeps_batches_small: false,
             source,
             entries: None,
             punctuations: Arc::default(),
@@ -185,6 +194,13 @@ impl Lane {
     /// tables may then refer to those, and long texts need not be copied.
     pub fn rely_on_source(&mut self) {
         self.relies_on_source = true;
+    }
+
+    /// Has small batches stay small: they are not joined between two operators, and get no dictionary of other batches'
+    /// texts. It must come before any rows.
+    pub fn keep_batches_small(&mut self) {
+        self.keeps_batches_small = true;
+        self.readers.drop_coalescers();
     }
 
     /// Lets its operators remember fixed keys. `lane` tells it from the stage's other lanes on this worker, and should
@@ -264,6 +280,7 @@ impl Lane {
             bundle_bytes: &self.bundle_bytes,
             entries: self.entries.as_ref(),
             lasting,
+            keeps_batches_small: self.keeps_batches_small,
             outputs,
             question: &mut self.question,
             supervisor: &mut self.supervisor,
@@ -296,6 +313,7 @@ struct Ledger<'a> {
     bundle_bytes: &'a [(EdgeId, usize)],
     entries: Option<&'a Entries>,
     lasting: &'a [Column],
+    keeps_batches_small: bool,
     outputs: &'a mut dyn Outbox,
     question: &'a mut Option<Question>,
     supervisor: &'a mut Supervisor,
@@ -391,6 +409,11 @@ impl Downstream<'_, '_> {
     /// Columns that stay in memory until the version ends.
     pub fn lasting(&self) -> &[Column] {
         self.ledger.lasting
+    }
+
+    /// See [`Lane::keep_batches_small`].
+    pub fn keeps_batches_small(&self) -> bool {
+        self.ledger.keeps_batches_small
     }
 
     /// See [`Lane::allow_bundle`].

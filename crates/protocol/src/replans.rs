@@ -55,6 +55,8 @@ pub enum Fallback {
     NoRules,
     /// As written, and no table is copied to every worker if it can be sharded. A hot key makes that far worse.
     Sharded,
+    /// The same, with many shards and small batches. Their sizes are chosen by rows, which may be very wide.
+    Piecemeal,
 }
 
 /// One change of plan.
@@ -167,6 +169,7 @@ impl Fallen {
             Fallback::AsWritten => "with its joins and filters where they were written",
             Fallback::NoRules => "without the optimizer's rules",
             Fallback::Sharded => "with its tables sharded, not copied to every worker",
+            Fallback::Piecemeal => "with a few rows at a time",
         };
         let (Lack::Room(cause) | Lack::Halted(cause)) = &self.lack;
         Replan { epoch: self.epoch, after: self.after, reason: format!("{cause}; the run goes on {how}").into() }

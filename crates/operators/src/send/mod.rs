@@ -86,8 +86,12 @@ impl SenderSpec {
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
         if let Some(batch) = waiting.take() {
-            let batch =
-                self.prepared.as_ref().map_or_else(|| batch.clone(), |dictionaries| compact(&batch, dictionaries));
+            let batch = match &self.prepared {
+                // While a shared dictionary grows, each batch holds on to a copy of all of it.
+                Some(_) if next.keeps_batches_small() => batch.compact(),
+                Some(dictionaries) => compact(&batch, dictionaries),
+                None => batch,
+            };
             next.send(Output { edge: self.edge, shard, batch });
         }
     }

@@ -19,6 +19,7 @@ use super::{
     fetch::{Answered, Asking},
     inlet::Rows,
     outbox::StepOutbox,
+    piecemeal::Piecemeal,
     scan,
     splits::SplitQueue,
     topology::{Parcel, check_savable},
@@ -75,6 +76,7 @@ pub(super) struct Slot {
     pub split: Option<SplitKey>,
     /// What is run in place of the source: one for each lane of a sharded stage, and else one for all. There may be none.
     pub remainders: Vec<Option<Arc<Remainder>>>,
+    pub piecemeal: Arc<Piecemeal>,
 }
 
 /// A lane and the rows that it has yet to take.
@@ -209,6 +211,9 @@ impl Slot {
         if self.has_lasting_source {
             lane.rely_on_source();
         }
+        if self.piecemeal.is_on() {
+            lane.keep_batches_small();
+        }
         self.opened.executor.offer_key_cache(&mut lane, self, part);
         for &edge in &self.edges {
             self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
@@ -329,11 +334,13 @@ impl Running {
             }
             if self.pieces.is_empty() {
                 let batch = outputs.tally.read(|| self.feed.next().transpose())?;
-                self.pieces.extend(batch.into_iter().flat_map(Batch::cut_repeated_texts));
+                let pieces = batch.into_iter().flat_map(Batch::cut_repeated_texts);
+                self.pieces.extend(pieces.flat_map(|piece| slot.piecemeal.cut(piece)));
             }
             match self.pieces.pop_front() {
                 Some(batch) => {
                     rows += batch.rows();
+                    slot.piecemeal.add_taken(&batch);
                     lane.push(batch, &mut outputs)?;
                 }
                 None if self.is_last_feed && has_fetches && !lane.drain(&mut outputs)? => {}
@@ -341,6 +348,7 @@ impl Running {
                 None => break Step::Hungry(Self { lane: Some(lane), ..self }),
             }
         };
+        slot.piecemeal.check(executor)?;
         Ok((step, outputs.close()))
     }
 }

@@ -16,7 +16,7 @@
 //! - To other workers: `links`; and in a grid, `relay`, `bundles` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
-//!   `hindrance` says what the worker has long been waiting for.
+//!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
 
 mod ahead;
 mod allowance;
@@ -37,6 +37,7 @@ mod lane;
 mod links;
 mod outbox;
 mod outlet;
+mod piecemeal;
 mod relay;
 mod restore;
 mod scan;

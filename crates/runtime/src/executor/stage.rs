@@ -76,7 +76,12 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         wave: 0,
         split: None,
         remainders: Vec::new(),
+        piecemeal: Arc::default(),
     };
+    if let Source::Inputs { inputs, .. } = &stage.source {
+        let rows: u64 = inputs.iter().map(|&input| executor.plan.graph.inputs[input].rows).sum();
+        slot.piecemeal.expect(executor, rows as usize / executor.start.worker_group.len());
+    }
     let slot = Arc::new(Slot { remainders: skipping::remainders(&slot).await, ..slot });
     if version == BEFORE_LOOP && matches!(stage.source, Source::Inputs { .. }) {
         splits::run(&slot, lanes_at_once(executor, id)).await?;
@@ -145,6 +150,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             let gathered_bytes = 0.into();
             let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING, &gathered_bytes);
             let shards = try_join_all((0..parts).map(gather).collect::<Vec<_>>()).await?;
+            slot.piecemeal.expect(executor, shards.iter().flatten().map(|(_, spill_buffer)| spill_buffer.rows).sum());
             let feed = |shard: Vec<(usize, Arc<SpillBuffer>)>| {
                 Box::new(shard.into_iter().map(|(_, spill_buffer)| spill_buffer.load())) as Feed
             };
@@ -160,6 +166,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
         (Source::Table(table), placement) => {
             let parts = executor.tables.get(*table, opened.version).await;
             let rows: usize = parts.iter().map(|part| part.rows()).sum();
+            slot.piecemeal.expect(executor, rows);
             let in_doubt = |part: usize| slot.remainders.get(part).cloned().flatten();
             let one_lane = |(part, rows): (usize, &[Arc<Stored>])| match in_doubt(part) {
                 Some(remainder) => Intake::Feed(Box::new(remainder.batches().map(Ok))),

@@ -207,6 +207,8 @@ pub struct Start {
     pub may_be_slow: bool,
     /// The run has lacked room, so its scans neither read cached columns nor keep any.
     pub is_frugal: bool,
+    /// No plan has had room for whole batches, so lanes take a few rows at a time. Such a run is also tight.
+    pub is_piecemeal: bool,
     /// Whether workers offer the prepared tables on their disks. They do not once one has been found damaged.
     pub may_restore: bool,
     /// The first version to run.

@@ -8,4 +8,3 @@ sinks:
 ---
 make: optimizing.longer_coded_terms
 outcome: finished
-known_bug: N-memory-one-batch-makes-too-much-for-a-step

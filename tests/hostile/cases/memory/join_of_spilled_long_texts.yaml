@@ -1,4 +1,4 @@
-# Both sides go to disk, and a shard of either is far too large to load again.
+# Both sides go to disk, and a shard of either is far too large to load again, until the run has many more shards.
 name: join_of_spilled_long_texts
 inputs: {claims: claims/}
 loop: {iterations: 1}
@@ -10,6 +10,6 @@ sinks:
   o: {from: s}
 ---
 root: synthetic:claims=1000000
-outcome: paused
-mentions: ['too little room']
+outcome: finished
+expect: {sinks/o: [[1, 498947]]}
 most_mib: 900
