@@ -78,9 +78,8 @@ def test_a_carried_row_of_840_mb_is_saved_without_breaking_a_connection(tmp_path
 
 
 @takes_up_to_35_gb
-@pytest.mark.xfail(strict=False, reason="a known issue: N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats")
 def test_a_sink_with_rows_of_840_mb_loses_no_epoch(tmp_path):
-    """It fails only on a crowded machine."""
+    """A copy of the rows that holds up probes shows only on a crowded machine."""
     write(tmp_path / "claims", {"id": range(8)})
     steps = huge_rows("SELECT count(*) AS n FROM claims", 27) | {"out": "SELECT * FROM notes"}
     loop = {"iterations": 4, "in_flight": 4}

@@ -10,7 +10,7 @@ bounded how many such files were on their way at once, so three could pass the b
 
 **Fix.** From 4 MiB on, another thread runs the tasks while a file, a call or a sink's message is encoded or digested, as for
 [large states](N-runtime-a-large-state-holds-up-heartbeats.md). A worker sends one file of over 64 MiB at a time.
-The same run now finished in its first epoch. [A sink's row can still cost one](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md).
+The same run now finished in its first epoch. [The rows of an exchange](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) were fixed later.
 
 **Test.** `test_a_carried_row_of_840_mb_is_saved_without_breaking_a_connection`, in `tests/test_huge_messages.py`. It is the workflow
 that showed the bug, but that depends on the host's load: the one time that the test was run without the fix, it passed.

@@ -15,7 +15,7 @@ It made about 4,600 changes, 2,200 of them to `Fallback::Sharded`.
 | A key with 0.8 to 2.4 GB of matches, in a table that has no other key | 5 | No bug: the asker claims memory by the mean size of a key's matches, and gives up fetching at once. |
 | Many answers of about 700 MB at once | 3 | [They broke their link](N-runtime-large-answers-broke-a-link.md), fixed. |
 | A row of over 1 GiB in an exchange, or in a carried table | 7 | [The workers were blamed](N-runtime-a-row-of-over-1-gib-blamed-the-workers.md), fixed. |
-| Rows of 840 MB in a carried table and in a sink | 2 | [Lost epochs and broken connections](N-store-huge-files-broke-connections.md), fixed; [one lost epoch](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) is open. |
+| Rows of 840 MB in a carried table and in a sink | 2 | [Lost epochs and broken connections](N-store-huge-files-broke-connections.md), fixed; [one lost epoch](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) was fixed later. |
 | Bundles and a relay's top-k with repeated texts, on grids of 9 and 16 | 8 | [They grew at their relay](N-runtime-a-bundle-grew-at-its-relay.md), fixed. |
 
 These were only read, and no fault was found.

@@ -1,5 +1,7 @@
 //! The binary form of messages and checkpoint files. Whoever carries them adds a checksum, or has them [`seal`]ed.
 
+use std::io;
+
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -14,6 +16,39 @@ pub struct Malformed(pub String);
 pub fn encode(value: &impl Serialize) -> Bytes {
     // A checkpoint's file has megabytes, which a growing buffer would copy twice more.
     postcard::to_io(value, Vec::with_capacity(size(value))).expect("our types have no form that postcard lacks").into()
+}
+
+/// The same bytes, in parts. Those of its fields that are among `shared` are parts of their own, and are not copied.
+pub fn encode_sharing(value: &impl Serialize, shared: &[Bytes]) -> Vec<Bytes> {
+    if shared.is_empty() {
+        return vec![encode(value)];
+    }
+    let parts = Parts { shared, done: Vec::new(), copied: Vec::new() };
+    let Parts { mut done, copied, .. } =
+        postcard::to_io(value, parts).expect("our types have no form that postcard lacks");
+    done.push(copied.into());
+    done
+}
+
+struct Parts<'a> {
+    shared: &'a [Bytes],
+    done: Vec<Bytes>,
+    /// Since the last shared part.
+    copied: Vec<u8>,
+}
+
+impl io::Write for Parts<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.shared.iter().find(|shared| std::ptr::eq(&shared[..], bytes)) {
+            Some(shared) => self.done.extend([std::mem::take(&mut self.copied).into(), shared.clone()]),
+            None => self.copied.extend_from_slice(bytes),
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// How many bytes [`encode`] will give. This copies none.
@@ -40,4 +75,13 @@ pub fn seal(value: &impl Serialize) -> Bytes {
 pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (digest, body): (Digest, Bytes) = decode(bytes).ok()?;
     (Digest::of(&body) == digest).then(|| decode(&body).ok())?
+}
+
+#[test]
+fn a_shared_field_is_written_the_same_without_being_copied() {
+    let (rows, other) = (Bytes::from(vec![7; 1000]), Bytes::from(vec![7; 1000]));
+    let value = (1u8, rows.clone(), other, "end");
+    let parts = encode_sharing(&value, std::slice::from_ref(&rows));
+    assert_eq!(parts.concat(), encode(&value));
+    assert_eq!((parts.len(), parts[1].as_ptr()), (3, rows.as_ptr()));
 }

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use baton_host::{MANY_BYTES, in_place};
 use baton_net::Link;
-use baton_protocol::{BEFORE_LOOP, Rank, codec};
+use baton_protocol::{BEFORE_LOOP, Rank, codec, frame::Frame};
+use bytes::Bytes;
 use tokio::time::sleep;
 
 use super::Executor;
@@ -24,10 +25,14 @@ impl Executor {
             .filter(|_| !matches!(body, Body::Stop | Body::Fault(..) | Body::Hindrance(_)));
         let hop = gateways.and_then(|gateways| gateways.next_hop(from, from, to)).unwrap_or(to);
         let message = Message { fence: self.start.fence, from, body };
-        // A sink's messages have whole rows. Each sink has its own task, so no order is lost if others run meanwhile.
-        let bytes = if matches!(message.body, Body::Sink(..)) { codec::size(&message) } else { 0 };
-        let encoded = in_place(bytes, || codec::encode(&message));
-        self.hand_on(hop, from, Forward { to, stream: message.stream(to), message: encoded });
+        let (stream, huge_rows) = (message.stream(to), huge_rows(&message.body));
+        if hop == to && !huge_rows.is_empty() {
+            return self.link(to).send(stream, &codec::encode_sharing(&message, &huge_rows));
+        }
+        // No order is lost if other tasks run meanwhile: each sink has its own, and a channel stays locked.
+        let is_large = matches!(message.body, Body::Sink(..)) || !huge_rows.is_empty();
+        let encoded = in_place(if is_large { codec::size(&message) } else { 0 }, || codec::encode(&message));
+        self.hand_on(hop, from, Forward { to, stream, message: encoded });
     }
 
     /// Waits until a message of this size can go to a worker. Credit counts in whole rows, and the answers to a fetch take
@@ -53,11 +58,11 @@ impl Executor {
 
     fn hand_on(self: &Arc<Self>, hop: Rank, from: Rank, forward: Forward) {
         let stream = forward.stream;
-        let bytes = match hop == forward.to {
-            true => forward.message,
-            false => codec::encode(&Message { fence: self.start.fence, from, body: Body::Forward(forward) }),
-        };
-        self.link(hop).send(stream, &[bytes]);
+        if hop == forward.to {
+            return self.link(hop).send(stream, &[forward.message]);
+        }
+        let message = Message { fence: self.start.fence, from, body: Body::Forward(forward) };
+        self.link(hop).send(stream, &codec::encode_sharing(&message, &huge_rows(&message.body)));
     }
 
     pub(super) fn link(self: &Arc<Self>, to: Rank) -> &Link {
@@ -75,5 +80,19 @@ impl Executor {
             });
             link
         })
+    }
+}
+
+/// What would hold up the answers to probes if it were copied. Letting other tasks run meanwhile is not enough for a
+/// channel's rows, as the next of those may wait for its lock.
+fn huge_rows(body: &Body) -> Vec<Bytes> {
+    let huge = |rows: &Bytes| (rows.len() >= MANY_BYTES).then(|| rows.clone());
+    match body {
+        Body::Frames(_, frames) => frames
+            .iter()
+            .filter_map(|frame| if let Frame::Data(data) = frame { huge(&data.rows) } else { None })
+            .collect(),
+        Body::Forward(forward) => Vec::from_iter(huge(&forward.message)),
+        _ => Vec::new(),
     }
 }
