@@ -24,9 +24,10 @@ steps:
 sinks: {{edited: {{from: edited}}, other: {{from: other}}}}
 """
 SLOW_CLAIM = 1500
+# Rows in the order of a text are not cut into ranges, so no number of shards makes them fit.
 TOO_LARGE_IN_VERSION_3 = """>
     SELECT max(length(before)) AS n FROM (
-      SELECT lag(repeat('x', 1000000) || c.id) OVER (ORDER BY c.id) AS before
+      SELECT lag(repeat('x', 1000000) || c.id) OVER (ORDER BY CAST(c.id AS TEXT)) AS before
       FROM claims c, today WHERE day = 3 OR c.id = 0)"""
 
 
