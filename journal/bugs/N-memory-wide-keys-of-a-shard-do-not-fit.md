@@ -20,4 +20,5 @@ that can be sharded. The shards wait on disk, and each thread works on one at a 
 **Cost.** As for that plan. What the run has prepared is made again, as its shards are others. A run is still paused if one of those 64
 shards does not fit, such as one with a huge partition.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first prepared texts still got a shared dictionary. Each small batch held a copy of it while it grew, which
+came to 288 MiB, and the join was paused in one run of about 30. Without that it also finishes with 256 MiB.

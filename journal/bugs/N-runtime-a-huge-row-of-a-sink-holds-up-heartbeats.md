@@ -6,14 +6,15 @@
 The first epoch ended with `worker-0 was lost`. The second finished, after short pauses that said `the disk is too slow`.
 
 **Cause.** It was not the sink, but the exchange before it. Rows for another worker were copied into their message on the thread that
-answers probes, here 93 MB at a time. With each worker on one core beside five busy processes, two runs of three lost a worker. A debugger
-that stopped the silent worker at that moment found it in this copy.
+answers probes, here 93 MB at a time. At a load of 400, with each worker on one core beside five busy processes, two runs of three lost
+a worker. In one of them a debugger stopped the silent worker at that moment, and found it in this copy.
 
 **Fix.** Rows of 4 MiB or more are not copied: they are a part of their own in the message (`codec::encode_sharing`). The bytes on the wire
 are the same. A message that goes through a gateway is still copied once, while another thread runs the other tasks.
 
 **Test.** `a_shared_field_is_written_the_same_without_being_copied` in `crates/protocol`, and `test_a_sink_with_rows_of_840_mb_loses_no_epoch`
-in `tests/test_huge_messages.py`. Without the fix the latter fails only on a crowded machine.
+in `tests/test_huge_messages.py`. Without the fix the latter fails only on a crowded machine. The fix was tried at loads of up to 300, where
+the old code did not always fail either.
 
 **Cost.** None.
 
