@@ -26,7 +26,7 @@ no longer decide without evidence.
 - A stream's run waits for its batches anyway. So two machines may take a submission over streams. Its first iteration waits until most
   machines have confirmed the first batch, and fails if they see another (`coordinator/src/streams.rs`).
 
-[Exactly half of the machines](N-inputs-half-of-the-machines-on-a-second-store.md) are still believed. A replica that keeps inodes and
+[Exactly half of the machines](N-inputs-half-of-the-machines-on-a-second-store.md) were still believed, until a later fix. A replica that keeps inodes and
 times is taken for the store itself. So is a store that most machines have left since the last vote, while they are down.
 
 **Test.** `machines_that_share_a_second_store_do_not_win_by_answering_first` in `tally.rs`;

@@ -369,10 +369,7 @@ def wait_for_refusal(worker, workflow):
     wait_for("the reason", lambda: "baton forget" in refusal(worker, workflow))
 
 
-HALF = pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-half-of-the-machines-on-a-second-store")
-
-
-@pytest.mark.parametrize("machines", [5, pytest.param(4, marks=HALF)])
+@pytest.mark.parametrize("machines", [5, 4])
 def test_two_machines_alone_take_no_submission_over_files_that_only_they_have_seen(machines, tmp_path):
     workflow = write_count(tmp_path, "rows/")
     with mounted_fleet(tmp_path, machines) as fleet:

@@ -109,8 +109,23 @@ pub fn batch_stamp(root: &str, path: &str, iteration: u64) -> Option<u128> {
 
 /// Tells the folder in which a stream's batches arrive from its copies. There is none for a fixed input, or in a bucket.
 pub fn stream_folder_id(root: &str, path: &str) -> Option<u128> {
-    let folder = path.split_once(ITERATION)?.0.rsplit_once('/').map_or("", |(folder, _)| folder);
-    source::open(root).ok()?.store()?.folder_id(&inside(folder).ok()?)
+    source::open(root).ok()?.store()?.folder_id(&stream_folder(path)?)
+}
+
+/// Whether a stream's folder holds anything that may be a batch, complete or not. If not, its mount may be missing.
+pub fn has_stream(root: &str, path: &str) -> bool {
+    let has_name = || {
+        let (folder, source) = (stream_folder(path)?, source::open(root).ok()?);
+        let (store, prefix) = (source.store()?, path.split_once(ITERATION)?.0.rsplit('/').next()?);
+        let names = store.some_names_at(&folder, store.locations(&folder).ok()?.first()?).ok()?;
+        Some(names.iter().any(|name| name.starts_with(prefix)))
+    };
+    // A folder from which no batch is removed grows long, and need not be listed.
+    batch_stamp(root, path, 1).is_some() || has_name() == Some(true)
+}
+
+fn stream_folder(path: &str) -> Option<String> {
+    inside(path.split_once(ITERATION)?.0.rsplit_once('/').map_or("", |(folder, _)| folder)).ok()
 }
 
 /// The columns that can be left out of the pins of these listed files. It is only a hint: there are none if the files are

@@ -1,6 +1,6 @@
 //! Decides whether a read that has failed on one worker is that machine's fault, or the run's error.
 //!
-//! It is the run's error only if no worker can do that read, and at least half of the machines have looked and found
+//! It is the run's error only if no worker can do that read, and more than half of the machines have looked and found
 //! the file changed or removed. A machine that is silent, or that cannot see the data at all, is no witness of that.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -75,8 +75,9 @@ async fn try_everywhere(root: DataRoot<'_>, probe: &Probe) -> Verdict {
             _ => {}
         }
     }
+    let needed = DURABLE_COPIES.max(machines(&members) / 2 + 1);
     match found {
-        Some(error) if witnesses.len() >= machines(&members).div_ceil(2).max(DURABLE_COPIES) => Verdict::Certain(error),
+        Some(error) if witnesses.len() >= needed => Verdict::Certain(error),
         None if is_out_of_sight => Verdict::OutOfSight,
         _ => Verdict::Local,
     }

@@ -25,7 +25,7 @@ const FIRST_LOOKS: usize = 2;
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(100);
 /// If no vote comes for so long, all machines are asked.
 pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How soon a batch that only one machine sees is looked for again.
+/// How soon a batch that too few machines see is looked for again.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
 const CHANGED: &str = "it changed while it was being pinned";
@@ -51,6 +51,19 @@ impl Source {
         }
         Origin { listing: self.digest_of(root, listing).await, store }
     }
+
+    /// The view of a machine whose `listing` gives it no vote.
+    async fn lack_in(&self, root: DataRoot<'_>, listing: &Listing) -> View {
+        if listing.as_ref().is_err_and(InputError::is_transient) {
+            return View::Unknown;
+        }
+        let path = self.path.clone();
+        let may_lag = path.contains("{iteration}") && baton_connectors::is_folder(root.name) == Ok(true);
+        match may_lag && root.with(move |root| baton_connectors::has_stream(root, &path)).await {
+            true => View::NotYet,
+            false => View::Nothing,
+        }
+    }
 }
 
 /// Where an input is, and which of its columns the run will never read.
@@ -60,7 +73,7 @@ pub struct InputScope {
     pub path: String,
     /// The pins of its files may leave these out.
     pub omitted: Vec<String>,
-    /// For a stream, the identity of its folder, if all the machines that decided on its first batch share that.
+    /// For a stream, the identity of its folder, if most machines have been seen to share that, with its first batch.
     pub store: Option<Digest>,
     /// Whether it is a stream whose first batch too few machines have seen. That is pinned with all its columns, and most
     /// machines must confirm it before it is read.
@@ -71,7 +84,7 @@ pub struct InputScope {
 struct Vote<'a> {
     /// The workers whose view has won; this worker, if no one sees anything; or none, if only one does.
     winners: Vec<(&'a Member, Origin)>,
-    /// See [`InputScope::is_provisional`].
+    /// Whether too few have seen this batch of a stream for it to be read yet. See [`InputScope::is_provisional`].
     is_provisional: bool,
 }
 
@@ -86,6 +99,8 @@ pub(crate) enum Pinned {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum View {
     Nothing,
+    /// The stream, but not this batch.
+    NotYet,
     /// It could not look just now.
     Unknown,
     /// What the asker sees: the very same files, as on shared storage, or the same reason to refuse them.
@@ -130,11 +145,13 @@ pub async fn pin_input(
         false => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
     let voters = voters(root, &[&members]);
-    let trusted =
-        if is_folder { Trusted::Files(sightings::shared_origin(root, path, &voters)) } else { Trusted::Bucket };
+    let sighted = sightings::shared_origin(root, path, &voters);
+    let trusted = if is_folder { Trusted::Files(sighted) } else { Trusted::Bucket };
     let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted).await?;
     sightings::note(root, path, &voters, &winners);
-    let store = common_origin(&winners).and_then(|origin| origin.store).filter(|_| !is_provisional);
+    // A few may have won because the others lack their mount just now. That does not make theirs the fleet's store.
+    let is_fleets = |origin: &Origin| 2 * winners.len() > voters.len() + 1 || sighted == Some(*origin);
+    let store = common_origin(&winners).filter(is_fleets).and_then(|origin| origin.store).filter(|_| !is_provisional);
     if is_provisional {
         source.omitted.clear();
     }
@@ -167,6 +184,10 @@ pub(crate) async fn pin_batch(
         let may_arrive = asks && own == Ok(None);
         let pinning = async {
             let vote = vote(root, &source, &own, &voters, Trusted::Store(*store)).await?;
+            if vote.is_provisional {
+                sleep(RETRY_GAP).await;
+                return Ok(Some(Pinned::Batch(None)));
+            }
             pin(root, &source, &own, &voters, vote.winners).await
         };
         let pinned = tokio::select! {
@@ -240,12 +261,15 @@ async fn vote<'a>(
         (voter, root.ask(voter, Question::View(source.clone(), own_origin.listing)).await)
     };
     let mut tally = Tally::new(voters.len() + 1, trusted);
-    if has_vote(root, own) {
-        tally.add(View::Same, &fleet.me, own_origin)
-    } else {
-        tally.abstain()
-    }
-    let (mut own_view, mut silent) = (None, 0);
+    let mine = match has_vote(root, own) {
+        // The others that drain have no vote, so this one must not break a tie. For a batch all of the worker group have one.
+        _ if source.batch.is_none() && fleet.is_draining() => View::Nothing,
+        true => View::Same,
+        false => source.lack_in(root, own).await,
+    };
+    count(&mut tally, mine, &fleet.me, own_origin);
+    // A machine that is up, but cannot look, may soon vote.
+    let (mut own_view, mut silent, mut has_unable) = (None, 0, false);
     let is_early = |tally: &Tally<_, _>| tally.groups.is_empty() && *own == Ok(None);
     let first = if is_early(&tally) { FIRST_LOOKS } else { first_voters(voters.len()) };
     let (first, mut more) = voters.split_at(voters.len().min(first));
@@ -267,9 +291,9 @@ async fn vote<'a>(
         };
         awaited.retain(|other| other.name != voter.name);
         match answer {
-            Some(Answer::View(View::Nothing, _)) => tally.abstain(),
+            Some(Answer::View(view @ (View::Nothing | View::NotYet), origin)) => count(&mut tally, view, voter, origin),
             Some(Answer::View(View::Unknown, _)) => {
-                tally.has_unable = true;
+                has_unable = true;
                 silent += 1;
             }
             Some(Answer::View(view, origin)) => {
@@ -291,10 +315,12 @@ async fn vote<'a>(
             let cause = own.as_ref().err().map_or(String::new(), ToString::to_string);
             format!("most machines do not answer, and on {}, {cause}", fleet.me.name)
         }
+        // This worker drains, and is the only one that sees anything.
+        [] if has_vote(root, own) && !voters.is_empty() => return won_by(Vec::new()),
         [] => return won_by(vec![(&fleet.me, own_origin)]),
         [(_, lone)] if lone.len() == 1 => return won_by(Vec::new()),
-        [(_, group)] if may_wait && !tally.has_unable => {
-            return Ok(Vote { winners: group.clone(), is_provisional: true });
+        [(_, largest), rest @ ..] if tally.leads() || (rest.is_empty() && may_wait && !has_unable) => {
+            return Ok(Vote { winners: largest.clone(), is_provisional: true });
         }
         [(_, group)] => {
             let have = if common_origin(group).is_some() { "may have" } else { "have" };
@@ -307,6 +333,16 @@ async fn vote<'a>(
         [(_, one), (_, other), ..] => format!("{} and {} see different files there", one[0].0.name, other[0].0.name),
     };
     Err(InputError::unsettled(&path, cause))
+}
+
+fn count<'a>(tally: &mut Tally<View, &'a Member>, view: View, voter: &'a Member, origin: Origin) {
+    match view {
+        View::Nothing => tally.abstain(),
+        View::NotYet => tally.note_waiting(),
+        // Like a machine that is down, it counts against every view.
+        View::Unknown => {}
+        view => tally.add(view, voter, origin),
+    }
 }
 
 /// One worker of each of the other machines, in a random order, from the earlier lists first. Those that have lately
@@ -350,9 +386,8 @@ async fn view_of(root: DataRoot<'_>, source: &Source, listing: Listing) -> View 
     let of_files = |files: Vec<File>| View::Files(Digest(baton_connectors::identity(&files)));
     match listing {
         Ok(Some(files)) => digests::digest(root, files, &source.omitted).await.map_or(View::Unknown, of_files),
-        Err(error) if error.is_transient() => View::Unknown,
         Err(ref error) if has_vote(root, &listing) => View::Refused(error.clone()),
-        Ok(None) | Err(_) => View::Nothing,
+        Ok(None) | Err(_) => source.lack_in(root, &listing).await,
     }
 }
 

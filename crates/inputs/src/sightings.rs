@@ -51,8 +51,12 @@ impl Sightings {
 
 /// What most of this machine and the `voters` have last been seen to share at `path`.
 pub(crate) fn shared_origin(root: DataRoot<'_>, path: &str, voters: &[&Member]) -> Option<Origin> {
+    latest(root, path, voters)?.origin
+}
+
+fn latest(root: DataRoot<'_>, path: &str, voters: &[&Member]) -> Option<Sighting> {
     let (input, known) = (input_at(root, path), root.inputs.sightings.0.lock());
-    known.iter().find(|it| it.input == input).filter(|it| it.has_majority(root, voters))?.origin
+    known.iter().find(|it| it.input == input).filter(|it| it.has_majority(root, voters)).cloned()
 }
 
 /// Notes the `winners` of a vote, if they are most machines. The others are told of any news, as this worker may be down
@@ -60,8 +64,9 @@ pub(crate) fn shared_origin(root: DataRoot<'_>, path: &str, voters: &[&Member]) 
 pub(crate) fn note(root: DataRoot<'_>, path: &str, voters: &[&Member], winners: &[(&Member, Origin)]) {
     let machines = winners.iter().map(|(member, _)| member.machine.clone()).collect();
     let sighting = Sighting { input: input_at(root, path), origin: common_origin(winners), machines };
-    if voters.is_empty() || !sighting.has_majority(root, voters) || sighting.origin == shared_origin(root, path, voters)
-    {
+    // If this worker knows of none, others still may, so it is news too that there is no shared store.
+    let is_news = latest(root, path, voters).is_none_or(|known| known.origin != sighting.origin);
+    if voters.is_empty() || !sighting.has_majority(root, voters) || !is_news {
         return;
     }
     root.inputs.sightings.insert(sighting.clone());

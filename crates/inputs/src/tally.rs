@@ -3,7 +3,7 @@
 //! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines, but
 //! for those that have said that they see nothing. One that is slow or down counts against it. On shared storage there
 //! is only one view to be had, so those that are down can be left out. But a fleet may have two shared stores. So that
-//! takes a store which most machines have been seen to share.
+//! takes a store which most machines have been seen to share. Exactly half are never enough by their number alone.
 
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,8 @@ pub(crate) struct Tally<View, T> {
     machines: usize,
     /// With those that see nothing.
     all_machines: usize,
-    /// Whether a machine is up, but cannot look. It may have another store, so only one that is known can do without it.
-    pub has_unable: bool,
+    /// Those that have the stream, but not yet this batch. They will have a vote once it arrives.
+    waiting: usize,
     trusted: Trusted,
     /// Those that agree. The largest group is first.
     pub groups: Vec<(View, Vec<(T, Origin)>)>,
@@ -56,7 +56,7 @@ pub(crate) struct Tally<View, T> {
 
 impl<View: PartialEq, T> Tally<View, T> {
     pub fn new(machines: usize, trusted: Trusted) -> Self {
-        Self { machines, all_machines: machines, has_unable: false, trusted, groups: Vec::new() }
+        Self { machines, all_machines: machines, waiting: 0, trusted, groups: Vec::new() }
     }
 
     pub fn add(&mut self, view: View, voter: T, origin: Origin) {
@@ -72,19 +72,32 @@ impl<View: PartialEq, T> Tally<View, T> {
         self.machines -= 1;
     }
 
+    /// A machine has the stream, and waits for the batch. Until that arrives, it counts against every view.
+    pub fn note_waiting(&mut self) {
+        self.waiting += 1;
+    }
+
     /// Whether the largest group has won. `others_are_down` says that no further vote will come.
     pub fn is_decided(&self, others_are_down: bool) -> bool {
         let Some((_, largest)) = self.groups.first() else { return false };
-        let majority = self.machines / 2 + 1;
         let needed = match (self.trusted, self.only_origin().filter(|_| others_are_down)) {
             (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
             (Trusted::Files(known), Some(origin)) if known == Some(origin) => DURABLE_COPIES,
             (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
-            // Half are enough, as no other view could then win, whatever those that are down would say.
-            (Trusted::Files(_), Some(_)) if !self.has_unable => majority.min(self.all_machines.div_ceil(2)),
-            _ => majority,
+            // Those that see nothing may only have lost the mount of the store on which the run began.
+            (Trusted::Store(known @ Some(_)), _) if largest.iter().all(|(_, origin)| origin.store != known) => {
+                self.all_machines / 2 + 1
+            }
+            _ => self.machines / 2 + 1,
         };
         self.all_machines == 1 || largest.len() >= needed.max(DURABLE_COPIES)
+    }
+
+    /// Whether the largest group is most of the machines that do not lack the batch. If that has not decided the vote, the
+    /// batch has yet to reach the others.
+    pub fn leads(&self) -> bool {
+        let needed = DURABLE_COPIES.max((self.machines - self.waiting) / 2 + 1);
+        self.groups.first().is_some_and(|(_, largest)| largest.len() >= needed)
     }
 
     fn only_origin(&self) -> Option<Origin> {
@@ -137,6 +150,12 @@ mod tests {
     fn an_unknown_store_does_not_win_while_those_that_are_down_could_outvote_it() {
         assert!(!is_decided(5, "bb", true) && !is_decided(300, &"b".repeat(149), true) && is_decided(5, "bbb", true));
         assert!(!is_decided(5, "bb-", true) && is_decided(5, "bb--", true));
+    }
+
+    #[test]
+    fn half_of_the_machines_decide_only_on_files_that_most_have_shared() {
+        assert!(!is_decided(4, "bb", true) && !is_decided(300, &"b".repeat(150), true) && is_decided(4, "aa", true));
+        assert!(is_decided(2, "bb", false) && is_decided(3, "bb", false));
     }
 
     #[test]

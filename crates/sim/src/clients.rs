@@ -37,9 +37,7 @@ pub async fn insist<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + 
         match ask(cluster, node, &request).await {
             Some(Err(Refusal::Unavailable(reason))) => {
                 tracing::debug!("w{node} is unavailable: {reason}");
-                if reason.contains("most must compare them") {
-                    cluster.world.count(crate::operator::TOO_FEW_VOTES);
-                }
+                crate::operator::note_reason(cluster, &reason);
             }
             Some(answer) => return answer,
             None => {}

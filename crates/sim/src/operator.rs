@@ -21,7 +21,7 @@ use crate::{
 const DELAY: Duration = Duration::from_secs(20);
 
 /// What clients count, and so complain of.
-pub const TOO_FEW_VOTES: &str = "submissions that were refused, as too few machines could compare an input";
+const TOO_FEW_VOTES: &str = "refusals and statuses which said that too few machines could compare an input";
 
 /// What the operator does, for as long as the story lasts.
 pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
@@ -50,8 +50,15 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
     }
 }
 
-/// While most machines are absent, the others cannot know that their store is the fleet's. So those that are lost are
-/// declared gone, once submissions have been refused for a while.
+/// A client has been given this `reason` for a refusal, or for a run that does not move.
+pub fn note_reason(cluster: &Cluster, reason: &str) {
+    if reason.contains("most must compare them") {
+        cluster.world.count(TOO_FEW_VOTES);
+    }
+}
+
+/// While half of the machines are absent, the others cannot know that their store is the fleet's. So those that are lost are
+/// declared gone, once clients have been asked to do that for a while.
 pub async fn restore_majority(cluster: Arc<Cluster>) {
     let (world, mut earlier) = (&cluster.world, 0);
     loop {

@@ -1,0 +1,160 @@
+"""A minority of the machines decides neither what a run reads nor that it fails. See `test_inputs.py` for mounts."""
+
+import errno
+import shutil
+import time
+
+import pytest
+
+from harness import wait_for
+from harness.client import Client
+from harness.feed import FedRun
+
+from .fleet import kill, start
+from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, totals, wait_for_refusal, write_count
+from .test_mounts import spoil, spoilable_fleet
+
+
+def write_stream(tmp_path):
+    """A workflow that counts the rows of two batches."""
+    (tmp_path / "workflow.yaml").write_text(
+        'inputs: {today: "days/{iteration}/"}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        "steps: {total: SELECT count(*) AS total FROM today}\n"
+    )
+    return tmp_path / "workflow.yaml"
+
+
+def write_batch(store, day, files=1):
+    """Each file has one row."""
+    (store / f"days/{day}").mkdir(parents=True)
+    for number in range(files):
+        (store / f"days/{day}/{number}.csv").write_text("n\n1\n")
+    (store / f"days/{day}/_SUCCESS").touch()
+
+
+def mount_all(workers, folder):
+    for worker in workers:
+        mount(worker, folder)
+
+
+def wait_for_verdict(fleet, run, reason):
+    fleet.wait_for_status(run, "a verdict", lambda it: it["phase"] == "finished" or reason in (it["reason"] or ""))
+
+
+def wait_until_listed(fleet):
+    wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("day", [1, 2])
+def test_two_machines_that_have_a_batch_early_do_not_decide_for_three_that_wait_for_it(day, tmp_path):
+    workflow, data, hasty = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "hasty"
+    write_batch(hasty, 1, files=2 if day == 1 else 1)
+    write_batch(hasty, 2, files=0)
+    write_batch(data, 1)
+    if day == 1:
+        (data / "days/1/_SUCCESS").unlink()
+    with mounted_fleet(tmp_path, 5) as fleet:
+        mount_all(fleet.workers[:2], hasty)
+        run = Client(fleet.workers[0].address, 5).submit(workflow, ROOT)
+        wait_for_verdict(fleet, run, f"waiting for _SUCCESS in days/{day}/")
+        (data / "days/1/_SUCCESS").touch()
+        write_batch(data, 2)
+        if day == 1:
+            assert "most machines see other files" in str(fleet.wait_for_phase(run, "failed"))
+        else:
+            fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+            assert totals(tmp_path / "got") == [1, 1]
+
+
+def test_a_second_store_does_not_give_a_batch_while_most_machines_lack_their_mount(tmp_path):
+    workflow, data, lagging = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "lagging"
+    for store in (data, lagging):
+        write_batch(store, 1)
+    with mounted_fleet(tmp_path, 5) as fleet:
+        run = fleet.submit(workflow, ROOT)
+        coordinator = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
+        workers = sorted(fleet.workers, key=lambda worker: worker is not coordinator)
+        mount_all(workers[2:], tmp_path / "empty")
+        mount_all(workers[:2], lagging)
+        write_batch(data, 2)
+        write_batch(lagging, 2, files=0)
+        # Nothing shows that a vote has been held and has decided nothing. There is one at least twice a second.
+        time.sleep(2)
+        mount_all(fleet.workers, data)
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1]
+
+
+def test_a_store_is_not_taken_for_the_fleets_because_most_machines_lacked_their_mount_at_submission(tmp_path):
+    workflow, data, lagging = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "lagging"
+    for store in (data, lagging):
+        write_batch(store, 1)
+    with mounted_fleet(tmp_path, 5) as fleet:
+        mount_all(fleet.workers[:2], lagging)
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        run = Client(fleet.workers[0].address, 5).submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
+        mount_all(fleet.workers[2:], data)
+        kill(fleet.workers[2:])
+        write_batch(data, 2)
+        write_batch(lagging, 2, files=0)
+        wait_for_verdict(fleet, run, "copies of their own")
+        start(fleet.workers[2:])
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1]
+
+
+def test_a_machine_that_cannot_look_counts_against_a_second_store_also_if_it_takes_the_submission(cache, tmp_path):
+    workflow = write_count(tmp_path, "amounts/")
+    with spoilable_fleet(tmp_path, cache, 4) as fleet:
+        wait_until_listed(fleet)
+        mount_all(fleet.workers[2:], tmp_path / "lagging")
+        spoil(fleet.workers[0], errno.EIO)
+        said = Client(fleet.workers[0].address, 2).command(
+            "submit", workflow, "--data", ROOT, "--timeout", 5, check=False
+        )
+    assert said.returncode != 0, "the submission was accepted"
+
+
+def test_a_machine_that_has_drained_breaks_no_tie(tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    with mounted_fleet(tmp_path, 5) as fleet:
+        mount_all(fleet.workers[:3], tmp_path / "lagging")
+        fleet.command("drain", fleet.workers[0].name)
+        kill(fleet.workers[3:])
+        wait_for_refusal(fleet.workers[0], workflow)
+
+
+def test_two_machines_do_not_trust_a_store_that_most_have_been_seen_to_leave(tmp_path):
+    """The three that leave restart, and so forget that all five have shared it."""
+    workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
+    with mounted_fleet(tmp_path, 5) as fleet:
+        mount_all(fleet.workers, tmp_path / "lagging")
+        Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
+        kill(fleet.workers[2:])
+        for worker in fleet.workers[2:]:
+            mount(worker, shutil.copytree(data, tmp_path / f"copy-of-{worker.name}"))
+        start(fleet.workers[2:])
+        fleet.wait_for_workers()
+        Client(fleet.workers[2].address, 2).run(workflow, ROOT, tmp_path / "second")
+        kill(fleet.workers[2:])
+        wait_for_refusal(fleet.workers[0], workflow)
+    assert totals(tmp_path / "second") == [3]
+
+
+def test_half_of_the_machines_do_not_fail_a_run_by_their_stale_store(tmp_path):
+    fleet = mounted_fleet(tmp_path, 4)
+    for worker in fleet.workers:
+        worker.variables = {"BATON_CACHE_DISK": "0"}
+    with fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        run.advance(3)
+        kill(fleet.workers[2:])
+        run.advance(4)
+        kill(fleet.workers[:2])
+        mount_all(fleet.workers[:2], bad_copy("stale", tmp_path))
+        start(fleet.workers[:2])
+        fleet.wait_for_status(run.id, "a reason", lambda it: "has changed" in (it["reason"] or ""))
+        assert fleet.status(run.id)["phase"] != "failed"
+        start(fleet.workers[2:])
+        run.finish()
