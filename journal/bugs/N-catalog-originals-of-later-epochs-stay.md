@@ -15,7 +15,7 @@ reached (`cluster/src/late_records.rs`). The files are then garbage like those o
 cancelled, and with it going on.
 
 **Cost.** If the other run is going, its epoch ends, and it goes on from its checkpoint. Its count of epochs includes the skipped ones. If it is paused,
-`explain` may have no figures until it goes on. One more read of the catalog for each late record.
+`explain` may have no figures until it goes on.
 
 **Attempts that failed.** One was dropped unbuilt. A new read of the catalog would show that the epoch has not begun. But the other run mostly does the same
 work, and may begin that epoch and count on a file of the same name just as it is removed.

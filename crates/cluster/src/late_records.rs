@@ -114,9 +114,11 @@ async fn rescue(cluster: &Cluster, id: &str, mut late: RunRecord) -> Result<(), 
 /// Lets repair remove the files that `late` has left with the run that took its id. It comes after the [`rescue`], which may
 /// need them.
 async fn skip_epochs(registry: &Registry, late: &RunRecord) -> Result<(), Unavailable> {
-    loop {
+    // The rescue has just read the record, and this worker is no witness of it until this has returned.
+    while registry.witness.recall(&late.run.id).await.is_some_and(|seen| seen.past_epochs_of(late).is_some()) {
         let entry = registry.get(&late.run.id).await?;
-        let Some(record) = entry.live().and_then(|record| record.past_epochs_of(late)) else { return Ok(()) };
+        let Some(record) = entry.live().and_then(|record| record.past_epochs_of(late)) else { break };
         registry.put_back(&entry, record).await?;
     }
+    Ok(())
 }
