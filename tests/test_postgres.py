@@ -270,6 +270,15 @@ def test_delivery_follows_a_failover_though_the_old_primary_lives_on(database, t
         wait_for_tables(standby, cluster, run, run.last)
 
 
+def test_and_though_it_hangs(database, tmp_path):
+    """Its machine still takes connections."""
+    with failed_over(database, tmp_path) as (standby, cluster, run):
+        database.signal(signal.SIGSTOP)
+        promote(standby)
+        wait_for_tables(standby, cluster, run, run.last)
+        cluster.command("delete", run.id)
+
+
 def test_a_run_is_not_deleted_on_the_word_of_the_old_primary(database, tmp_path):
     with failed_over(database, tmp_path) as (standby, cluster, run):
         promote(standby, gate=True)
@@ -365,6 +374,24 @@ def test_the_lease_does_not_go_round_for_ever_if_each_writer_congests_its_own_pa
     assert database.query("SELECT id FROM slow") == [(7,)]
 
 
+def test_nor_if_each_writer_commits_other_runs_meanwhile(database, tmp_path):
+    with congested_path(database.port, 20, b"large") as one, congested_path(database.port, 20, b"large") as other:
+        urls = [database.url.replace(f"localhost:{database.port}", f"127.0.0.1:{port}") for port in (one, other)]
+        with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=urls[0]) as cluster:
+            os.kill(cluster.nodes("worker")[1]["pid"], signal.SIGKILL)
+            cluster.processes.env["BATON_POSTGRES_CLAIMS"] = urls[1]
+            cluster.up()
+            run = send(cluster, tmp_path, "slow", "SELECT 'large' AS id")
+
+            def has_arrived():
+                send(cluster, tmp_path, "quick", "SELECT 7 AS id")
+                time.sleep(2)
+                return delivery(cluster, run)["version"]
+
+            wait_for("the delivery", has_arrived, 400)
+    assert database.query("SELECT id FROM slow") == [("large",)]
+
+
 @contextlib.contextmanager
 def two_paths(database, folder):
     """A cluster of two workers, and the path of each to the database, by its name."""
@@ -402,7 +429,6 @@ def test_a_worker_that_has_often_lost_the_lease_still_takes_over(database, tmp_p
             break_the_writers_path(cluster, paths, BreakablePath.cut, 40)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-a-silent-cut-after-two-lost-leases")
 def test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction(database, tmp_path):
     at_gate = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
     database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
@@ -411,6 +437,18 @@ def test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction(database,
         for fault, seconds in [(BreakablePath.cut, 40)] * 3 + [(BreakablePath.silence, 22)]:
             (copier,) = wait_for("the copy", lambda: database.query(at_gate))
             break_the_writers_path(cluster, paths, fault, seconds)
+            database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-a-fourth-silent-cut-in-one-version")
+def test_also_if_that_happens_four_times_in_one_version(database, tmp_path):
+    at_gate = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
+    with two_paths(database, tmp_path) as (cluster, paths):
+        fed_run(cluster, tmp_path).advance(1)
+        for _ in range(4):
+            (copier,) = wait_for("the copy", lambda: database.query(at_gate))
+            break_the_writers_path(cluster, paths, BreakablePath.silence, 22)
             database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)
 
 
@@ -637,6 +675,39 @@ def test_a_crash_takes_no_rows_back_though_the_database_commits_asynchronously(d
     database.kill()
     database.start()
     assert check_tables(database, uid, oracle.read_output(run.want)) == run.last
+
+
+NOTE_DURABILITY = """
+CREATE TABLE commits (setting text);
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+    AS $$BEGIN INSERT INTO commits VALUES (current_setting('synchronous_commit')); RETURN NULL; END$$;
+CREATE CONSTRAINT TRIGGER note AFTER INSERT ON totals INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note();
+"""
+
+
+def test_nor_if_it_is_told_to_in_mid_transaction(database, cluster, tmp_path):
+    database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
+    database.query(NOTE_DURABILITY)
+    (run := fed_run(cluster, tmp_path)).advance(1)
+    wait_for("the copy", lambda: database.query("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+    configure(database, "synchronous_commit", "off")
+    database.query("DELETE FROM gate")
+    wait_for_tables(database, cluster, run, 1)
+    assert database.query("SELECT DISTINCT setting FROM commits") == [("on",)]
+
+
+def test_a_progress_table_without_its_key_is_refused_until_it_has_one(database, cluster, tmp_path):
+    """Or else one attempt that fails would stop delivery for good."""
+    database.query("CREATE TABLE baton_progress (uid text, connection text, run text, version bigint)")
+    database.query("ALTER TABLE queue ADD CONSTRAINT never CHECK (false)")
+    (run := fed_run(cluster, tmp_path)).advance(2)
+    wait_for("a reason of Baton's own", lambda: "never" not in (delivery(cluster, run.id)["reason"] or "never"))
+    assert database.query("SELECT FROM baton_progress") == []
+    wait_for_reason(cluster, run.id, "no unique")
+    database.query(
+        "ALTER TABLE baton_progress ADD PRIMARY KEY (uid, connection); ALTER TABLE queue DROP CONSTRAINT never"
+    )
+    wait_for_tables(database, cluster, run, 2)
 
 
 def test_no_rows_go_to_a_table_that_a_crash_would_empty(database, cluster, tmp_path):

@@ -1,15 +1,18 @@
-# N: After two lost leases, a takeover from a writer that is silently cut off can take a minute
+# N: After two lost leases, a takeover from a writer that was silently cut off took a minute
 
-**State:** open. **Against:** P65.
+**State:** fixed. **Against:** P65.
 
-**How it showed.** Two workers lost the lease three times in all, each time in mid-transaction and before any commit. Then the writer's path
-fell silent during a `COPY`. The other worker had not taken over after 22 s. No row is lost or doubled.
+**How it showed.** Two workers lost the lease three times in all, each time because their connections broke in mid-transaction. Then the writer's
+path fell silent during a `COPY`. The other worker had not taken over after 22 s. No row was lost or doubled.
 
-**Cause.** That worker [holds back](N-delivery-the-lease-went-round-for-ever.md) while the writer has a transaction open. The writer gives a silent
-`COPY` up after about 60 s, and the takeover then follows within seconds. A third worker with the connection takes over at once.
+**Cause.** That worker [held back](N-delivery-the-lease-went-round-for-ever.md), as two of its terms had sent rows and committed none. But
+holding back is meant for takeovers that destroy each other's work. These transactions had failed before the takeover.
 
-**Test.** `tests/test_postgres.py::test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction` is expected to fail, and was seen to.
+**Fix.** A lost lease counts only if a transaction was still open then, and only with earlier losses of the same version of the same run
+(`delivery/src/restraint.rs`). [One case is left](N-delivery-a-fourth-silent-cut-in-one-version.md).
 
-**Attempts.** [Holding back was narrowed](N-delivery-a-worker-held-back-for-no-transaction.md) to this case. A path that passes nothing for 20 s
-and then all, as in `test_the_lease_does_not_go_round_for_ever_if_each_writer_congests_its_own_path`, looks the same until then. To take over
-sooner would bring that bug back, in which nothing is ever delivered.
+**Test.** `tests/test_postgres.py::test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction`.
+
+**Cost.** None.
+
+**Attempts that failed.** None.

@@ -9,7 +9,7 @@ the takeover took 30 s, and later a minute. It would have doubled without end.
 transaction. It did so even if there was none.
 
 **Fix.** The sink writer's report says whether it has a transaction open, and a worker holds back only then (`delivery/src/lease.rs`).
-[One case is left](N-delivery-a-silent-cut-after-two-lost-leases.md).
+[One case was left](N-delivery-a-silent-cut-after-two-lost-leases.md).
 
 **Test.** `tests/test_postgres.py::test_a_worker_that_has_often_lost_the_lease_still_takes_over`.
 

@@ -1,13 +1,13 @@
 # What an independent check tried against the fixes on the last mile
 
 It read the fixes that [the first check](attempts-last-mile.md) had led to, and those for hedging, unread answers, a closed stdout and a stalled
-log. It found eight bugs. Seven have been fixed.
+log. It found eight bugs. All have been fixed.
 
 | what was assumed | cases | outcome |
 | --- | --- | --- |
 | a number that no command acts on may be old | 2 | [It is still a claim](N-delivery-the-list-showed-the-old-primarys-number.md). |
 | statuses that come together share a login | 2 | [Not one that fails, and nothing limited their rate](N-delivery-statuses-flooded-the-database.md). |
-| a term without a commit means a slow link | 2 | [A refused row does that too](N-delivery-a-worker-held-back-for-no-transaction.md). [One case is open](N-delivery-a-silent-cut-after-two-lost-leases.md). |
+| a term without a commit means a slow link | 2 | [A refused row does that too](N-delivery-a-worker-held-back-for-no-transaction.md). [One case was left](N-delivery-a-silent-cut-after-two-lost-leases.md). |
 | one of eight workers answers | 1 | [Else the others were not asked](N-client-eight-stuck-workers-hid-the-others.md). |
 | a line that was handed to stderr is in the log | 1 | [Not if that gives errors](N-api-a-log-with-errors-hid-requests.md). |
 | a run that has ended has nothing more to show | 1 | [Its delivery goes on](N-console-a-finished-runs-delivery-stood-still.md). |

@@ -8,8 +8,8 @@ import time
 
 
 @contextlib.contextmanager
-def congested_path(port, copy_s):
-    """Gives a port that leads to `port`. The first piece of rows in each connection takes `copy_s` seconds."""
+def congested_path(port, copy_s, marker=b""):
+    """Gives a port that leads to `port`. In each connection, the first piece of rows with `marker` in it takes `copy_s` s."""
     sockets, copying = [listener := socket.create_server(("127.0.0.1", 0))], set()
 
     def hold_back(source, chunk):
@@ -26,7 +26,7 @@ def congested_path(port, copy_s):
         with contextlib.suppress(OSError):
             while chunk := source.recv(1 << 16):
                 # The type of the message that has rows.
-                if is_slow and chunk.startswith(b"d"):
+                if is_slow and chunk.startswith(b"d") and marker in chunk:
                     chunk, is_slow = hold_back(source, chunk), False
                 sink.sendall(chunk)
         copying.discard(source)

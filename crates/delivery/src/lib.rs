@@ -33,6 +33,7 @@ mod hindrances;
 mod lease;
 mod pool;
 mod postgres;
+mod restraint;
 mod sandboxed;
 mod sink;
 mod sink_writer;

@@ -40,7 +40,8 @@ impl Pool {
         F: Future<Output = Result<(Box<dyn Session>, T)>>,
     {
         let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
-        let is_recent = |opened: Instant| opened.elapsed() < MAX_AGE && after.is_none_or(|after| opened > after);
+        // All who have waited for a login share it, however long it took.
+        let is_recent = |opened: Instant| after.map_or(opened.elapsed() < MAX_AGE, |after| opened > after);
         let idle = self.idle.lock().pop();
         let (opened, session) = match idle {
             Some((opened, session)) if !session.is_closed() && is_recent(opened) => (opened, session),

@@ -1,13 +1,6 @@
 //! A sink writer's work: finding the runs that the database is behind on, and bringing it up to date.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_digest::Digest;
 use baton_frontend::{Database, Worker};
@@ -28,6 +21,7 @@ use crate::{
     Connection,
     hindrances::page_from,
     pool::Pool,
+    restraint::OpenTransactions,
     sink::{Result, RetryableFailure, Run, Session},
     transaction,
 };
@@ -56,11 +50,7 @@ pub struct SinkWriter {
     last_failure: tokio::sync::Mutex<Option<(Instant, String)>>,
     /// When an echo last came back from the database.
     echoed_at: Mutex<Option<Instant>>,
-    /// How many transactions it has begun, and how many of them it has committed.
-    pub begun: AtomicU64,
-    pub committed: AtomicU64,
-    /// Each transaction holds a clone for as long as it is open.
-    pub open_transactions: Arc<()>,
+    pub open_transactions: OpenTransactions,
 }
 
 impl SinkWriter {
@@ -73,20 +63,9 @@ impl SinkWriter {
             monitor,
             writers,
             echoed_at: Mutex::default(),
-            begun: AtomicU64::default(),
-            committed: AtomicU64::default(),
-            open_transactions: Arc::default(),
+            open_transactions: OpenTransactions::default(),
             last_failure: Default::default(),
         })
-    }
-
-    pub fn is_writing(&self) -> bool {
-        Arc::strong_count(&self.open_transactions) > 1
-    }
-
-    /// Whether it has sent rows, and none of them has arrived.
-    pub fn has_written_in_vain(&self) -> bool {
-        self.begun.load(Relaxed) > 0 && self.committed.load(Relaxed) == 0
     }
 
     /// Goes on for ever. A run that is complete is still asked about, as the database may go back to a backup.

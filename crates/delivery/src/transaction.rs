@@ -2,8 +2,6 @@
 //!
 //! A version's rows are fetched and appended one batch at a time, so a sink writer never holds all of a large one.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use baton_frontend::schema_of;
 use baton_protocol::{
     Version,
@@ -41,8 +39,7 @@ pub async fn write(
         if !session.begin(run, delivered, saved.version).await? {
             return Err(RetryableFailure::Fenced);
         }
-        writer.begun.fetch_add(1, Relaxed);
-        let _open = writer.open_transactions.clone();
+        let _open = writer.open_transactions.add(&run.uid, delivered);
         for ((sink, schema), &position) in tables.iter().zip(&positions) {
             for batch in &saved.sinks[position] {
                 let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);
@@ -58,7 +55,6 @@ pub async fn write(
             }
         }
         writer.write(run, saved.version, session.commit()).await?;
-        writer.committed.fetch_add(1, Relaxed);
         delivered = saved.version;
     }
     Ok(())

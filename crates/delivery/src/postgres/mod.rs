@@ -4,23 +4,19 @@
 
 mod errors;
 mod exactness;
+mod hosts;
 mod patience;
 mod rows;
 mod session;
 mod types;
 mod url;
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use tokio::task::JoinSet;
 use tokio_postgres::Config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use self::{
-    errors::{TIMEOUT, within},
-    session::PostgresSession,
-};
+use self::{errors::promptly, session::PostgresSession};
 use crate::sink::{Kind, Result, Session, Sink};
 
 pub const KIND: Kind = Kind {
@@ -33,7 +29,8 @@ pub const KIND: Kind = Kind {
 /// It has no `Debug`, as it holds a password.
 #[derive(Clone)]
 struct Postgres {
-    config: Config,
+    /// One for each host, in the order in which they are tried.
+    hosts: Vec<Config>,
     tls: MakeRustlsConnect,
 }
 
@@ -45,12 +42,19 @@ impl Sink for Postgres {
 }
 
 impl Postgres {
+    /// With the first host that takes writes. If none does, the failure is that of the last.
     async fn open(&self) -> Result<PostgresSession> {
-        let hosts = self.config.get_hosts().len().max(1) as u32;
-        let mut config = self.config.clone();
-        // So that a silent host leaves time for the next on the list.
-        config.connect_timeout(TIMEOUT - Duration::from_secs(1));
-        let (client, socket) = within(TIMEOUT * hosts, config.connect(self.tls.clone())).await?;
+        let (last, earlier) = self.hosts.split_last().expect("there is always one");
+        for host in earlier {
+            if let Ok(session) = self.open_at(host).await {
+                return Ok(session);
+            }
+        }
+        self.open_at(last).await
+    }
+
+    async fn open_at(&self, host: &Config) -> Result<PostgresSession> {
+        let (client, socket) = promptly(host.connect(self.tls.clone())).await?;
         let mut task = JoinSet::new();
         task.spawn(async move { drop(socket.await) });
         Ok(PostgresSession { client, database: self.clone(), name: Default::default(), _socket: task })

@@ -32,9 +32,10 @@ const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 /// Whatever the database's own settings are, a NULL in an array must be read as one, and a time's text must read back
 /// as that time. Other styles name a zone by letters that several zones share.
 const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO";
-/// A run may be deleted as soon as its commit can be seen, so that must be on the disk by then. A stricter setting stays.
-const DURABLE: &str =
-    "SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off'";
+/// A run may be deleted as soon as its commit can be seen, so that must be on the disk by then. A stricter setting stays,
+/// and is set too, or a reload of the server's settings could lower it before the commit.
+const DURABLE: &str = "SELECT set_config('synchronous_commit', \
+                       coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'local'), true)";
 /// The table, or one of its partitions, if a crash would empty it.
 const UNLOGGED_PART: &str = "\
     WITH RECURSIVE part(oid) AS ( \
@@ -122,11 +123,12 @@ impl Session for PostgresSession {
                 script += &creation(&table, &format!("{columns}CONSTRAINT {index} PRIMARY KEY ({key})"));
             }
         }
-        // None of these three can hold a quote.
+        // None of these three can hold a quote. The key is named so that a table without it is refused: it would get a
+        // further row at 0 with each attempt, and then no attempt could pass the fence.
         let Run { id, uid, connection, .. } = run;
         script += &format!(
             "INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
-             VALUES ('{uid}', '{connection}', '{id}', 0) ON CONFLICT DO NOTHING"
+             VALUES ('{uid}', '{connection}', '{id}', 0) ON CONFLICT (uid, connection) DO NOTHING"
         );
         promptly(self.client.batch_execute(&script)).await
     }

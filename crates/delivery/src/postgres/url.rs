@@ -1,5 +1,7 @@
 //! Reads a connection's URL.
 
+use std::time::Duration;
+
 use reqwest::Url;
 use rustls::{
     ClientConfig, RootCertStore,
@@ -11,7 +13,7 @@ use tokio_postgres::{
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::{KIND, Postgres};
+use super::{KIND, Postgres, errors::TIMEOUT, hosts::one_by_one};
 
 pub(super) fn parse(url: &str) -> Result<Postgres, String> {
     let malformed = || format!("write {}", KIND.usage);
@@ -35,13 +37,15 @@ pub(super) fn parse(url: &str) -> Result<Postgres, String> {
     config.ssl_mode(if roots.is_empty() { SslMode::Disable } else { SslMode::Require }).application_name("baton");
     // A server that is read-only may be an old primary, and what it has then says nothing of its successor.
     config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+    // So that a silent address leaves time for the next one of the same name.
+    config.connect_timeout(TIMEOUT - Duration::from_secs(1));
     #[allow(deprecated, reason = "ring lacks only the post-quantum algorithms")]
     let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("ring has the default versions")
         .with_root_certificates(roots)
         .with_no_client_auth();
-    Ok(Postgres { config, tls: MakeRustlsConnect::new(tls) })
+    Ok(Postgres { hosts: one_by_one(&config), tls: MakeRustlsConnect::new(tls) })
 }
 
 /// The authorities in a file, or else the system's. There is at least one.
@@ -60,5 +64,5 @@ fn roots(file: Option<&str>) -> Result<RootCertStore, String> {
 #[test]
 fn the_driver_gets_what_it_knows() {
     let plain = parse("postgres://u:a%40b@h1,h2/d?target_session_attrs=read-write").unwrap();
-    assert_eq!((plain.config.get_password(), plain.config.get_ssl_mode()), (Some(&b"a@b"[..]), SslMode::Disable));
+    assert_eq!((plain.hosts[1].get_password(), plain.hosts[1].get_ssl_mode()), (Some(&b"a@b"[..]), SslMode::Disable));
 }
