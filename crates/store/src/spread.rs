@@ -11,7 +11,7 @@ use baton_protocol::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
 use tokio::{
-    sync::mpsc,
+    sync::{Semaphore, SemaphorePermit, mpsc},
     time::{Instant, sleep, timeout},
 };
 
@@ -25,6 +25,10 @@ const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
 const OVERDUE_AFTER: Duration = Duration::from_secs(7);
 /// A file is larger than this only if one row is. Such files take turns, as a few at once would break a connection.
 const HUGE_BYTES: usize = 64 << 20;
+/// Smaller files go side by side, but no more than this of them, as a worker with much memory hands over gigabytes at once.
+const WINDOW_BYTES: usize = 512 << 20;
+/// A file under this size waits for no other. So a small run is not held up by a large one.
+const SMALL_BYTES: usize = 1 << 20;
 /// A pause's reason names so many of the members that failed.
 const NAMED_FAILURES: usize = 3;
 
@@ -60,8 +64,10 @@ pub struct Store {
     pub(crate) local_stores: Arc<dyn LocalStores>,
     pub(crate) suppliers: Arc<Suppliers>,
     pub(crate) overdue: Arc<Overdue>,
-    /// Held while a file of over [`HUGE_BYTES`] is on its way.
-    huge_file: Arc<tokio::sync::Mutex<()>>,
+    /// Its one permit is held while a file of over [`HUGE_BYTES`] is on its way.
+    huge_file: Arc<Semaphore>,
+    /// A permit for each byte of [`WINDOW_BYTES`].
+    window: Arc<Semaphore>,
 }
 
 impl Store {
@@ -73,7 +79,8 @@ impl Store {
             local_stores,
             suppliers: Arc::default(),
             overdue: Arc::default(),
-            huge_file: Arc::default(),
+            huge_file: Arc::new(Semaphore::new(1)),
+            window: Arc::new(Semaphore::new(WINDOW_BYTES)),
         }
     }
 
@@ -121,7 +128,7 @@ impl Store {
     }
 
     async fn spread(self, run: RunKey, name: FileName, contents: Bytes, report: mpsc::UnboundedSender<Report>) {
-        let _turn = if contents.len() > HUGE_BYTES { Some(self.huge_file.lock().await) } else { None };
+        let _turn = self.turn_to_send(contents.len()).await;
         let members = self.local_stores.members();
         let mut copies = Copies::new(self.likely_replicas(&members, &run, name.group));
         let mut asked = FuturesUnordered::new();
@@ -150,6 +157,15 @@ impl Store {
         let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures) };
         let _ = report.send(Report::Done(if copies.is_durable() { Ok(()) } else { Err(shortfall) }));
         let _ = timeout(SPARE_COPY_TIME, asked.count()).await;
+    }
+
+    /// Waits until a file of this size can be sent without filling a connection.
+    async fn turn_to_send(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        match bytes {
+            ..SMALL_BYTES => None,
+            SMALL_BYTES..=HUGE_BYTES => self.window.acquire_many(bytes as u32).await.ok(),
+            _ => self.huge_file.acquire().await.ok(),
+        }
     }
 
     /// The replicas in order, but for those that have just failed, which come last.
