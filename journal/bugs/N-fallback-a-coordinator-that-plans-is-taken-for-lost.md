@@ -10,6 +10,6 @@ over, so nothing renewed its lease, and another worker took the run and repeated
 
 **Fix.** The lease is renewed meanwhile (`Lease::renewed_during`).
 
-**Test.** That case, which shows the bug only on a host that needs over 5 s for those plans.
+**Test.** The simulator's story `slow_planning`. Also that case, which shows the bug only on a host that needs over 5 s for those plans.
 
 **Cost.** A write to the catalog every 0.4 s for that time.

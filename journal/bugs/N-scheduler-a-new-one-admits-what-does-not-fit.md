@@ -15,4 +15,4 @@ tells a scheduler that it is new.
 **Test.** `a_queued_small_run_that_reaches_a_new_scheduler_first_stays_queued` in `crates/protocol/src/admission/tests.rs`. Both runs ran before.
 
 **Cost.** A small run that was queued at a scheduler that fails, or that first applied to a dead one, may begin up to 1.5 s later. One
-that goes straight to the new scheduler still does not wait, so it may be one too many, as before.
+that goes straight to the new scheduler [has since been made to wait too](N-scheduler-a-fresh-small-run-is-one-too-many.md).

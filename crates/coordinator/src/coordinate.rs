@@ -210,7 +210,11 @@ pub(crate) async fn coordinate(
         if matches!(cause, RetryableFailure::NoRoom(_)) {
             crowd.note(&lease, &worker_group[reporter]).await;
         }
-        let cause = lease.renewed_during(fallback::try_plainer_plan(&lease, &submission, worker_group, cause)).await;
+        let comparing = fallback::try_plainer_plan(&lease, &submission, worker_group, cause);
+        let Ok(cause) = lease.renewed_during(comparing).await else {
+            service.readings.archive(id);
+            return Ok(());
+        };
         if let RetryableFailure::NoRoom(cause) = &cause
             && lease.record().replans.revision().is_none()
         {

@@ -1,7 +1,7 @@
 //! The coordinator's hold on the run's record, for one epoch. Every write of the epoch goes through here, and through
 //! the fence.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use baton_cluster::Entry;
 use baton_protocol::{Epoch, Fence, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord, view::Phase};
@@ -98,20 +98,21 @@ impl Lease {
         }
     }
 
-    /// Does `work` between two epochs, and keeps others from taking the run over meanwhile.
-    pub async fn renewed_during<T>(&self, work: impl Future<Output = T>) -> T {
+    /// Does `work` between two epochs, and keeps others from taking the run over meanwhile. It is given up if the run is
+    /// stopped or taken over all the same.
+    pub async fn renewed_during<T>(&self, work: impl Future<Output = T>) -> Result<T, Deposed> {
         let renew = async {
             loop {
                 sleep(RENEWAL_GAP).await;
-                if self.write(|_| {}).await.is_err() {
-                    return pending().await;
+                if let Err(deposed) = self.write(|_| {}).await {
+                    return deposed;
                 }
             }
         };
         tokio::select! {
             biased;
-            outcome = work => outcome,
-            never = renew => never,
+            outcome = work => Ok(outcome),
+            deposed = renew => Err(deposed),
         }
     }
 

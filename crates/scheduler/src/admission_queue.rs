@@ -9,6 +9,7 @@ use baton_protocol::{
     admission::{Application, Policy, RENEWAL_GAP, Scheduler, Standing, Verdict},
     checkpoint::RunKey,
     copies::Member,
+    record::RunRecord,
 };
 use baton_store::LocalStores;
 use futures::future::{join_all, join3};
@@ -45,7 +46,7 @@ impl AdmissionQueue {
     }
 
     /// Answers another worker, or this one.
-    pub async fn answer(&self, request: Request) -> Reply {
+    pub async fn answer(self: &Arc<Self>, request: Request) -> Reply {
         match request {
             Request::Apply(application, members) => return Reply::Verdict(self.apply(*application, members).await),
             Request::Queue(id) => return Reply::Queue(self.scheduler.peek(|it| it.queue(id.as_deref()).collect())),
@@ -56,17 +57,30 @@ impl AdmissionQueue {
     }
 
     /// Holds an applicant that has to wait until it may begin, or it is time to ask again. It knows of so many members.
-    async fn apply(&self, application: Application, members: usize) -> Verdict {
+    async fn apply(self: &Arc<Self>, application: Application, members: usize) -> Verdict {
         if self.fleet.known().len() < members {
             let _ = timeout(RENEWAL_GAP, self.fleet.refresh()).await;
         }
         self.inquire_after_absentees(&application);
+        if self.scheduler.update(|scheduler| scheduler.note_call(self.now(), &application.run)) {
+            self.fleet.host.spawn(self.clone().reconcile());
+        }
         if self.scheduler.update(|scheduler| scheduler.hear(self.now(), application.clone())) {
             self.admit();
         }
         let decided =
             self.scheduler.wait(|scheduler| Some(scheduler.verdict(&application)).filter(|it| *it != Verdict::Wait));
         timeout(RENEWAL_GAP, decided).await.unwrap_or(Verdict::Wait)
+    }
+
+    /// Tells the scheduler which runs another may have admitted.
+    async fn reconcile(self: Arc<Self>) {
+        // Without the catalog no run can begin anyway.
+        let records = self.registry.list().await.unwrap_or_default();
+        let holds = |record: &RunRecord| record.wants_coordinator() && record.coordinator.is_some();
+        let holders = records.into_iter().filter(holds).map(|record| record.run).collect();
+        self.scheduler.update(|scheduler| scheduler.expect(holders));
+        self.admit();
     }
 
     fn leave(&self, run: &RunKey, epoch: Epoch) {

@@ -19,7 +19,8 @@ use crate::{
 
 pub struct Cluster {
     pub world: Arc<World>,
-    tuning: Tuning,
+    /// For the workers that start from now on.
+    pub tuning: Mutex<Tuning>,
     nodes: Mutex<Vec<Node>>,
     /// A worker's budget is drawn by chance each time that it starts, but is no less than this.
     pub least_memory_bytes: Mutex<u64>,
@@ -58,7 +59,7 @@ impl Cluster {
     pub fn new(world: Arc<World>, tuning: Tuning) -> Arc<Self> {
         Arc::new(Self {
             world,
-            tuning,
+            tuning: Mutex::new(tuning),
             nodes: Mutex::default(),
             least_memory_bytes: Mutex::default(),
             has_little_memory: Mutex::default(),
@@ -120,7 +121,7 @@ impl Cluster {
             cache: Default::default(),
             connections: Vec::new(),
             trace: true,
-            tuning: self.tuning,
+            tuning: *self.tuning.lock(),
             quota: Default::default(),
             last_crash: state.last_crash.take(),
         };

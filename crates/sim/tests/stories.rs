@@ -45,6 +45,16 @@ fn a_run_that_waits_for_its_stream_starves_no_other() {
 }
 
 #[test]
+fn a_new_scheduler_admits_no_fresh_run_that_does_not_fit() {
+    check("new_scheduler", 20, ("runs that waited at a new scheduler", 40));
+}
+
+#[test]
+fn a_coordinator_that_compares_plans_keeps_its_run_until_that_is_cancelled() {
+    check("slow_planning", 20, ("runs that kept their coordinator through slow comparisons", 5));
+}
+
+#[test]
 fn a_question_to_a_frozen_worker_holds_up_no_batch() {
     check("frozen_voter", 10, ("batches that were pinned beside a frozen worker", 10));
 }

@@ -3,12 +3,14 @@
 //! One worker at a time is the **scheduler**. Whoever would coordinate a new run applies to it, and gets a
 //! **reservation** on a **placement** of workers, or a place in the queue. The scheduler keeps nothing on disk and
 //! nothing in the catalog: every applicant and every coordinator repeats itself each second, and is forgotten when it
-//! stops. So no crash can leak a reservation, and a new scheduler knows all that the old one did within a second. Two
+//! stops. So no crash can leak a reservation, and a new scheduler knows all that the old one did within seconds. The
+//! runs' records tell it whom to wait for (`reconciliation`). Two
 //! schedulers at once admit too much, which costs time and nothing else.
 
 mod occupancy;
 mod placements;
 mod queue;
+mod reconciliation;
 mod run;
 mod scheduler;
 mod speed_probes;

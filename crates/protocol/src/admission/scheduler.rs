@@ -9,6 +9,7 @@ use super::{
     Application, CHOOSY_FROM_WORKERS, Place, Policy, RENEWAL_GAP, RETRY_GAP, Standing, Verdict,
     occupancy::{Choice, Lack, Occupancy, bytes_each, tables_on},
     queue::{Obstacle, in_turn},
+    reconciliation::Reconciliation,
     run::{Reservation, Run, State, TURNS_TO_OVERSTAY},
     speed_probes::SpeedProbes,
 };
@@ -16,8 +17,8 @@ use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
 
 /// A run that is not heard of for this long may have lost its coordinator. After twice as long it is forgotten.
 const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
-/// A new scheduler has heard from every coordinator by then. Only a small run that is newer still does not wait for
-/// that, as a few too many do no harm. One that an earlier scheduler has kept waiting is likely not to fit.
+/// A new scheduler has heard from its predecessor's queue by then, and so can keep its order. A small run that is newer
+/// still waits only for the [`Reconciliation`].
 const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
 /// The large runs' queue may be long, so it is gone through no more often than this, unless one of them has news.
 const LARGE_GAP: Duration = Duration::from_millis(200);
@@ -39,6 +40,7 @@ pub struct Scheduler {
     /// When it last went from having no runs to having one.
     woke_at: Duration,
     hushed_until: Duration,
+    reconciliation: Reconciliation,
     large_due_at: Duration,
     speed_probes: SpeedProbes,
 }
@@ -47,7 +49,19 @@ impl Scheduler {
     /// One that knows of no run.
     pub fn new(policy: Policy) -> Self {
         let (runs, served, prepared, woke_at, hushed_until, large_due_at, speed_probes) = Default::default();
-        Self { policy, runs, served, prepared, woke_at, hushed_until, large_due_at, speed_probes }
+        let reconciliation = Reconciliation::default();
+        Self { policy, runs, served, prepared, woke_at, hushed_until, reconciliation, large_due_at, speed_probes }
+    }
+
+    /// Comes before [`Scheduler::hear`]. Gives whether another worker may have been the scheduler since the last call.
+    /// Then nothing is admitted before [`Scheduler::expect`], for a few seconds at most.
+    pub fn note_call(&mut self, now: Duration, run: &RunKey) -> bool {
+        self.reconciliation.note_call(now, run)
+    }
+
+    /// These runs have a reservation, by the catalog.
+    pub fn expect(&mut self, holders: BTreeSet<RunKey>) {
+        self.reconciliation.note_holders(holders);
     }
 
     /// Gives whether it is news, so that [`Scheduler::admit`] may now decide otherwise.
@@ -93,6 +107,7 @@ impl Scheduler {
 
     /// The run has ended or is paused, or its applicant has given up.
     pub fn leave(&mut self, run: &RunKey, epoch: Epoch) {
+        self.reconciliation.note_departure(run);
         if self.runs.get(run).is_some_and(|known| known.epoch <= epoch) {
             let left = self.runs.remove(run).expect("it is known");
             if left.demand.bytes > self.policy.small_bytes {
@@ -125,6 +140,10 @@ impl Scheduler {
 
     /// Reservations every run that can begin. `members` are by name.
     pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
+        // No run is given a place meanwhile, as most likely it has nothing to wait for.
+        if self.reconciliation.awaits_catalog(now) {
+            return;
+        }
         let slowness = self.speed_probes.slowness(members);
         if now >= self.large_due_at {
             self.large_due_at = now + LARGE_GAP;
@@ -223,6 +242,7 @@ impl Scheduler {
         let order = in_turn(waiting, |analyst| self.served.get(&(is_small, analyst.into())).copied());
 
         let (mut ahead, mut has_reserved) = (0, false);
+        let awaits_holders = self.reconciliation.awaits_holders(now);
         for key in order {
             let run = &self.runs[&key];
             let (demand, arrived) = (run.demand.clone(), run.arrived().expect("it waits"));
@@ -230,7 +250,7 @@ impl Scheduler {
                 occupancy.choose(&demand, is_crowded, |tables| self.prepared.contains_key(&tables));
             let worker_group = &placement.workers;
             let coordinator = occupancy.coordinator_for(worker_group, &run.from);
-            let is_hushed = now < self.hushed_until && (!is_small || arrived < self.woke_at);
+            let is_hushed = awaits_holders || (now < self.hushed_until && (!is_small || arrived < self.woke_at));
             let obstacle = match lack {
                 _ if is_hushed => Some(Obstacle::NewScheduler),
                 Some(Lack::Slots) => Some(Obstacle::Slots),

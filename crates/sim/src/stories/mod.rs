@@ -32,6 +32,7 @@ mod leaving_witness;
 mod lone_reader;
 mod lone_submission;
 mod long_dead;
+mod new_scheduler;
 mod old_files;
 mod old_records;
 mod old_witness;
@@ -45,6 +46,7 @@ mod roll_calls;
 mod runaway_run;
 mod shifting_witnesses;
 mod silent_fleet;
+mod slow_planning;
 mod stalled_disks;
 mod twin_drains;
 mod twin_submissions;
@@ -145,6 +147,8 @@ const STORIES: &[(&str, Story)] = &[
     ("stale_peers", |cluster, seed| handovers::to_stale_peers(cluster, seed).boxed()),
     ("outdated_drain", |cluster, seed| handovers::from_an_earlier_term(cluster, seed).boxed()),
     ("unheard_member", |cluster, seed| old_files::beside_an_unheard_member(cluster, seed).boxed()),
+    ("new_scheduler", |cluster, seed| new_scheduler::story(cluster, seed).boxed()),
+    ("slow_planning", |cluster, seed| slow_planning::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

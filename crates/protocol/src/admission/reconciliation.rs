@@ -1,0 +1,59 @@
+//! What a scheduler does that may have had a predecessor.
+//!
+//! No one tells a worker that it has become the scheduler, or that another was for a while. But every run calls the
+//! scheduler each second. So after a silence it has the catalog read, and admits nothing until each run that has a
+//! reservation there has called. In an idle cluster there is none, and that costs only the read.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::RENEWAL_GAP;
+use crate::checkpoint::RunKey;
+
+/// It takes the other workers longer than this to give up a scheduler that is silent.
+const SILENCE: Duration = RENEWAL_GAP.saturating_mul(2);
+/// A coordinator may take a second to notice that a scheduler is back, and another to renew. A dead one takes about as
+/// long to be replaced.
+const LONGEST_WAIT: Duration = RENEWAL_GAP.saturating_mul(3);
+
+#[derive(Debug, Default)]
+pub(super) struct Reconciliation {
+    called_at: Option<Duration>,
+    ends_at: Duration,
+    /// The runs that have a reservation by the catalog, once that has been read.
+    holders: Option<BTreeSet<RunKey>>,
+    /// Those that have called since the silence.
+    callers: BTreeSet<RunKey>,
+}
+
+impl Reconciliation {
+    /// Gives whether this call ends a silence.
+    pub fn note_call(&mut self, now: Duration, run: &RunKey) -> bool {
+        let ends_silence = self.called_at.replace(now).is_none_or(|before| now > before + SILENCE);
+        if ends_silence {
+            (self.ends_at, self.holders, self.callers) = (now + LONGEST_WAIT, None, BTreeSet::new());
+        }
+        if now < self.ends_at {
+            self.callers.insert(run.clone());
+        }
+        ends_silence
+    }
+
+    /// A run that leaves will not call again.
+    pub fn note_departure(&mut self, run: &RunKey) {
+        if self.holders.as_ref().is_none_or(|holders| holders.contains(run)) {
+            self.callers.insert(run.clone());
+        }
+    }
+
+    pub fn note_holders(&mut self, holders: BTreeSet<RunKey>) {
+        self.holders = Some(holders);
+    }
+
+    pub fn awaits_catalog(&self, now: Duration) -> bool {
+        now < self.ends_at && self.holders.is_none()
+    }
+
+    pub fn awaits_holders(&self, now: Duration) -> bool {
+        now < self.ends_at && self.holders.as_ref().is_some_and(|holders| !holders.is_subset(&self.callers))
+    }
+}
