@@ -4,7 +4,7 @@
 //! This is for the rest: a run that paused for lack of machines, one whose coordinator has lost the catalog, and every
 //! run after a power cut.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_cluster::Fleet;
@@ -64,6 +64,20 @@ pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
             companion = any();
         }
     }
+}
+
+/// Waits for a call to a coordinator. If that is silent, all others may be too, and to find that out afterwards would take
+/// as long again. A larger fleet has [`watch_for_outages`] for this.
+pub(crate) async fn look_around_during<T>(fleet: &Arc<Fleet>, call: impl Future<Output = T>) -> T {
+    let mut call = pin!(call);
+    if let Ok(answer) = timeout(GLANCE_GAP, &mut call).await {
+        return answer;
+    }
+    if fleet.known().len() <= QUICK_MEMBERS {
+        let looking = fleet.clone();
+        fleet.host.spawn(async move { _ = reaches_second_machine(&looking).await });
+    }
+    call.await
 }
 
 /// Makes a round once no two machines reach each other, or gives `false` if this one reaches another first. While it is only

@@ -8,7 +8,7 @@ use baton_host::Shared;
 use baton_protocol::{Epoch, admission::Placement, record::RunRecord};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{CoordinatorService, Offer, Request, coordinate::coordinate, unreadable};
+use crate::{CoordinatorService, Offer, Request, coordinate::coordinate, reconciler::look_around_during, unreadable};
 
 /// A coordinator that does not write to its record is replaced as soon as the failure detector gives it up. Otherwise it
 /// may be waiting for a slow catalog, or be cut off from it, and gets this long.
@@ -120,7 +120,7 @@ async fn vacancy(service: &CoordinatorService, id: &str) -> Result<Option<Epoch>
     let (question, since) = (Request::Coordinates(id.into()), Instant::now());
     loop {
         let ask = service.fleet.call_at(&coordinator.name, &coordinator.address, &question);
-        let has_run_out = match timeout(LEASE, ask).await {
+        let has_run_out = match timeout(LEASE, look_around_during(&service.fleet, ask)).await {
             Ok(Ok(true)) => since.elapsed() >= LEASE,
             Ok(Ok(_)) => return Ok(Some(record.epoch)),
             Ok(Err(error)) if error.is_gone() => return Ok(Some(record.epoch)),
