@@ -9,7 +9,7 @@ import time
 
 @contextlib.contextmanager
 def congested_path(port, copy_s, marker=b""):
-    """Gives a port that leads to `port`. In each connection, the first piece of rows with `marker` in it takes `copy_s` s."""
+    """Gives a port that leads to `port`. A connection's first piece of rows with `marker` takes `copy_s` seconds."""
     sockets, copying = [listener := socket.create_server(("127.0.0.1", 0))], set()
 
     def hold_back(source, chunk):
