@@ -20,6 +20,11 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     start_machines(&cluster, 3).await;
     let (stream, run) = stream_up_to(&cluster, seed, SAVED).await;
+    // A change of plan may follow the last version. An epoch that is still starting waits for its workers, not its stream.
+    let mut seen = None;
+    while seen.replace(run.status().await.epoch) != seen {
+        sleep(2 * A_WHILE).await;
+    }
     let coordinator = run.status().await.coordinator;
     let others = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| Some(name(node)) != coordinator));
     let frozen = cluster.process(world.chance.pick(&others));
