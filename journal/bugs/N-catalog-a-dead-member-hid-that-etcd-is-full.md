@@ -13,6 +13,6 @@ on the member that the client had drawn to begin with.
 **Test.** `a_member_that_is_down_does_not_hide_that_the_others_are_full` tries each place for a dead and for a silent member. The test
 that showed the bug is unchanged.
 
-**Cost.** None. Such a write is refused at once, where it took 5 s.
+**Cost.** Such a write was then refused at once, where it took 5 s. That [made coordinators spin](N-catalog-a-full-etcd-made-coordinators-spin.md), which is fixed too.
 
 **Attempts that failed.** None.

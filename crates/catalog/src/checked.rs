@@ -9,12 +9,14 @@ use async_trait::async_trait;
 use baton_protocol::bounds::MAX_ENTRY_BYTES;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{Catalog, Entry, Era, Revision, Unavailable};
 
 /// The least time between two lines of the log.
 const LOG_GAP: Duration = Duration::from_secs(10);
+/// A refusal comes at once and lasts, so a caller that repeats its write would otherwise spin.
+const REST_AFTER_REFUSAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Checked<C> {
     client: C,
@@ -61,6 +63,9 @@ impl<C: Catalog + 'static> Catalog for Checked<C> {
                 "{key} has {bytes} bytes, and the catalog takes {MAX_ENTRY_BYTES} at most"
             ))),
         };
+        if outcome.as_ref().is_err_and(Unavailable::is_refusal) {
+            sleep(REST_AFTER_REFUSAL).await;
+        }
         outcome.inspect_err(|error| self.log(key, error))
     }
 
