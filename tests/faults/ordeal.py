@@ -96,7 +96,7 @@ class Ordeal:
             command = [*fleet.network.enter(), sys.executable, HERE / script, *common, *options]
             return subprocess.Popen(list(map(str, command)), env=fleet.processes.env | fleet.credentials())
 
-        load = ["--analysts", self.scene.analysts, "--seed", self.seed, *self.scene.workflows]
+        load = ["--probe", "--analysts", self.scene.analysts, "--seed", self.seed, *self.scene.workflows]
         recorders = [start("record.py", BATON, *load, *(f"--standing={workflow}" for workflow in self.scene.standing))]
         wait_for("the history", self.history.exists)
         if self.scene.secured:

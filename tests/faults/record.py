@@ -30,6 +30,7 @@ from pathlib import Path
 ENDED = ("finished", "failed", "cancelled")
 ANSWER_TIMEOUT_S = 2
 HUNG_AFTER_S = 60
+PROBE_AFTER_S = 0.5
 
 
 class History:
@@ -78,6 +79,7 @@ class Run:
         self.load, self.id, self.workflow, self.random = load, run, workflow, random.Random(seed)
         self.ended = threading.Event()
         self._pause_may_arrive_late = False
+        self._newest_named, self._followed, self._followed_at = 0, 0, time.time()
         # Left to itself, a small run would use two workers, and most faults would miss it.
         width = self.random.choice([[], *[["--workers", str(len(load.nodes))]] * 3])
         self._submission = [workflow, "--data", load.options.data, "--id", run, *width]
@@ -132,9 +134,21 @@ class Run:
                     return
 
     def follow_state(self):
-        with self.follower("state", "--json") as (process, event):
+        nodes = self.load.nodes if self.load.options.probe else []
+        with ThreadPoolExecutor(len(self.load.nodes)) as pool, self.follower("state", "--json") as (process, event):
+            probes = [pool.submit(self.probe, node, process) for node in nodes]
             for line in process.stdout:
+                self._followed, self._followed_at = self._followed + 1, time.time()
                 self.record(op="state-line", start=event["start"], end=time.time(), value=parse(line))
+        for probe in probes:
+            probe.result()
+
+    def probe(self, node, follower):
+        """While the follower waits for a version that others know of, this shows whether one node could give it."""
+        while follower.poll() is None:
+            if self._newest_named > self._followed and time.time() > self._followed_at + PROBE_AFTER_S:
+                self.record(**self.send(node, "state", self.id, "--json") | {"op": "probe"})
+            time.sleep(0.1)
 
     def follow_results(self):
         """Half of these clients are themselves killed once, and started again on the same folder."""
@@ -167,7 +181,11 @@ class Run:
 
     def ask(self, verb, *arguments, out=None):
         """One command to one node."""
-        node = self.random.choice(self.load.nodes)
+        event = self.send(self.random.choice(self.load.nodes), verb, *arguments)
+        self.record(**event, out=out)
+        return event
+
+    def send(self, node, verb, *arguments):
         command = [self.load.options.baton, verb, *arguments, "--cluster", node, "--timeout", str(ANSWER_TIMEOUT_S)]
         event = {"op": verb, "node": node, "start": time.time()}
         try:
@@ -175,8 +193,7 @@ class Run:
             event.update(exit=done.returncode, message=done.stderr[-600:], value=parse(done.stdout))
         except subprocess.TimeoutExpired:
             event.update(exit=None, message="hung")
-        self.record(**event, end=time.time(), out=out)
-        return event
+        return event | {"end": time.time()}
 
     def insist(self, verb, *arguments, out=None):
         while self.ask(verb, *arguments, out=out)["exit"] != 0 and not self.load.timed_out():
@@ -192,6 +209,14 @@ class Run:
         if out:
             event.update(folder=out.name, files=out.changes())
         self.load.history.add(run=self.id, workflow=self.workflow.stem, **event)
+        self._newest_named = max(self._newest_named, newest_named(event))
+
+
+def newest_named(event):
+    """The newest version in a status, a state, or the name of an output file."""
+    value = event["value"] if isinstance(event.get("value"), dict) else {}
+    files = [int(Path(path).stem.split("-")[-1]) for path in event.get("files", {})]
+    return max(value.get("saved_version") or 0, value.get("version") or 0, *files)
 
 
 def parse(text):
@@ -238,6 +263,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=float("inf"))
     parser.add_argument("--time_limit", type=float, default=240, help="seconds to wait for the last runs")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--probe", action="store_true", help="ask every node for the state while a follower is behind")
     load = Load(parser.parse_args())
     signal.signal(signal.SIGTERM, load.stop)
     tasks = [load.options.workflows] * load.options.analysts + [[workflow] for workflow in load.options.standing]

@@ -1,5 +1,6 @@
 """How long clients waited for the next saved version after each fault of a history."""
 
+import itertools
 import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -55,6 +56,7 @@ def follower_waits(run):
     """For each line of `state --follow`, how long the follower got nothing while another client knew of that version.
 
     If an outage falls in the wait, it counts from the first answer to a question that was asked after the outage.
+    Time in which no one could read the version does not count, if the history proves that.
     """
     outages = [fault for fault in run.history.faults if fault["outage"]]
     others = [sighting for sighting in run.sightings if sighting.event["op"] != "state-line"]
@@ -66,7 +68,39 @@ def follower_waits(run):
             continue
         calm = max((fault["mending"] for fault in outages if fault["start"] < line["end"]), default=0)
         known = (it.end for it in others if it.version >= line["value"]["version"] and it.start > calm)
-        yield max(0, line["end"] - max(since, next(known, line["end"]))), line
+        start = min(line["end"], max(since, next(known, line["end"])))
+        yield line["end"] - start - unreadable_seconds(run, line["value"]["version"], start, line["end"]), line
+
+
+def unreadable_seconds(run, version, start, end):
+    """For how long in that time every worker was being asked for `version` or a newer one, and none gave it to anyone.
+
+    A refusal by some workers proves nothing, since a follower must find the others. Nor does a question left unasked.
+    """
+    probes = [probe for probe in run.sent("probe") if start < probe["end"] and probe["start"] < end]
+    served = [
+        it.end for it in run.sightings if it.version >= version and it.event["op"] not in ("status", "state-line")
+    ]
+    served += [probe["end"] for probe in probes if _gave(probe, version)]
+    workers = {node for follower in run.sent("state-follow") for node in follower["node"].split(",")}
+    seconds = 0
+    for after, before in itertools.pairwise([start, *sorted(at for at in served if start < at < end), end]):
+        spans = [_refusing([it for it in probes if it["node"] == node], version, after, before) for node in workers]
+        if spans and all(spans):
+            seconds += max(0, min(last for _, last in spans) - max(first for first, _ in spans))
+    return seconds
+
+
+def _refusing(probes, version, after, before):
+    """From when to when, between those moments, one worker left its probes unserved. One that is only slow does not."""
+    probes = [probe for probe in probes if after < probe["end"] and probe["start"] < before]
+    if not (refused := next((probe for probe in probes if not _gave(probe, version)), None)):
+        return None
+    return max(after, refused["start"]), min(before, probes[-1]["end"])
+
+
+def _gave(probe, version):
+    return probe["exit"] == 0 and ((probe["value"] or {}).get("version") or 0) >= version
 
 
 def a_follower_waits_under_5_s(run):

@@ -70,3 +70,52 @@ def test_a_follower_that_is_left_behind_is_caught(got_at, faults, is_caught):
     ]
     run = Run(SimpleNamespace(faults=faults), "r", events, [])
     assert bool(list(recovery.a_follower_waits_under_5_s(run))) == is_caught
+
+
+def probes(node, refuses=(), takes_s=1, until=20):
+    """One after another, from the second 2 on. Those that end within a stretch of `refuses` fail."""
+    for start in range(2, until, takes_s):
+        is_refused = any(first < start + takes_s <= last for first, last in refuses)
+        answer = {"exit": 1, "value": ""} if is_refused else {"exit": 0, "value": {"version": 7}}
+        yield {"op": "probe", "node": node, "start": start, "end": start + takes_s} | answer
+
+
+def everywhere(*arguments, **options):
+    return [probe for node in "abc" for probe in probes(node, *arguments, **options)]
+
+
+def states(version, *times):
+    return [{"op": "state", "start": at - 0.1, "end": at, "exit": 0, "value": {"version": version}} for at in times]
+
+
+ALL_ALONG = [(2, 20)]
+# A status names version 7 at the second 2, and the follower gets it at 20. Each has the seconds that count against it.
+WAITS = {
+    "no worker can give it": (everywhere(ALL_ALONG), 0),
+    "only an older one can be read": (everywhere(ALL_ALONG) + states(6, 5, 10, 15), 0),
+    "others read it just before and after": (everywhere([(3, 18)]), 2),
+    "no one has asked": ([], 18),
+    "every worker gives it": (everywhere(), 18),
+    "every worker is slow to give it": (everywhere(takes_s=4), 18),
+    "one worker gives it": ([*probes("a"), *probes("b", ALL_ALONG), *probes("c", ALL_ALONG)], 18),
+    "one worker is not asked": ([*probes("b", ALL_ALONG), *probes("c", ALL_ALONG)], 18),
+    "the asking stops": (everywhere(ALL_ALONG, until=10), 10),
+    "it stalls after the others are served again": (everywhere([(2, 14)]), 5),
+    "it stalls before the others are refused": (everywhere([(7, 20)]), 5),
+    "it stalls before and after": (everywhere([(5, 16)]), 6),
+    "the workers refuse in turn": ([*probes("a", [(2, 9)]), *probes("b", [(9, 20)]), *probes("c", ALL_ALONG)], 18),
+}
+
+
+@pytest.mark.parametrize("what", WAITS)
+def test_a_wait_counts_unless_every_worker_refused_the_version(what):
+    others, seconds = WAITS[what]
+    events = [
+        {"op": "status", "workflow": "w", "start": 1, "end": 2} | status("running", 7),
+        *others,
+        {"op": "state-line", "start": 0, "end": 20, "value": {"version": 7}},
+        {"op": "state-follow", "node": "a,b,c", "start": 0, "end": 21},
+    ]
+    run = Run(SimpleNamespace(faults=[]), "r", sorted(events, key=lambda event: event["end"]), [])
+    assert [waited for waited, _ in recovery.follower_waits(run)] == [seconds]
+    assert bool(list(recovery.a_follower_waits_under_5_s(run))) == (seconds >= 5)
