@@ -25,8 +25,9 @@ The first five scenes had 150 s of faults. Of the seventeen staged histories, wi
   a worker whose disk had been stalled on purpose. The last came 1.3 s after the stall.
 - **P76 was the checker's error,** here (280 ahead) and at f90e28f. The history was staged three more times, and the catalog read directly. Each
   time exactly 256 versions were open beyond the last commit, and the catalog had that commit or the next. The last machine showed the
-  [high watermark](../docs/guarantees.md#4-only-saved-versions-in-increasing-order), which was 9 to 21 versions behind the commit. The history now
-  compares with the trace's last commit, and allows 256 where it allowed 259. So changed, it passed with the seed 279607.
+  [high watermark](../docs/guarantees.md#4-only-saved-versions-in-increasing-order), which was 9 to 21 versions behind the commit. The history was
+  changed **in a copy**, which compares with the trace's last commit, and allows 256 where it allowed 259. That copy passed with the seed 279607.
+  The original, which is not part of this repository, is as it was, and can still fail in this way. [Another check](bugs/attempts-three-late-fixes-and-five-changed-tests.md#the-changed-tests) has read the change.
 
 The scenes of `faults.ordeal`:
 
@@ -42,7 +43,10 @@ The scenes of `faults.ordeal`:
 P29 says that a follower does not stall while others can read. In none of the three waits did another client read the version much sooner.
 In those of 6.8 and 16.8 s a storm had taken the catalog's quorum, which the log of faults does not call an outage. Other clients were refused
 with `no catalog quorum`, and each follower was the first to be served again. In that of 6.4 s three disks had been emptied at once, so the status
-named a version that no one could read. The checker was left as it is.
+named a version that no one could read. That was judged by hand. The check was wrong, and [has been replaced](bugs/N-tests-a-follower-was-blamed-while-no-one-could-read.md)
+by one that judges such waits by itself. These two records were not kept, so it has not judged them.
+Both scenes were played twice more with their seeds, once with each check. No follower waited over 1.9 s. With the new check, `spilling`
+failed for another reason: [a queued run did not name stalled disks](bugs/N-scheduler-a-queued-run-hides-stalled-disks.md). That bug is open.
 
 The added histories had a stream and one or two analysts as their load.
 

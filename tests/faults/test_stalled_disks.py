@@ -8,9 +8,11 @@ from pathlib import Path
 import pytest
 
 from harness import baton, claims_data, wait_for
+from harness.client import waits_for_disks
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, preloaded, stallable_disks, start
+from .promises import NOTICING_S
 
 CARRYING = """
 inputs: {policies: policies/}
@@ -210,3 +212,29 @@ def test_disks_stall_at_random_among_kills_and_one_stays_so(load, cache, tmp_pat
             trial.outlast()
         victim.start()
         lasting.free_disk()
+
+
+class StillQueued(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    raises=StillQueued, strict=False, reason="a known issue: N-scheduler-a-queued-run-hides-stalled-disks"
+)
+def test_a_queued_run_names_the_stalled_disks_too(cache, tmp_path):
+    fleet = Fleet(tmp_path, 3, members=1, **stallable_disks(cache))
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "1MiB"]
+    endless = SUMMING.replace("iterations: 2", "iterations: 100000000")
+    with fleet:
+        fleet.wait_for_version(first := submit(fleet, endless, "synthetic:claims=9000"), 1)
+        second = submit(fleet, endless, "synthetic:claims=9001")
+        fleet.wait_for_status(second, "a place in the queue", lambda status: status["place"])
+        for worker in fleet.workers[1:]:
+            worker.stall_disk()
+        fleet.wait_for_phase(first, "paused")
+        deadline = time.monotonic() + NOTICING_S
+        while not waits_for_disks(status := fleet.status(second)):
+            if time.monotonic() > deadline:
+                raise StillQueued(status)
+            time.sleep(0.2)
