@@ -4,7 +4,7 @@
 
 | fix | what it assumes | what was tried | result |
 | --- | --- | --- | --- |
-| [At most 256 versions ahead](N-protocol-a-large-in-flight-runs-further-ahead.md) | No version needs a later one to be open. | Six workflows with `in_flight` from 257 to 1,024, each with a chain of states and a carried table. One had `until`, one a stream, one an error in iteration 500, and one fewer iterations than that. All workers were killed in each, two were paused, and three were computed again after losing every copy. | It held. None hung, and the output was that of 66be8e8. A new plan was not forced. |
+| [At most 256 versions ahead](N-protocol-a-large-in-flight-runs-further-ahead.md) | No version needs a later one to be open. | Six workflows with `in_flight` from 257 to 1,024, each with a chain of states and a carried table. One had `until`, one a stream, one an error in iteration 500, and one fewer iterations than that. All workers were killed in each, two were paused, and three were computed again after losing every copy. | It held. None hung, and the output was that of 66be8e8. All six were run again with eager new plans, of which there were seven, with the same result. |
 | [Linear planning](N-submission-the-hosts-load-decides-on-a-long-chain.md) | A threshold moves only if a join with keys is below it, by way of nodes that vary. | 400 random chains of thresholds, joins of six kinds, projections, aggregates and unions. | It held. `explain` gave the text of 66be8e8 for all, and the 40 that were run agreed with DuckDB. |
 | [A full etcd ends a call](N-catalog-a-dead-member-hid-that-etcd-is-full.md) | Callers rest between attempts, and take a refused write to be in doubt. | etcd's writes were counted under its alarm. The three places that tell a refusal from another failure were read. | **[A coordinator spun](N-catalog-a-full-etcd-made-coordinators-spin.md)**, which is fixed. No wrong belief about a write was found: the error is the one that came after 5 s before. |
 
