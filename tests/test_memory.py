@@ -39,6 +39,7 @@ FAILING = {
 # No value is too large, but all of them together are.
 PAUSING = {
     "texts": "SELECT repeat(channel, 100000 + claim_id % 7) AS a FROM claims",
+    "later texts": "SELECT repeat('x', CASE WHEN claim_id < 900000 THEN 1 ELSE 100000 END) || claim_id a FROM claims",
     "one text": "SELECT repeat('x', 20000000) AS a FROM claims",
     "one list": "SELECT range(1000000) AS a FROM claims",
     "unnest": "SELECT l, unnest(l) AS a FROM (SELECT range(claim_id + 500000) AS l FROM claims WHERE claim_id < 5)",
@@ -227,8 +228,12 @@ WIDE = {
 
 
 def run_wide(folder, query, files, workers):
-    """Gives the sink's rows, once it has checked that the run has finished within the budget."""
     write(folder / "claims", {"id": range(40_000), "terms": ["a" * 10_000, "b" * 10_000] * 20_000}, files=files)
+    return run_within_the_budget(folder, query, workers)
+
+
+def run_within_the_budget(folder, query, workers):
+    """Gives the sink's rows, once it has checked that the run has finished within the budget."""
     with Cluster(folder / "cluster", workers, "--memory", "512MiB") as cluster, Watch(cluster, 1536 << 20):
         run = cluster.submit(one_step(folder, query), folder)
         # A pause for a slow disk ends by itself.
@@ -266,8 +271,23 @@ def test_long_texts_that_are_made_after_a_join_do_not_pause_a_run(tmp_path):
     assert run_wide(tmp_path, query, 1, 2)["n"].to_pylist() == [40_000]
 
 
+def test_a_run_whose_first_rows_alone_are_wide_is_not_taken_for_one_that_explodes(tmp_path):
+    write(tmp_path / "claims", {"id": range(2_000_000)})
+    texts = "SELECT repeat('x', 10000) || id AS text FROM claims WHERE id < 40000"
+    query = f"SELECT sum(n) AS n FROM (SELECT count(*) OVER (PARTITION BY text) AS n FROM ({texts}))"
+    assert run_within_the_budget(tmp_path, query, 2)["n"].to_pylist() == [40_000]
+
+
 @pytest.mark.alone
 def test_a_sink_of_wide_texts_from_one_file_stays_within_the_budget(tmp_path):
     """It writes a gigabyte."""
     rows = run_wide(tmp_path, "SELECT id, terms || id AS text FROM claims", 1, 2)
     assert rows["id"].to_pylist() == list(range(40_000))
+
+
+@pytest.mark.alone
+def test_a_sink_whose_few_wide_rows_sort_together_stays_within_the_budget(tmp_path):
+    """It writes over a gigabyte."""
+    write(tmp_path / "claims", {"id": range(2_000_000)})
+    query = "SELECT id, repeat('x', CASE WHEN id < 40000 THEN 10000 ELSE 1 END) || id AS text FROM claims"
+    assert run_within_the_budget(tmp_path, query, 2)["id"].to_pylist() == list(range(2_000_000))

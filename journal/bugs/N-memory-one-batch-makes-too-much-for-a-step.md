@@ -19,7 +19,8 @@ stopped by an estimate. Once it has sent 64 MiB, its bytes for each row are mult
 
 **Cost.** Such a run takes one more epoch to be paused. If it sends less than a table may have, which is eight times a worker's memory,
 it may spill all of that first. A run that gets by with this plan keeps it, and is slow (not measured). The message that starts an epoch
-has a new field. The plan needs room for what 256 rows make, and the estimate takes the first rows for typical.
+has a new field. The plan needs room for what 256 rows make. The estimate
+[at first took the first rows for typical](N-memory-the-first-rows-were-taken-for-typical.md).
 
 **Attempts that failed.** The first fix cut batches to 1,024 rows, with no estimate. But what one whole batch makes is also how a run that
 explodes is stopped before it fills the disk. Two runs that had been paused within 3 s wrote 3.2 to 4.5 GiB on each worker first, so it was

@@ -130,6 +130,7 @@ impl Coordinating<'_> {
             may_be_slow: record.may_be_slow,
             is_frugal: fallback.is_some(),
             is_piecemeal,
+            may_estimate: !blocklist.has_overestimated,
             capacities: layout.capacities(&record.workers),
             parts_each: if is_tight {
                 usize::MAX

@@ -43,6 +43,8 @@ pub(crate) struct Blocklist {
     blame: BTreeMap<String, (u32, Instant)>,
     /// After a power cut every disk may have a torn table, and each would otherwise cost an epoch of its own.
     pub has_damaged_cache: bool,
+    /// See [`RetryableFailure::Overestimated`].
+    pub has_overestimated: bool,
 }
 
 impl Blocklist {
@@ -66,6 +68,7 @@ impl Blocklist {
             }
             RetryableFailure::Local(_) | RetryableFailure::DamagedSpill => blamed.push(&worker_group[reporter]),
             RetryableFailure::DamagedCache => self.has_damaged_cache = true,
+            RetryableFailure::Overestimated => self.has_overestimated = true,
             // The reporter has already tried for many seconds.
             RetryableFailure::Unreadable(_) | RetryableFailure::CannotSpill(_) => {
                 self.block(&worker_group[reporter].name)

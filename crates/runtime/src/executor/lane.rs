@@ -146,6 +146,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
                 turn = None;
                 Running { answered: Some(executor.ask(asking).await), ..running }
             }
+            Step::Finished(_) if slot.piecemeal.only_counts() => return Ok(()),
             Step::Finished(stats) => {
                 executor.meter.add_lane(slot.stage, &stats);
                 executor.count_lane(slot.stage, opened.version, &stats);

@@ -26,6 +26,10 @@ impl Outbox for StepOutbox<'_> {
     fn put(&mut self, output: Output) -> bool {
         let topology = &self.slot.opened.executor.topology;
         self.slot.piecemeal.add_sent(&output.batch);
+        if self.slot.piecemeal.only_counts() {
+            self.bytes += output.batch.bytes();
+            return false;
+        }
         // What one edge gets is not shared. If that explodes, the lane's claim pauses the run before it fills the disk.
         let is_full = self.bytes >= OVERFLOW_BYTES && self.slot.edges.len() > 1;
         if is_full && !std::mem::replace(&mut self.has_overflowed, true) {

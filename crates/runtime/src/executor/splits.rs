@@ -36,6 +36,9 @@ pub(super) async fn run(slot: &Slot, lanes: usize) -> Result<(), Fault> {
         let queue = Arc::new(SplitQueue(Shared::new(Waiting { pieces: own.iter().cloned().collect(), is_open })));
         let of_wave = Arc::new(Slot { wave, ..slot.without(|edge| !opened.wants_wave(target(edge), wave)) });
         try_join(read(&of_wave, &queue, lanes), queue.refill(&of_wave)).await?;
+        if slot.piecemeal.only_counts() {
+            continue;
+        }
         for &edge in slot.edges.iter().filter(|&&edge| opened.work.waves.contains_key(&target(edge))) {
             executor.end_wave(edge, opened.digest);
         }

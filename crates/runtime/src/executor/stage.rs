@@ -94,6 +94,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
             intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
         stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
     }
+    slot.piecemeal.end()?;
     executor.end_fetches(id);
     if version == BEFORE_LOOP {
         slot.lookups.iter().flatten().for_each(|part| part.drop_packed_rows());

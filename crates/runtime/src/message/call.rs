@@ -209,6 +209,8 @@ pub struct Start {
     pub is_frugal: bool,
     /// No plan has had room for whole batches, so lanes take a few rows at a time. Such a run is also tight.
     pub is_piecemeal: bool,
+    /// Whether such lanes look out for a stage that explodes. They do not once that has been a false alarm.
+    pub may_estimate: bool,
     /// Whether workers offer the prepared tables on their disks. They do not once one has been found damaged.
     pub may_restore: bool,
     /// The first version to run.

@@ -73,6 +73,8 @@ pub enum RetryableFailure {
     Unreadable(String),
     /// Another failure on the worker that reports it.
     Local(String),
+    /// A stage seemed to explode, so its rows were only counted. They are not too many after all.
+    Overestimated,
 }
 
 impl Fault {

@@ -12,4 +12,5 @@ sinks:
 root: synthetic:claims=1000000
 outcome: finished
 expect: {sinks/o: [[1, 498947]]}
+falls_back: true
 most_mib: 900

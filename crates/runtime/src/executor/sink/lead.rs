@@ -6,7 +6,7 @@ use baton_columns::Batch;
 use baton_plan::Placement;
 use baton_protocol::Rank;
 
-use super::{Buffers, Reports, Sort, least_bytes, size_of_rows};
+use super::{Buffers, ROW_BYTES, Reports, Sort, least_bytes, size_of_rows};
 use crate::{
     memory::Keeping,
     message::{Fault, Offer, SinkStep, Sorted, Splitters},
@@ -81,7 +81,8 @@ impl Sort {
         for offer in samples {
             let Offer::Sample { sender, rows, bytes, sample } = offer else { continue };
             let sample = Batch::decode(sample).map_err(Fault::garbled)?;
-            weights.extend(std::iter::repeat_n(rows as f64 / sample.rows() as f64, sample.rows()));
+            let rows_each = rows as f64 / sample.rows() as f64;
+            weights.extend((0..sample.rows()).map(|row| rows_each * self.weight(&sample, row)));
             senders.push(sender);
             all_bytes += bytes;
             batches.push(sample);
@@ -94,6 +95,12 @@ impl Sort {
         let rows = self.order().splitters(&Batch::concat(&batches), choose)?.encode();
         let splitters = Splitters { assignment, rows, senders: senders.len() };
         Ok(Decision::Split(senders, splitters, buffers))
+    }
+
+    /// Ranges have about as many rows each. But wide rows may sort together, so the last resort of a run that lacks room
+    /// gives them about as many bytes.
+    fn weight(&self, sample: &Batch, row: usize) -> f64 {
+        if self.executor.start.is_piecemeal { (sample.slice(row, 1).arrow_bytes() + ROW_BYTES) as f64 } else { 1.0 }
     }
 
     /// In a grid the splitters leave the coordinator once for each row.
