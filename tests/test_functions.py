@@ -206,6 +206,64 @@ def test_times_of_day_are_compared_in_any_units(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, columns, conditions)
 
 
+# The text `late` is half a millisecond after `ms`.
+TIME_AND_TEXTS = {"ms": pa.array([1], pa.time32("ms")), "same": ["00:00:00.001"], "late": ["00:00:00.0015"]}
+
+
+def test_a_text_keeps_its_digits_wherever_it_is_compared_with_a_time(cluster, tmp_path):
+    tests = [
+        "nullif(ms, ?) IS NULL",
+        "(ms, 1) = (?, 1)",
+        "(ms, 1) >= (?, 1)",
+        "(ms, day) IN ((?, x), (?, day))",
+        "CASE [ms] WHEN [?] THEN true ELSE false END",
+        "[ms] = (SELECT [max(?)] FROM t)",
+        "ms IN (SELECT ? FROM t)",
+        "? IN (SELECT DISTINCT ms FROM t)",
+        "(1, ms) IN (SELECT 1, ? FROM t)",
+        "ms >= ALL (SELECT ? FROM t)",
+        "NOT empty(map_extract(map([[ms]], [7]), [?]))",
+    ]
+    pairs = [("same", "late"), ("'00:00:00.001'", "'00:00:00.0015'")]
+    conditions = [
+        f"({it.replace('?', same)}) AND NOT ({it.replace('?', late)})" for it in tests for same, late in pairs
+    ]
+    conditions += ["arrow_typeof(nullif(ms, '00:00:00.0015')) = arrow_typeof(ms)"]
+    assert_all_true(cluster, tmp_path, TIME_AND_TEXTS | EVENING, conditions)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-a-text-that-becomes-a-time-is-cut")
+def test_a_text_keeps_its_digits_where_it_shares_a_result_with_a_time(cluster, tmp_path):
+    conditions = [
+        "greatest(ms, '00:00:00.0015') > ms",
+        "CASE WHEN ms IS NULL THEN ms ELSE late END > ms",
+        "(SELECT count(*) FROM (SELECT ms FROM t UNION SELECT late FROM t)) = 2",
+    ]
+    assert_all_true(cluster, tmp_path, TIME_AND_TEXTS, conditions)
+
+
+def test_a_map_with_structs_finds_an_equal_key_of_another_type(cluster, tmp_path):
+    columns = {
+        "price": pa.array([1, 1, 1], pa.decimal128(5, 2)),
+        "m": pa.array([[(1, {"a": 7})], None, [(2, {"a": 8})]], pa.map_(pa.int32(), pa.struct({"a": pa.int64()}))),
+        "a": [7, None, None],
+    }
+    conditions = [
+        "map_extract(map([{a: price}], [7]), {a: 1}) = [7] AND empty(map_extract(map([{a: price}], [7]), {a: 1.001}))",
+        "map_extract(map([[{a: price, b: 'x'}]], [7]), [{b: 'x', a: 1}]) = [7]",
+        "[{m: map([1], [{a: price}])}] = [{m: map([1.0], [{a: 1}])}]",
+        "map_extract(map([['a'], ['1']], [6, 7]), [1]) = [7]",
+        "map_extract(m, 1)[1]['a'] IS NOT DISTINCT FROM a AND map_extract(m, 1.5)[1] IS NULL",
+    ]
+    assert_all_true(cluster, tmp_path, columns, conditions)
+
+
+def test_a_key_with_a_field_that_the_map_lacks_is_refused(cluster, tmp_path):
+    pq.write_table(pa.table({"n": pa.array([None], pa.int64())}), tmp_path / "t.parquet")
+    query = "SELECT map_extract(map([{a: 1, b: n}], [7]), {a: 1, c: 2}) AS found FROM t"
+    assert "no function matches" in refusal(cluster, tmp_path, **copy_of("t.parquet", query))
+
+
 def test_a_map_finds_only_an_equal_key(cluster, tmp_path):
     conditions = [
         "empty(map_extract(map([1], [7]), 1.5)) AND map_extract(map([1], [7]), 1.0) = [7]",

@@ -15,7 +15,7 @@
 **Test.** New conditions in `test_a_map_finds_only_an_equal_key` and `test_times_of_day_are_compared_in_any_units` in `tests/test_functions.py`,
 which fail at 66be8e8.
 
-**Cost.** A map with `FLOAT` keys no longer has an entry for the `DOUBLE` 0.1, just as `=` tells those two apart. Where the keys are structs, a key whose
-fields do not fit their types may be refused, as `{a: 1}` is for a field of `DECIMAL(5, 2)`. In both cases a cast of the key helps.
+**Cost.** A map with `FLOAT` keys no longer has an entry for the `DOUBLE` 0.1, just as `=` tells those two apart. A cast of the key helps.
+The fix also [broke some keys that are structs](N-functions-a-map-with-structs-failed-for-a-wider-key.md), which is mended.
 
 **Attempts that failed.** None.

@@ -15,6 +15,7 @@ Most of `rewrite/`, `layout/` and `reuse/`, the decorrelation, and the bounds be
 **Left as it is.**
 
 - `GROUP BY ()`, `GROUP BY (a, b)` with `a` selected, and `ROLLUP((a, b), c)` are refused by DataFusion, whose dialect the documents offer. They now say so.
-- A text is cast to the type that it meets, by DataFusion's types. So it is cut to a time's unit in `nullif`, `greatest`, a row and `IN` with a subquery.
+- A text is cast to the type that it meets, by DataFusion's types. So it was cut to a time's unit in `nullif`, `greatest`, a row and `IN` with a subquery.
+  That was [taken up later](attempts-dates-keys-and-times.md).
   Times in two units are refused by `IS DISTINCT FROM`, and by `IN` with a subquery.
 - A timestamp without a zone means the later of two repeated times, and `date_trunc` of a date gives such a timestamp.

@@ -11,6 +11,7 @@ mod function;
 mod groups;
 mod growth;
 mod lists;
+mod maps;
 mod math;
 mod overflow;
 mod sandboxed;
@@ -115,10 +116,9 @@ impl Call<'_> {
                     let rows = leaf.len();
                     Ok(Call { data_type, ..*self }.dispatch_in_zone(vec![leaf.into()], rows)?.into_array(rows)?)
                 };
-                self.dispatch(
-                    vec![zones::cast_leaves(&arguments[0].to_array(rows)?, result, is_try, cast)?.into()],
-                    rows,
-                )
+                let values = arguments[0].to_array(rows)?;
+                let values = if is_try { values } else { maps::cast_keys(values, result, cast)? };
+                self.dispatch(vec![zones::cast_leaves(&values, result, is_try, cast)?.into()], rows)
             }
             result if !result.is_nested() && (is_cast || matches!(self.function, Function::Scalar(_))) => {
                 zones::by_the_clock(arguments, rows, |arguments, rows| self.dispatch(arguments, rows))

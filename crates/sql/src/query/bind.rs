@@ -26,7 +26,7 @@ use datafusion_sql::{
 
 use super::{
     Query, RuleSetFunction, clocks, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite,
-    steady::steady, time_units, times_of_day, written_types::WrittenTypes,
+    steady::steady, texts_for_times::keep_digits, time_units, times_of_day, written_types::WrittenTypes,
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -65,7 +65,7 @@ impl Binder {
     pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, SqlError> {
         let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
         let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
-        let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?)?;
+        let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?.transform_up(keep_digits)?.data)?;
         Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
     }
 }
@@ -75,12 +75,13 @@ fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     expr.transform_up(|part| times_of_day::in_one_unit(part, schema).transform_data(|part| clocks::split(part, schema)))
 }
 
-fn prepare_plan(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Restates each expression, under the name that it has.
+fn restate(plan: LogicalPlan, change: fn(Expr, &DFSchema) -> Result<Transformed<Expr>>) -> Result<LogicalPlan> {
     let in_operator = |operator: LogicalPlan| {
         let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
         let keeping_name = |expr| {
             let name = names.save(&expr);
-            Ok(prepare(expr, &schema)?.update_data(|expr| name.restore(expr)))
+            Ok(change(expr, &schema)?.update_data(|expr| name.restore(expr)))
         };
         operator.map_expressions(|expr| match expr {
             Expr::GroupingSet(_) => expr.map_children(keeping_name),
@@ -92,7 +93,8 @@ fn prepare_plan(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
     let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
-    let mut plan = time_units::in_plan(analyze(prepare_plan(plan)?)?)?;
+    let plan = analyze(restate(plan, prepare)?)?;
+    let mut plan = time_units::in_plan(restate(plan, |expr, _| expr.transform_up(keep_digits))?)?;
     // Each further round takes some outer references out of nanoseconds or into a zone, so there are only a few.
     while plan.transformed {
         plan = time_units::in_outer_references(analyze(plan.data)?)?;

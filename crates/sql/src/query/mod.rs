@@ -21,6 +21,7 @@ mod rows;
 mod series;
 mod steady;
 mod survey;
+mod texts_for_times;
 mod time_units;
 mod times_of_day;
 mod written_types;

@@ -162,7 +162,7 @@ fn keep_zone(operand: Expr) -> Result<Transformed<Expr>> {
     })
 }
 
-fn is_comparison(operator: Operator) -> bool {
+pub fn is_comparison(operator: Operator) -> bool {
     use Operator::*;
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }

@@ -24,6 +24,14 @@ impl ExprPlanner for TimesOfDay {
 
 /// For the other comparisons, before they are coerced.
 pub fn in_one_unit(mut test: Expr, schema: &DFSchema) -> Transformed<Expr> {
+    // Coercion would cut a constant text at once, and leave no cast to be found.
+    if matches!(&test, Expr::ScalarFunction(call) if call.name() == "nullif")
+        && let Ok(own) = test.get_type(schema)
+        && let Expr::ScalarFunction(call) = &mut test
+        && to_nanoseconds(call.args.iter_mut().collect(), schema)
+    {
+        return Transformed::yes(cast(test, own));
+    }
     let operands = match &mut test {
         Expr::Between(it) => vec![&mut *it.expr, &mut *it.low, &mut *it.high],
         Expr::InList(it) => [&mut *it.expr].into_iter().chain(&mut it.list).collect(),

@@ -1,0 +1,103 @@
+//! Has a text keep all its digits wherever it is compared with a time of day. Coercion casts it to the time's unit.
+//!
+//! SQL's own `TIME` is in nanoseconds, so a cast to a coarser time can only be coercion's. A comparison that has one, also
+//! to a row or a list of such times, is made in nanoseconds instead.
+
+use std::{convert::Infallible, sync::Arc};
+
+use arrow::datatypes::{DataType, TimeUnit};
+use baton_types::map_leaves;
+use datafusion_common::{Result, tree_node::Transformed};
+use datafusion_expr::{
+    Case, Cast, Expr, LogicalPlan, Projection, Subquery, cast,
+    expr::{InSubquery, SetComparison, in_subquery_tuple_values},
+};
+
+use super::time_units::is_comparison;
+
+/// `test` has been coerced. Its type stays as it is.
+pub fn keep_digits(mut test: Expr) -> Result<Transformed<Expr>> {
+    let coarse = match &mut test {
+        Expr::BinaryExpr(it) if is_comparison(it.op) => refine(vec![&mut it.left, &mut it.right])?,
+        Expr::Between(it) => refine(vec![&mut it.expr, &mut it.low, &mut it.high])?,
+        Expr::InList(it) => refine([&mut *it.expr].into_iter().chain(&mut it.list).collect())?,
+        Expr::Case(Case { expr: Some(value), when_then_expr: arms, .. }) => {
+            refine([&mut **value].into_iter().chain(arms.iter_mut().map(|(when, _)| &mut **when)).collect())?
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => refine_with_subquery(expr, subquery)?,
+        Expr::ScalarFunction(call) if call.name() == "nullif" => match refine(call.args.iter_mut().collect())? {
+            Some(coarse) => return Ok(Transformed::yes(cast(test, coarse))),
+            None => None,
+        },
+        _ => None,
+    };
+    Ok(Transformed::new_transformed(test, coarse.is_some()))
+}
+
+/// Puts operands of one type into nanoseconds if one of them is cut, and gives the type that they had.
+fn refine(operands: Vec<&mut Expr>) -> Result<Option<DataType>> {
+    let Some(coarse) = operands.iter().find_map(|operand| cut_to(operand)).cloned() else { return Ok(None) };
+    for operand in operands {
+        recast(operand, &in_nanoseconds(&coarse))?;
+    }
+    Ok(Some(coarse))
+}
+
+fn refine_with_subquery(value: &mut Expr, subquery: &mut Subquery) -> Result<Option<DataType>> {
+    let is_row = in_subquery_tuple_values(value, &subquery.subquery)?.is_some();
+    let values = match value {
+        Expr::ScalarFunction(row) if is_row => &mut row.args[..],
+        value => std::slice::from_mut(value),
+    };
+    let (mut items, input) = select_list(subquery);
+    let mut coarse = None;
+    for (value, item) in values.iter_mut().zip(&mut items) {
+        coarse = refine(vec![value, item])?.or(coarse);
+    }
+    if coarse.is_some() {
+        subquery.subquery = LogicalPlan::Projection(Projection::try_new(items, input)?).into();
+    }
+    Ok(coarse)
+}
+
+/// The items of a subquery, and what they are computed from.
+fn select_list(subquery: &Subquery) -> (Vec<Expr>, Arc<LogicalPlan>) {
+    match &*subquery.subquery {
+        LogicalPlan::Projection(select) => (select.expr.clone(), select.input.clone()),
+        other => (other.schema().columns().into_iter().map(Expr::Column).collect(), subquery.subquery.clone()),
+    }
+}
+
+/// The type that `operand` is cast to, if that has coarse times. Coercion puts a subquery's cast into its select list.
+fn cut_to(operand: &Expr) -> Option<&DataType> {
+    match operand {
+        Expr::Cast(Cast { field, .. }) => Some(field.data_type()).filter(|it| in_nanoseconds(it) != **it),
+        Expr::Alias(alias) => cut_to(&alias.expr),
+        Expr::ScalarSubquery(it) if let LogicalPlan::Projection(select) = &*it.subquery => cut_to(&select.expr[0]),
+        _ => None,
+    }
+}
+
+fn recast(operand: &mut Expr, fine: &DataType) -> Result<()> {
+    let is_cut = cut_to(operand).is_some();
+    match operand {
+        Expr::Alias(alias) => recast(&mut alias.expr, fine)?,
+        Expr::ScalarSubquery(scalar) => {
+            let (mut items, input) = select_list(scalar);
+            recast(&mut items[0], fine)?;
+            scalar.subquery = LogicalPlan::Projection(Projection::try_new(items, input)?).into();
+        }
+        Expr::Cast(coarse) if is_cut => *operand = cast(std::mem::take(&mut *coarse.expr), fine.clone()),
+        _ => *operand = cast(std::mem::take(operand), fine.clone()),
+    }
+    Ok(())
+}
+
+fn in_nanoseconds(data_type: &DataType) -> DataType {
+    let Ok(finer) = map_leaves(data_type, &mut |leaf| {
+        let is_time = matches!(leaf, DataType::Time32(_) | DataType::Time64(_));
+        Ok::<_, Infallible>(if is_time { DataType::Time64(TimeUnit::Nanosecond) } else { leaf.clone() })
+    });
+    finer
+}
