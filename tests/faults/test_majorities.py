@@ -1,6 +1,7 @@
 """A minority of the machines decides neither what a run reads nor that it fails. See `test_inputs.py` for mounts."""
 
 import errno
+import os
 import shutil
 import time
 
@@ -11,7 +12,7 @@ from harness.client import Client
 from harness.feed import FedRun
 
 from .fleet import kill, start
-from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, totals, wait_for_refusal, write_count
+from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, refusal, totals, wait_for_refusal, write_count
 from .test_mounts import spoil, spoilable_fleet
 
 
@@ -158,3 +159,100 @@ def test_half_of_the_machines_do_not_fail_a_run_by_their_stale_store(tmp_path):
         assert fleet.status(run.id)["phase"] != "failed"
         start(fleet.workers[2:])
         run.finish()
+
+
+@pytest.mark.parametrize("day", [1, 2])
+def test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream(day, tmp_path):
+    """Only two machines have the data, and its batches do not wait for the others."""
+    workflow, data = write_stream(tmp_path), tmp_path / "run/data"
+    write_batch(data, 1)
+    with mounted_fleet(tmp_path, 4) as fleet:
+        (tmp_path / "empty/days").mkdir()
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        if day == 1:
+            (tmp_path / "empty/days/NOT_MOUNTED").touch()
+        run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
+        (tmp_path / "empty/days/NOT_MOUNTED").touch()
+        write_batch(data, 2)
+        fleet.wait_for_phase(run, "finished")
+
+
+@pytest.mark.parametrize(("machines", "mounted"), [(5, 2), (2, 1)])
+def test_a_batch_that_waits_for_missing_mounts_says_so(machines, mounted, tmp_path):
+    """The stream has moved to a new store, which some machines lack."""
+    workflow, data, new = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "new"
+    for store in (data, new):
+        write_batch(store, 1)
+    with mounted_fleet(tmp_path, machines) as fleet:
+        run = fleet.submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
+        mount_all(fleet.workers[:mounted], new)
+        mount_all(fleet.workers[mounted:], tmp_path / "empty")
+        write_batch(new, 2)
+        fleet.wait_for_status(run, "the reason", lambda it: "is it mounted" in (it["reason"] or ""))
+        mount_all(fleet.workers, new)
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1]
+
+
+def test_a_stream_that_a_drained_machine_has_taken_goes_on_with_two_machines(tmp_path):
+    workflow, data = write_stream(tmp_path), tmp_path / "run/data"
+    write_batch(data, 1)
+    with mounted_fleet(tmp_path, 6) as fleet:
+        fleet.command("drain", fleet.workers[5].name)
+        run = Client(fleet.workers[5].address, 5).submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
+        kill(fleet.workers[2:])
+        write_batch(data, 2)
+        fleet.wait_for_phase(run, "finished")
+
+
+def test_a_copy_that_is_made_of_hard_links_does_not_pass_for_the_store(tmp_path):
+    workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
+    snapshot = shutil.copytree(data, tmp_path / "snapshot", copy_function=os.link)
+    with mounted_fleet(tmp_path, 5) as fleet:
+        Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
+        shutil.copy(data / "rows/0.parquet", data / "rows/3.parquet")
+        kill(fleet.workers[2:])
+        # As a mount does, this puts the copy at the store's own path.
+        data.rename(tmp_path / "unmounted")
+        snapshot.rename(data)
+        wait_for_refusal(fleet.workers[0], workflow)
+
+
+UNSEEN = pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-second-store-while-most-lack-their-mount")
+
+
+@pytest.mark.parametrize("was_shared", [True, pytest.param(False, marks=UNSEEN)])
+def test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount(was_shared, tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    with mounted_fleet(tmp_path, 5) as fleet:
+        if was_shared:
+            Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
+        mount_all(fleet.workers[:2], tmp_path / "lagging")
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        wait_for("the reason", lambda: "is it mounted" in refusal(fleet.workers[0], workflow))
+
+
+def test_two_machines_take_new_files_on_the_store_that_most_have_shared_while_those_lack_their_mount(tmp_path):
+    workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
+    with mounted_fleet(tmp_path, 5) as fleet:
+        taker = Client(fleet.workers[0].address, 2)
+        taker.run(workflow, ROOT, tmp_path / "first")
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        shutil.copy(data / "rows/0.parquet", data / "rows/3.parquet")
+        taker.run(workflow, ROOT, tmp_path / "second")
+    assert totals(tmp_path / "second") == [4]
+
+
+def test_a_batch_that_has_reached_one_of_two_copies_is_said_to_be_waited_for(tmp_path):
+    workflow, data, hasty = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "hasty"
+    for store, day in [(data, 1), (hasty, 1), (hasty, 2)]:
+        write_batch(store, day)
+    with mounted_fleet(tmp_path, 2) as fleet:
+        mount(fleet.workers[0], hasty)
+        run = fleet.submit(workflow, ROOT)
+        wait_for_verdict(fleet, run, "waiting for _SUCCESS in days/2/")
+        write_batch(data, 2)
+        fleet.wait_for_phase(run, "finished")

@@ -47,8 +47,8 @@ pub use probe::Probe;
 pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, poll_gap, resolve_root};
 pub use snapshot::{
-    Snapshot, batch_stamp, digest, has_stream, list, list_batch, list_batches, omissible_columns, pin, preview,
-    stream_folder_id, survey,
+    Snapshot, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, omissible_columns, pin,
+    preview, survey,
 };
 pub use split::{Split, split};
 pub use store::{

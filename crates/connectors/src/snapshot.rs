@@ -107,9 +107,10 @@ pub fn batch_stamp(root: &str, path: &str, iteration: u64) -> Option<u128> {
     Some(fingerprint(&stats.first()?.revision))
 }
 
-/// Tells the folder in which a stream's batches arrive from its copies. There is none for a fixed input, or in a bucket.
-pub fn stream_folder_id(root: &str, path: &str) -> Option<u128> {
-    source::open(root).ok()?.store()?.folder_id(&stream_folder(path)?)
+/// Tells an input's folder from its copies, also from those whose files are links to its own. For a stream it is the folder
+/// in which the batches arrive. There is none in a bucket.
+pub fn folder_id(root: &str, path: &str) -> Option<u128> {
+    source::open(root).ok()?.store()?.folder_id(&stream_folder(path).or_else(|| inside(path).ok())?)
 }
 
 /// Whether a stream's folder holds anything that may be a batch, complete or not. If not, its mount may be missing.
@@ -118,7 +119,9 @@ pub fn has_stream(root: &str, path: &str) -> bool {
         let (folder, source) = (stream_folder(path)?, source::open(root).ok()?);
         let (store, prefix) = (source.store()?, path.split_once(ITERATION)?.0.rsplit('/').next()?);
         let names = store.some_names_at(&folder, store.locations(&folder).ok()?.first()?).ok()?;
-        Some(names.iter().any(|name| name.starts_with(prefix)))
+        // A mount point may hold a stray file.
+        let mut rests = names.iter().filter_map(|name| name.strip_prefix(prefix));
+        Some(rests.any(|rest| rest.starts_with(|first: char| first.is_ascii_digit())))
     };
     // A folder from which no batch is removed grows long, and need not be listed.
     batch_stamp(root, path, 1).is_some() || has_name() == Some(true)

@@ -46,8 +46,8 @@ impl Source {
 
     async fn origin_of(&self, root: DataRoot<'_>, listing: &Listing) -> Origin {
         let (path, mut store) = (self.path.clone(), None);
-        if path.contains("{iteration}") && has_vote(root, listing) {
-            store = root.with(move |root| baton_connectors::stream_folder_id(root, &path)).await.map(Digest);
+        if has_vote(root, listing) {
+            store = root.with(move |root| baton_connectors::folder_id(root, &path)).await.map(Digest);
         }
         Origin { listing: self.digest_of(root, listing).await, store }
     }
@@ -150,8 +150,9 @@ pub async fn pin_input(
     let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted).await?;
     sightings::note(root, path, &voters, &winners);
     // A few may have won because the others lack their mount just now. That does not make theirs the fleet's store.
-    let is_fleets = |origin: &Origin| 2 * winners.len() > voters.len() + 1 || sighted == Some(*origin);
-    let store = common_origin(&winners).filter(is_fleets).and_then(|origin| origin.store).filter(|_| !is_provisional);
+    let is_fleets = |origin: &Origin| sightings::are_most(root, &voters, winners.len()) || sighted == Some(*origin);
+    let store = common_origin(&winners).filter(is_fleets).and_then(|origin| origin.store);
+    let store = store.filter(|_| path.contains("{iteration}") && !is_provisional);
     if is_provisional {
         source.omitted.clear();
     }
@@ -260,14 +261,13 @@ async fn vote<'a>(
     let ask = |&voter: &&'a Member| async move {
         (voter, root.ask(voter, Question::View(source.clone(), own_origin.listing)).await)
     };
-    let mut tally = Tally::new(voters.len() + 1, trusted);
-    let mine = match has_vote(root, own) {
-        // The others that drain have no vote, so this one must not break a tie. For a batch all of the worker group have one.
-        _ if source.batch.is_none() && fleet.is_draining() => View::Nothing,
-        true => View::Same,
-        false => source.lack_in(root, own).await,
-    };
-    count(&mut tally, mine, &fleet.me, own_origin);
+    // The others that drain have no vote, so this one must not break a tie. For a batch all of the worker group have one.
+    let is_voter = source.batch.is_some() || voters.is_empty() || !fleet.is_draining();
+    let mut tally = Tally::new(voters.len() + usize::from(is_voter), trusted);
+    if is_voter {
+        let mine = if has_vote(root, own) { View::Same } else { source.lack_in(root, own).await };
+        count(&mut tally, mine, &fleet.me, own_origin);
+    }
     // A machine that is up, but cannot look, may soon vote.
     let (mut own_view, mut silent, mut has_unable) = (None, 0, false);
     let is_early = |tally: &Tally<_, _>| tally.groups.is_empty() && *own == Ok(None);
@@ -318,7 +318,12 @@ async fn vote<'a>(
         // This worker drains, and is the only one that sees anything.
         [] if has_vote(root, own) && !voters.is_empty() => return won_by(Vec::new()),
         [] => return won_by(vec![(&fleet.me, own_origin)]),
-        [(_, lone)] if lone.len() == 1 => return won_by(Vec::new()),
+        [(_, largest), ..] if tally.lacks_mounts() && (source.batch.is_some() || largest.len() > 1) => {
+            "too few workers: too many machines see nothing there; is it mounted on them?".into()
+        }
+        [(_, lone)] if lone.len() == 1 => {
+            return Ok(Vote { winners: Vec::new(), is_provisional: source.batch.is_some() && tally.has_waiting() });
+        }
         [(_, largest), rest @ ..] if tally.leads() || (rest.is_empty() && may_wait && !has_unable) => {
             return Ok(Vote { winners: largest.clone(), is_provisional: true });
         }

@@ -29,9 +29,20 @@ pub(crate) struct Sighting {
 impl Sighting {
     /// Whether its machines are most of the fleet, which may have changed since.
     fn has_majority(&self, root: DataRoot<'_>, voters: &[&Member]) -> bool {
-        let fleet = voters.iter().copied().chain([&root.inputs.fleet.me]);
-        2 * fleet.filter(|member| self.machines.contains(&member.machine)).count() > voters.len() + 1
+        let fleet = voters.iter().copied().chain(own_vote(root));
+        are_most(root, voters, fleet.filter(|member| self.machines.contains(&member.machine)).count())
     }
+}
+
+/// Whether so many `machines` are most of this one and the `voters`.
+pub(crate) fn are_most(root: DataRoot<'_>, voters: &[&Member], machines: usize) -> bool {
+    2 * machines > voters.len() + usize::from(own_vote(root).is_some())
+}
+
+/// A machine that drains has no vote, so it does not raise the majority either.
+fn own_vote(root: DataRoot<'_>) -> Option<&Member> {
+    let fleet = &root.inputs.fleet;
+    (!fleet.is_draining()).then_some(&fleet.me)
 }
 
 /// The latest sighting of each input, the oldest first.

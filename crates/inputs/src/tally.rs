@@ -26,7 +26,7 @@ pub(crate) fn first_voters(others: usize) -> usize {
 pub(crate) struct Origin {
     /// The digest of its listing.
     pub listing: Digest,
-    /// For a stream, the identity of the folder in which the batches arrive.
+    /// The identity of the input's folder, or of that in which a stream's batches arrive.
     pub store: Option<Digest>,
 }
 
@@ -80,24 +80,42 @@ impl<View: PartialEq, T> Tally<View, T> {
     /// Whether the largest group has won. `others_are_down` says that no further vote will come.
     pub fn is_decided(&self, others_are_down: bool) -> bool {
         let Some((_, largest)) = self.groups.first() else { return false };
+        self.all_machines == 1 || largest.len() >= self.needed(largest, others_are_down)
+    }
+
+    /// How many votes the `largest` group must have.
+    fn needed(&self, largest: &[(T, Origin)], others_are_down: bool) -> usize {
+        let is_elsewhere = |store| largest.iter().all(|(_, origin)| origin.store != Some(store));
         let needed = match (self.trusted, self.only_origin().filter(|_| others_are_down)) {
             (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
             (Trusted::Files(known), Some(origin)) if known == Some(origin) => DURABLE_COPIES,
             (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
-            // Those that see nothing may only have lost the mount of the store on which the run began.
-            (Trusted::Store(known @ Some(_)), _) if largest.iter().all(|(_, origin)| origin.store != known) => {
+            // Those that see nothing may only have lost the mount of the store that most were seen to share.
+            (Trusted::Store(Some(store)) | Trusted::Files(Some(Origin { store: Some(store), .. })), _)
+                if is_elsewhere(store) =>
+            {
                 self.all_machines / 2 + 1
             }
             _ => self.machines / 2 + 1,
         };
-        self.all_machines == 1 || largest.len() >= needed.max(DURABLE_COPIES)
+        needed.max(DURABLE_COPIES)
     }
 
-    /// Whether the largest group is most of the machines that do not lack the batch. If that has not decided the vote, the
-    /// batch has yet to reach the others.
+    /// Whether so many machines see nothing that all the others together are too few.
+    pub fn lacks_mounts(&self) -> bool {
+        self.groups.first().is_some_and(|(_, largest)| self.machines < self.needed(largest, false))
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        self.waiting > 0
+    }
+
+    /// Whether the largest group is most of the machines that do not lack the batch, and would win once that has
+    /// reached the others.
     pub fn leads(&self) -> bool {
-        let needed = DURABLE_COPIES.max((self.machines - self.waiting) / 2 + 1);
-        self.groups.first().is_some_and(|(_, largest)| largest.len() >= needed)
+        let Some((_, largest)) = self.groups.first() else { return false };
+        let most = DURABLE_COPIES.max((self.machines - self.waiting) / 2 + 1);
+        largest.len() >= most && largest.len() + self.waiting >= self.needed(largest, false)
     }
 
     fn only_origin(&self) -> Option<Origin> {
