@@ -430,6 +430,38 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch
             new.finish()
 
 
+@pytest.mark.parametrize(("least_epoch", "is_going"), [(1, True), (5, True), (5, False)])
+def test_a_run_that_took_an_id_counts_its_own_attempts_and_keeps_its_own_files(least_epoch, is_going, tmp_path):
+    """It has saved a version by the time that the other returns, and saves no more, as it waits for a batch."""
+    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+        first, second, third = fleet.workers
+        FedRun(fleet, tmp_path / "earlier")
+        back_up_running([*fleet.members, first])
+        second.start()
+        old = FedRun(fleet, tmp_path / "old", "--id", "twice")
+        if old.advance(1)["epoch"] < least_epoch:
+            wait_for("a high epoch", lambda: resumed_epoch(fleet, old.id) >= least_epoch)
+        uid = old.advance(3)["uid"]
+        released = oracle.read_output(old.results().rename(tmp_path / "before"))
+        restore_without_the_second_machine(fleet)
+        third.start()
+        wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
+        new = FedRun(fleet, tmp_path / "new", "--id", "twice")
+        new.advance(1)
+        if not is_going:
+            fleet.command("pause", new.id)
+        attempts = fleet.status(new.id)["epoch"]
+        old.data.rename(tmp_path / "away")
+        second.start()
+        [old.id] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        wait_for("the originals' removal", lambda: not any(files_of(it, "twice", "0-*-3-*") for it in fleet.workers))
+        assert oracle.read_output(old.results()) == released
+        if not is_going:
+            assert fleet.status(new.id)["epoch"] == attempts
+            fleet.command("resume", new.id)
+        new.finish()
+
+
 def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):
     with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
         first, unaware, aware = fleet.workers

@@ -17,7 +17,7 @@ impl EventLog {
             return tracing::info!(run, owner, workflow = &*now.facts.name, "a run is accepted");
         };
         self.saved_versions.fetch_add(saved.saturating_sub(before.saved_version()), Relaxed);
-        self.later_epochs.fetch_add((before.epoch > 0 && now.epoch > before.epoch).into(), Relaxed);
+        self.later_epochs.fetch_add((before.attempts() > 0 && now.attempts() > before.attempts()).into(), Relaxed);
         if now.phase != before.phase || (now.phase == Phase::Paused && now.reason != before.reason) {
             tracing::info!(
                 run,

@@ -247,8 +247,9 @@ async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
 /// Whether a file that the committed head does not name must stay all the same.
 fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
     let head = record.saved.map(|saved| saved.head);
-    let may_yet_be_committed =
-        (record.wants_coordinator() || file.epoch > record.epoch) && head.is_none_or(|head| file.is_after(&head));
+    let has_ended = (1..=record.displaced_epoch).contains(&file.epoch);
+    let may_go_on = !has_ended && (record.wants_coordinator() || file.epoch > record.epoch);
+    let may_yet_be_committed = may_go_on && head.is_none_or(|head| file.is_after(&head));
     *file == record.submission_file() || [head, record.error_file].contains(&Some(*file)) || may_yet_be_committed
 }
 

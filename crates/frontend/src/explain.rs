@@ -20,7 +20,7 @@ impl Worker {
         let entry = parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.existing(&entry, id).await?;
         let Some(reading) = parts.coordinator.readings.reading_of(record).await.map_err(unavailable)? else {
-            return Err(match record.epoch {
+            return Err(match record.attempts() {
                 0 => Refusal::NotFound(format!("run {id} has not begun, so it has no figures yet")),
                 _ if record.phase == Phase::Running => Refusal::Unavailable(format!("run {id} is between two epochs")),
                 _ => Refusal::NotFound(format!("run {id} has no figures: its workers were restarted or are away")),

@@ -118,6 +118,8 @@ mod tests {
             error_file: Some(file),
             retry_status,
             epoch: MOST,
+            skipped_epochs: MOST,
+            displaced_epoch: MOST,
             coordinator: Some(Coordinator {
                 name: long(MAX_LABEL_BYTES),
                 address: long(MAX_ADDRESS_BYTES),

@@ -36,7 +36,9 @@ impl RunRecord {
         if !is_same_run || self.is_deleted() || late.acknowledged <= self.saved_version() {
             return self.with_order_of(late);
         }
-        let mut merged = Self { epoch: self.epoch.max(late.epoch), ..self.replaced_by(late) };
+        let (epoch, displaced_epoch) = (self.epoch.max(late.epoch), self.displaced_epoch.max(late.displaced_epoch));
+        let skipped_epochs = epoch - self.attempts().max(late.attempts());
+        let mut merged = Self { epoch, skipped_epochs, displaced_epoch, ..self.replaced_by(late) };
         if !self.has_missed_order(late) && (self.orders, self.ordered_in) != (late.orders, late.ordered_in) {
             (merged.orders, merged.ordered_in, merged.commands) = (self.orders, self.ordered_in, self.commands.clone());
             // If this is refused, the run had ended before that order was given.
@@ -60,11 +62,18 @@ impl RunRecord {
         late.facts.submission != self.facts.submission && !self.follows(late) && self.with_order_of(late).is_none()
     }
 
-    /// This record with as high an epoch as a run that it has displaced, if that one's files lie among its own and it has a lower
-    /// one. Files of an epoch that may yet begin are never garbage. If this run is going, its present epoch ends.
+    /// This record past all epochs of a run that it has displaced, if that one's files lie among its own. Files of an epoch that may
+    /// yet commit are never garbage. So it skips those that it has not begun, and its present one ends if it is among them.
     pub fn past_epochs_of(&self, late: &Self) -> Option<Self> {
-        let is_behind = self.run == late.run && self.may_have_displaced(late) && self.epoch < late.epoch;
-        is_behind.then(|| Self { epoch: late.epoch, coordinator: None, ..self.clone() })
+        let is_due = self.run == late.run && self.may_have_displaced(late) && self.displaced_epoch < late.epoch;
+        let epoch = self.epoch.max(late.epoch);
+        is_due.then(|| Self {
+            epoch,
+            skipped_epochs: epoch - self.attempts(),
+            displaced_epoch: late.epoch,
+            coordinator: self.coordinator.clone().filter(|_| self.epoch > late.epoch),
+            ..self.clone()
+        })
     }
 
     /// The id under which this run returns if it is displaced.
@@ -219,6 +228,19 @@ mod tests {
         let [twin, successor] = [None, Some(&late)].map(|old| RunRecord::new(late.run.id.clone(), facts.clone(), old));
         assert!(twin.has_displaced(&late) && !twin.has_displaced(&saved(3, 0)) && !successor.has_displaced(&late));
         assert!(late.set_aside().held && is_valid_id(&late.set_aside().run.id));
+    }
+
+    #[test]
+    fn skipped_epochs_are_no_attempts_also_once_a_late_record_is_merged() {
+        let own = saved(1, 1);
+        let displaced = |epoch| RunRecord { epoch, ..submitted(Digest(9), None) };
+        let past = own.past_epochs_of(&displaced(5)).unwrap();
+        assert_eq!((past.epoch, past.status().epoch, past.past_epochs_of(&displaced(5))), (5, 1, None));
+        let merged = past.with_missed(&RunRecord { epoch: 2, ..saved(3, 3) }).unwrap();
+        assert_eq!((merged.epoch, merged.displaced_epoch, merged.status().epoch), (5, 5, 2));
+
+        let goes_on = |epoch| RunRecord { epoch, ..own.clone() }.past_epochs_of(&displaced(2)).unwrap().coordinator;
+        assert!(goes_on(2).is_none() && goes_on(3).is_some());
     }
 
     fn submitted(submission: Digest, deleted: Option<&RunRecord>) -> RunRecord {

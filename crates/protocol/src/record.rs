@@ -69,6 +69,12 @@ pub struct RunRecord {
     pub retry_status: RetryStatus,
     /// The newest epoch that was begun.
     pub epoch: Epoch,
+    /// How many numbers up to that were [skipped](Self::past_epochs_of), and so were no attempts of this run.
+    #[serde(default)]
+    pub skipped_epochs: u64,
+    /// The highest epoch of any run that it has displaced. No epoch up to that will commit anything more.
+    #[serde(default)]
+    pub displaced_epoch: Epoch,
     /// Who alone may save versions.
     pub coordinator: Option<Coordinator>,
     /// The workers of the newest epoch.
@@ -188,6 +194,8 @@ impl RunRecord {
             error_file: None,
             retry_status: RetryStatus::default(),
             epoch: 0,
+            skipped_epochs: 0,
+            displaced_epoch: 0,
             coordinator: None,
             workers: Vec::new(),
             has_reservation: false,
@@ -217,6 +225,11 @@ impl RunRecord {
     /// The newest saved version, or 0.
     pub fn saved_version(&self) -> Version {
         self.saved.map_or(0, |saved| saved.head.version)
+    }
+
+    /// How many epochs it has begun. That is the `epoch` that clients see.
+    pub fn attempts(&self) -> u64 {
+        self.epoch.saturating_sub(self.skipped_epochs)
     }
 
     /// The name of the submission's spare copy, which is kept with the checkpoint in case the catalog loses it.
@@ -367,7 +380,7 @@ impl RunRecord {
             reason,
             place: None,
             iterations: self.facts.iterations,
-            epoch: self.epoch,
+            epoch: self.attempts(),
             coordinator: self.coordinator.as_ref().map(|coordinator| coordinator.name.clone()),
             workers: self.workers.clone(),
             submitted_at_ms: self.facts.submitted_at_ms,
