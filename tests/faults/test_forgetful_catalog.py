@@ -758,7 +758,13 @@ def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too
         start([*fleet.members, first])
         wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         second.start()
-        status = wait_for("the order", lambda: is_whole(it := fleet.status(run.id)) and it["orders"] >= orders and it)
+
+        def outcome():
+            if (status := fleet.status(run.id))["orders"] >= orders:
+                assert is_whole(status) or status["phase"] == "paused", status
+                return is_whole(status) and status
+
+        status = wait_for("the order", outcome)
         assert (status["phase"], status["saved_version"]) == (phase, 2)
         assert oracle.read_output(run.results()) == released
         if order == "pause":
