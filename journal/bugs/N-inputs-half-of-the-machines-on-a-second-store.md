@@ -16,7 +16,8 @@ decided on a submission if they saw the very same files and all others were down
 `test_a_follower_leaves_workers_that_reach_no_copy` cut six machines in halves, and then submitted over files that no machine had seen, to
 prepare its scene. That is this bug: a half cannot tell a cut from the death of machines with another store. The test now has the whole
 fleet compare the files first, by way of a draft that is refused, and submits through the worker that was given the draft. The cut still
-comes before the first run. All that it demands of the follower is unchanged.
+comes before the first run. All that it demands of the follower is unchanged. `test_a_follower_whose_list_begins_with_the_wrong_half` prepared its
+scene in the same way, and has the same change.
 
 In the simulator's seed 93, two of four machines are lost for good, and a stream that is submitted then waits for most to confirm its first batch.
 Its status asks for `baton forget`. The simulated operator did that only if a refusal asked for it, and now heeds a status too. It still forgets

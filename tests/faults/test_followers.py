@@ -12,7 +12,7 @@ import pytest
 from harness import wait_for
 
 from .fleet import Fleet
-from .followers import EndlessRun, Follower
+from .followers import ENDLESS, EndlessRun, Follower, prepare_for_a_cut
 
 WORKERS = 20
 # A worker refuses a request within this time, even if its client has left.
@@ -36,8 +36,9 @@ def test_a_follower_whose_list_begins_with_the_wrong_half(commands, loses_catalo
         fleet.width = 2
         near, far = fleet.workers[: WORKERS // 2], fleet.workers[WORKERS // 2 :]
         everyone, fleet.addresses = fleet.addresses, ",".join(worker.address for worker in near)
+        taker = prepare_for_a_cut(fleet, near[0], ENDLESS.replace("provider_id", "no_such_column"), claims)
         fleet.cut(far, fleet.others(far) if loses_catalog else near)
-        run = EndlessRun(fleet, claims)
+        run = EndlessRun(fleet, claims, taker)
         if fleet.worker(fleet.wait_for_version(run.id, 20)["coordinator"]) in far:
             near, far = far, near
         fleet.addresses = everyone

@@ -5,21 +5,15 @@ import subprocess
 import time
 
 from harness import baton, wait_for
-from harness.client import Client
 
 from .fleet import Fleet, preloaded
+from .followers import prepare_for_a_cut
 
 
 def test_a_follower_leaves_workers_that_reach_no_copy(endless, claims, namespaces, tmp_path):
     with Fleet(tmp_path, 6, network=namespaces) as fleet:
-        # Half of the machines take a submission only over files that most have been seen to share. A draft's inputs are
-        # compared before its SQL is refused, so no run has been anywhere when the cut comes.
-        taker, draft = Client(fleet.workers[0].address, fleet.width, fleet.binary), tmp_path / "draft.yaml"
-        draft.write_text(endless.read_text().replace("c.chain", "c.no_such_column"))
-        wait_for(
-            "the draft's refusal",
-            lambda: "no_such_column" in taker.command("submit", draft, "--data", claims, check=False).stderr,
-        )
+        draft = endless.read_text().replace("c.chain", "c.no_such_column")
+        taker = prepare_for_a_cut(fleet, fleet.workers[0], draft, claims)
         fleet.cut(fleet.workers[:3], fleet.workers[3:])
         run = taker.submit(endless, claims)
         status = fleet.wait_for_version(run, 20)
