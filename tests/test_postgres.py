@@ -11,6 +11,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -189,6 +190,18 @@ def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(dat
     wait_for_tables(database, cluster, second, second.last)
     cluster.command("delete", "monday")
     assert check_tables(database, uid, oracle.read_output(first.want)) == 2
+
+
+def test_and_though_several_hosts_hang(database, tmp_path):
+    """A follower and a `delete` wait for the login that is under way, and then for one of their own."""
+    with socket.create_server(("127.0.0.1", 0), backlog=4096) as hung:
+        hosts = f"127.0.0.1:{hung.getsockname()[1]}," * 4
+        url = database.url.replace("@localhost", f"@{hosts}localhost")
+        with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=url) as cluster:
+            run = send(cluster, tmp_path, "late", "SELECT 7 AS id")
+            cluster.command("status", run, "--follow")
+            cluster.command("delete", run)
+    assert database.query("SELECT id FROM late") == [(7,)]
 
 
 def test_a_run_is_not_deleted_on_the_word_of_a_database_that_can_no_longer_be_asked(database, cluster, tmp_path):

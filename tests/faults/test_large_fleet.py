@@ -15,12 +15,19 @@ from .fleet import Fleet, kill, start
 from .test_sink_ranges import export, sink_files
 
 
+def crc_of_byte(crc):
+    for _ in range(8):
+        crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc
+
+
+CRC_TABLE = [crc_of_byte(byte) for byte in range(256)]
+
+
 def crc32c(data):
     crc = 0xFFFFFFFF
     for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+        crc = crc >> 8 ^ CRC_TABLE[crc & 0xFF ^ byte]
     return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
 
 

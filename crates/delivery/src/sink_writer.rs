@@ -1,6 +1,6 @@
 //! A sink writer's work: finding the runs that the database is behind on, and bringing it up to date.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_digest::Digest;
 use baton_frontend::{Database, Worker};
@@ -125,11 +125,11 @@ impl SinkWriter {
         };
         let is_behind = |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version;
         let behind = Vec::from_iter(runs.iter().filter(is_behind));
-        if runs.len() > MAX_REPORTED_RUNS {
-            // The oldest are still delivered, but their status no longer says how far.
-            let mut by_age = Vec::from_iter(runs);
-            by_age.sort_by_key(|run| run.submitted_at_ms);
-            by_age[..runs.len() - MAX_REPORTED_RUNS].iter().for_each(|run| _ = delivered.remove(&run.uid));
+        if delivered.len() > MAX_REPORTED_RUNS {
+            // A report that leaves runs out is exactly full. By that a status knows to ask the database about them.
+            let mut by_age = Vec::from_iter(runs.iter().filter(|run| delivered.contains_key(&run.uid)));
+            by_age.sort_by_key(|run| Reverse(run.submitted_at_ms));
+            by_age.iter().skip(MAX_REPORTED_RUNS).for_each(|run| _ = delivered.remove(&run.uid));
         }
         self.report.send_if_modified(|report| {
             let (mut retryable_failures, mut unread) = (report.retryable_failures.clone(), report.unread.clone());

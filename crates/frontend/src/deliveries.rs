@@ -10,7 +10,9 @@ use baton_catalog::Unavailable;
 use baton_cluster::{Reply, Request};
 use baton_digest::Digest;
 use baton_protocol::{
-    Version, codec,
+    Version,
+    bounds::MAX_REPORTED_RUNS,
+    codec,
     copies::Member,
     delivery::{Destination, REPORTS, Report, variable},
     record::RunRecord,
@@ -54,7 +56,9 @@ pub(crate) async fn describe(parts: &Parts, runs: &mut [RunStatus]) {
 pub(crate) async fn describe_one(parts: &Parts, run: &mut RunStatus) {
     let runs = std::slice::from_mut(run);
     let reports = describe_as_reported(parts, runs).await;
-    let patience = if runs[0].is_settled() { Duration::MAX } else { CONFIRMING_TIME };
+    let is_unreported = reports.iter().any(|(connection, report)| is_left_out(&runs[0], connection, report));
+    let may_be_settled = runs[0].is_settled() || (runs[0].phase.has_ended() && is_unreported);
+    let patience = if may_be_settled { Duration::MAX } else { CONFIRMING_TIME };
     confirm(parts, reports, runs, patience).await;
 }
 
@@ -72,20 +76,14 @@ async fn describe_as_reported(parts: &Parts, runs: &mut [RunStatus]) -> Vec<(Str
 /// Takes back whatever the reports claim of these runs and the databases do not confirm.
 async fn confirm(parts: &Parts, reports: Vec<(String, Report)>, runs: &mut [RunStatus], patience: Duration) {
     let confirm_one = async |(connection, mut report): (String, Report)| {
-        let is_claimed = |run: &&RunStatus| report.delivered.get(&run.uid).is_some_and(|&version| version > 0);
-        let uids = Vec::from_iter(runs.iter().filter(is_claimed).filter_map(|run| run.uid.parse().ok()));
+        let uids = to_confirm(runs, &connection, &report);
         if report.retry_status.is_some() || uids.is_empty() {
             return (connection, report);
         }
         let found = timeout(patience, ask_database(parts, &connection, &report, uids)).await;
         let found = found.unwrap_or_else(|_| Ok(Err("the database is slow to confirm what it has".into())));
         match found.unwrap_or_else(|unasked| Err(unasked.to_string())) {
-            // Never more than the report, or the number would go back when the database cannot be asked.
-            Ok(found) => {
-                for (uid, version) in &mut report.delivered {
-                    *version = found.get(uid).map_or(0, |&found| found.min(*version));
-                }
-            }
+            Ok(found) => correct(&mut report, found),
             Err(reason) => report.retry_status = Some(reason.into()),
         }
         (connection, report)
@@ -93,6 +91,31 @@ async fn confirm(parts: &Parts, reports: Vec<(String, Report)>, runs: &mut [RunS
     for (connection, report) in join_all(reports.into_iter().map(confirm_one)).await {
         runs.iter_mut().for_each(|run| report.describe(&connection, run));
     }
+}
+
+/// The runs that the database is asked about.
+fn to_confirm(runs: &[RunStatus], connection: &str, report: &Report) -> Vec<Digest> {
+    let is_claimed = |run: &RunStatus| report.delivered.get(&run.uid).is_some_and(|&version| version > 0);
+    let asked = runs.iter().filter(|run| is_claimed(run) || is_left_out(run, connection, report));
+    asked.filter_map(|run| run.uid.parse().ok()).collect()
+}
+
+/// Never more than the report, if that has the run, or the number would go back when the database cannot be asked.
+fn correct(report: &mut Report, mut found: BTreeMap<String, Version>) {
+    for (uid, version) in &mut found {
+        *version = report.delivered.get(uid).map_or(*version, |&reported| reported.min(*version));
+    }
+    report.delivered = found;
+}
+
+/// Whether the database may have versions of the run that the connection's report has had no room for.
+fn is_left_out(run: &RunStatus, connection: &str, report: &Report) -> bool {
+    let has_rows = run.saved_version > 0 && run.deliveries.iter().any(|it| it.connection == connection);
+    has_rows && is_full(report) && !report.delivered.contains_key(&run.uid)
+}
+
+fn is_full(report: &Report) -> bool {
+    report.delivered.len() >= MAX_REPORTED_RUNS
 }
 
 /// The reports on the connections that a run's sinks go to. Any progress that they show of it, with no reason, is what the
@@ -116,7 +139,9 @@ async fn confirmed_report(parts: &Parts, connection: &str, uid: Digest) -> Resul
     let mut report = report(parts, connection).await?.unwrap_or_default();
     match live_writer(parts, &report).await {
         Ok(()) if report.retry_status.is_none() => {}
-        Err(silence) if report.delivered.contains_key(&uid.to_string()) => return Err(Unavailable(silence)),
+        Err(silence) if report.delivered.contains_key(&uid.to_string()) || is_full(&report) => {
+            return Err(Unavailable(silence));
+        }
         // It claims nothing that would need to be confirmed.
         _ => return Ok(report),
     }
@@ -192,4 +217,40 @@ async fn writer_of(parts: &Parts, report: &Report) -> Result<Member, String> {
 async fn report(parts: &Parts, connection: &str) -> Result<Option<Report>, Unavailable> {
     let entry = parts.catalog.get(&format!("{REPORTS}{connection}")).await?;
     Ok(entry.and_then(|entry| codec::decode(&entry.value).ok()))
+}
+
+#[test]
+fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
+    let uid = |number: usize| Digest(number as u128).to_string();
+    let destination = Destination { sink: "s".into(), connection: "claims".into(), table: "t".into() };
+    let run = |number| RunStatus {
+        id: format!("run-{number}"),
+        uid: uid(number),
+        name: String::new(),
+        owner: String::new(),
+        phase: baton_protocol::view::Phase::Finished,
+        saved_version: 2,
+        reason: None,
+        place: None,
+        iterations: 2,
+        epoch: 1,
+        coordinator: None,
+        workers: Vec::new(),
+        submitted_at_ms: 0,
+        orders: 1,
+        deliveries: vec![destination.unreported()],
+        unconfirmed: false,
+    };
+    // The database has both versions of each. The report has only one of the second, and nothing of the first.
+    let shown = |reported: usize| {
+        let mut report = Report { delivered: (1..=reported).map(|it| (uid(it), 1)).collect(), ..Report::default() };
+        let runs = [run(0), run(1)];
+        let found = to_confirm(&runs, "claims", &report).iter().map(|uid| (uid.to_string(), 2)).collect();
+        correct(&mut report, found);
+        runs.map(|mut run| {
+            report.describe("claims", &mut run);
+            run.deliveries[0].version
+        })
+    };
+    assert_eq!([shown(MAX_REPORTED_RUNS), shown(MAX_REPORTED_RUNS - 1)], [[2, 1], [0, 1]]);
 }

@@ -11,13 +11,19 @@ mod session;
 mod types;
 mod url;
 
+use std::time::Duration;
+
 use async_trait::async_trait;
-use tokio::task::JoinSet;
+use futures::{StreamExt, stream::FuturesOrdered};
+use tokio::{task::JoinSet, time::timeout};
 use tokio_postgres::Config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use self::{errors::promptly, session::PostgresSession};
 use crate::sink::{Kind, Result, Session, Sink};
+
+/// After this long the next host is tried too, so that hosts that hang are waited for side by side. Their order still decides.
+const HEAD_START: Duration = Duration::from_millis(500);
 
 pub const KIND: Kind = Kind {
     schemes: &["postgres://", "postgresql://"],
@@ -44,13 +50,15 @@ impl Sink for Postgres {
 impl Postgres {
     /// With the first host that takes writes. If none does, the failure is that of the last.
     async fn open(&self) -> Result<PostgresSession> {
-        let (last, earlier) = self.hosts.split_last().expect("there is always one");
-        for host in earlier {
-            if let Ok(session) = self.open_at(host).await {
-                return Ok(session);
+        let (mut untried, mut logins) = (self.hosts.iter(), FuturesOrdered::new());
+        loop {
+            logins.extend(untried.next().map(|host| self.open_at(host)));
+            if let Ok(Some(login)) = timeout(HEAD_START, logins.next()).await
+                && (login.is_ok() || logins.len() + untried.len() == 0)
+            {
+                return login;
             }
         }
-        self.open_at(last).await
     }
 
     async fn open_at(&self, host: &Config) -> Result<PostgresSession> {
