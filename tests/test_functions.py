@@ -232,12 +232,34 @@ def test_a_text_keeps_its_digits_wherever_it_is_compared_with_a_time(cluster, tm
     assert_all_true(cluster, tmp_path, TIME_AND_TEXTS | EVENING, conditions)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-a-text-that-becomes-a-time-is-cut")
-def test_a_text_keeps_its_digits_where_it_shares_a_result_with_a_time(cluster, tmp_path):
-    conditions = [
-        "greatest(ms, '00:00:00.0015') > ms",
-        "CASE WHEN ms IS NULL THEN ms ELSE late END > ms",
-        "(SELECT count(*) FROM (SELECT ms FROM t UNION SELECT late FROM t)) = 2",
+SHARED_RESULTS = [
+    "greatest(ms, ?)",
+    "CASE WHEN ms IS NULL THEN ms ELSE ? END",
+    "nullif(?, nullif(ms, ms))",
+    "lag(ms, 1, ?) OVER ()",
+    "(CASE WHEN ms IS NULL THEN [{a: ms}] ELSE [{a: ?}] END)[1]['a']",
+    "(SELECT max(ms) FROM (SELECT ms FROM t UNION SELECT ? FROM t))",
+    "(SELECT max(ms) FROM (SELECT ms FROM t INTERSECT SELECT ? FROM t))",
+]
+
+
+@pytest.mark.parametrize("result", SHARED_RESULTS)
+def test_a_text_is_not_cut_where_it_shares_a_result_with_a_time(cluster, tmp_path, result):
+    for place, late in enumerate(["late", "'00:00:00.0015'"]):
+        (folder := tmp_path / str(place)).mkdir()
+        pq.write_table(pa.table(TIME_AND_TEXTS), folder / "t.parquet")
+        query = f"SELECT {result.replace('?', late)} AS x FROM t"
+        assert "'00:00:00.0015' has more digits" in refusal(cluster, folder, **copy_of("t.parquet", query))
+
+
+def test_a_text_becomes_a_time_if_it_fits_or_a_cast_is_written(cluster, tmp_path):
+    results = [it.replace("?", same) for it in SHARED_RESULTS for same in ("same", "'00:00:00.001000'")]
+    conditions = [f"{it} = ms AND arrow_typeof({it}) = arrow_typeof(ms)" for it in results]
+    conditions += [
+        "CASE WHEN ms IS NULL THEN late ELSE ms END = ms",
+        "CASE WHEN ms IS NULL THEN '00:00:00.0015' ELSE ms END = ms",
+        "greatest(CAST(ms AS TIME), late) > ms AND greatest(CAST(ms AS TIME), '00:00:00.0015') > ms",
+        "arrow_cast(late, 'Time32(ms)') = ms AND arrow_cast('00:00:00.0015', 'Time32(ms)') = ms",
     ]
     assert_all_true(cluster, tmp_path, TIME_AND_TEXTS, conditions)
 

@@ -10,7 +10,7 @@ that cast, and looked only at operands that are themselves times and texts.
 
 **Fix.** After coercion, any comparison with such a cast is made in nanoseconds (`query/texts_for_times.rs`). A constant in `nullif` leaves no
 cast, so that is done beforehand (`query/times_of_day.rs`). `nullif` keeps its type.
-[A text that becomes the result](N-functions-a-text-that-becomes-a-time-is-cut.md) is still cut.
+[A text that becomes the result](N-functions-a-text-that-becomes-a-time-is-cut.md) is a bug of its own.
 
 **Test.** `test_a_text_keeps_its_digits_wherever_it_is_compared_with_a_time` in `tests/test_functions.py`, which fails without the fix.
 

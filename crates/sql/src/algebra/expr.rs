@@ -15,7 +15,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 use datafusion_functions::datetime::to_local_time;
 
-use super::instants::without_widening;
+use super::{all_digits::checked_for, instants::without_widening};
 
 /// What to put in place of some columns.
 pub type Substitution = HashMap<usize, Expr>;
@@ -104,6 +104,11 @@ pub fn coalesce(value: Expr, fallback: Expr) -> Expr {
 
 /// A cast, done at once on a constant. One that would fail is left to fail when a row reaches it.
 pub fn cast(value: Expr, data_type: &DataType) -> Expr {
+    cutting_cast(checked_for(value, data_type), data_type)
+}
+
+/// The same, but a text loses the digits that a time's unit lacks. That is for a query that names the unit.
+pub fn cutting_cast(value: Expr, data_type: &DataType) -> Expr {
     let value = ready_for_cast(value, data_type);
     if value.data_type == *data_type {
         return value;

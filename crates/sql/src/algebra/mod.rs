@@ -3,6 +3,7 @@
 //! With identities an operator can move without renumbering anything, and a correlated subquery is simply a
 //! [`Rel`] that names columns which it does not produce. [`emit`] turns identities into positions at the end.
 
+pub mod all_digits;
 mod domain;
 mod emit;
 mod exact;

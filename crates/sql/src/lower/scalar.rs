@@ -20,7 +20,7 @@ use super::{
     trial::try_call,
 };
 use crate::{
-    algebra::{Column, Rel, expr::*, instants::unwidened},
+    algebra::{Column, Rel, all_digits::may_drop_digits, expr::*, instants::unwidened},
     query::{FIRST, RuleSetFunction, ToTimestamp, has_zone},
     sql_error::SqlError,
 };
@@ -218,6 +218,13 @@ impl Site<'_, '_> {
                         && *data_type == DataType::Date32 =>
                 {
                     Ok(cast(self.expr(&it.expr)?, data_type))
+                }
+                ExprSimplifyResult::Simplified(df::Expr::Cast(it))
+                    if may_drop_digits(&in_plan(&it.expr.get_type(&self.scope.schema)?), data_type) =>
+                {
+                    let texts = self.expr(&it.expr)?;
+                    check_cast(&texts.data_type, data_type)?;
+                    Ok(cutting_cast(texts, data_type))
                 }
                 ExprSimplifyResult::Simplified(simple) => Ok(cast(self.expr(&simple)?, data_type)),
                 ExprSimplifyResult::Original(_) => Err(SqlError::unsupported(&format!("this `{name}`")).near(name)),

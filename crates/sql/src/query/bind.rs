@@ -25,8 +25,15 @@ use datafusion_sql::{
 };
 
 use super::{
-    Query, RuleSetFunction, clocks, functions::REGISTRY, names::resolve, relations::Relations, rewrite::rewrite,
-    steady::steady, texts_for_times::keep_digits, time_units, times_of_day, written_types::WrittenTypes,
+    Query, RuleSetFunction, clocks,
+    functions::REGISTRY,
+    names::resolve,
+    relations::Relations,
+    rewrite::rewrite,
+    steady::steady,
+    texts_for_times::{keep_digits, shield_constants},
+    time_units, times_of_day,
+    written_types::WrittenTypes,
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -72,7 +79,10 @@ impl Binder {
 
 /// Restates the comparisons that coercion would get wrong, or refuse.
 fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    expr.transform_up(|part| times_of_day::in_one_unit(part, schema).transform_data(|part| clocks::split(part, schema)))
+    expr.transform_up(|part| {
+        let part = shield_constants(part).transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
+        part.transform_data(|part| clocks::split(part, schema))
+    })
 }
 
 /// Restates each expression, under the name that it has.

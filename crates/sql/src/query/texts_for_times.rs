@@ -1,11 +1,14 @@
 //! Has a text keep all its digits wherever it is compared with a time of day. Coercion casts it to the time's unit.
 //!
 //! SQL's own `TIME` is in nanoseconds, so a cast to a coarser time can only be coercion's. A comparison that has one, also
-//! to a row or a list of such times, is made in nanoseconds instead.
+//! to a row or a list of such times, is made in nanoseconds instead. Any other such cast is checked as it is lowered.
 
 use std::{convert::Infallible, sync::Arc};
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::{
+    compute::kernels::cast_utils::string_to_time_nanoseconds,
+    datatypes::{DataType, TimeUnit},
+};
 use baton_types::map_leaves;
 use datafusion_common::{Result, tree_node::Transformed};
 use datafusion_expr::{
@@ -14,6 +17,30 @@ use datafusion_expr::{
 };
 
 use super::time_units::is_comparison;
+
+/// Coercion would cut a function's constant text at once, and leave no cast to be found. It leaves a cast of one alone.
+pub fn shield_constants(mut expr: Expr) -> Transformed<Expr> {
+    let mut has_changed = false;
+    // The names of fields must stay constants.
+    if let Expr::ScalarFunction(call) = &mut expr
+        && !matches!(call.name(), "named_struct" | "get_field")
+    {
+        for argument in &mut call.args {
+            if let Expr::Literal(known, _) = argument
+                && known.try_as_str().flatten().is_some_and(has_part_of_a_second)
+            {
+                let own = known.data_type();
+                *argument = cast(std::mem::take(argument), own);
+                has_changed = true;
+            }
+        }
+    }
+    Transformed::new_transformed(expr, has_changed)
+}
+
+fn has_part_of_a_second(text: &str) -> bool {
+    string_to_time_nanoseconds(text).is_ok_and(|nanoseconds| nanoseconds % 1_000_000_000 != 0)
+}
 
 /// `test` has been coerced. Its type stays as it is.
 pub fn keep_digits(mut test: Expr) -> Result<Transformed<Expr>> {
@@ -26,10 +53,13 @@ pub fn keep_digits(mut test: Expr) -> Result<Transformed<Expr>> {
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => refine_with_subquery(expr, subquery)?,
-        Expr::ScalarFunction(call) if call.name() == "nullif" => match refine(call.args.iter_mut().collect())? {
-            Some(coarse) => return Ok(Transformed::yes(cast(test, coarse))),
-            None => None,
-        },
+        Expr::ScalarFunction(call) if call.name() == "nullif" && call.args.iter().any(|it| cut_to(it).is_some()) => {
+            // The first argument is also the result, so it must fit the result's unit.
+            let first = call.args[0].clone();
+            let Some(coarse) = refine(call.args.iter_mut().collect())? else { return Ok(Transformed::no(test)) };
+            call.args[0] = cast(first, in_nanoseconds(&coarse));
+            return Ok(Transformed::yes(cast(test, coarse)));
+        }
         _ => None,
     };
     Ok(Transformed::new_transformed(test, coarse.is_some()))

@@ -24,8 +24,9 @@ impl ExprPlanner for TimesOfDay {
 
 /// For the other comparisons, before they are coerced.
 pub fn in_one_unit(mut test: Expr, schema: &DFSchema) -> Transformed<Expr> {
-    // Coercion would cut a constant text at once, and leave no cast to be found.
-    if matches!(&test, Expr::ScalarFunction(call) if call.name() == "nullif")
+    // The result is cast back to its unit, which would cut a text that comes first.
+    if matches!(&test, Expr::ScalarFunction(call) if call.name() == "nullif"
+        && call.args.first().is_some_and(|first| unit(first, schema).is_some()))
         && let Ok(own) = test.get_type(schema)
         && let Expr::ScalarFunction(call) = &mut test
         && to_nanoseconds(call.args.iter_mut().collect(), schema)
