@@ -102,7 +102,7 @@ A worker checks in (`cluster/src/check_in.rs`) by listing in the catalog the mem
 late records, and then leaving a note. It takes the note back when it is heard in a recovery. Suppose that a holder finds every note.
 
 1. *The witnesses of the file's version are among the members.* The holder's disk had the members' names before it took a file. Whoever enrolled later
-   is on two machines that enrolled earlier, of which one keeps it, and lists it before it checks in.
+   is on two machines that enrolled earlier, of which one keeps it, and lists it before it checks in, or gives the catalog a standing.
 2. *The catalog has their records.* A note goes back in time with the catalog. If it is from this term, its worker's late records were taken first.
    If it is older, the catalog knew that witness in its present turn, so each recovery since has done without it only soundly, or on an operator's word.
    A worker with an empty disk leaves its note just before it is listed. If a backup has the note alone, whoever lists that name again removes it first.

@@ -19,3 +19,9 @@ The share of each was not measured.
 **Test.** `test_a_worker_that_starts_does_not_read_a_long_list_many_times`, which is expected to fail.
 
 **Attempts.** None. Tasks could share one read, but each must still get a list that is no older than its call, and none may wait out another's timeout.
+Two designs were read through, and neither was built:
+
+- A lock around the read can deadlock. A recovery calls `refresh` while its other calls are not being polled, and one of those might hold the lock.
+- Tasks that have found the same revision of the roster could share one future, which any of them drives. That asks no more than the cache in `refresh` does.
+  But a worker that knows of six members or fewer does not read the roster, and the workers of the test above start so. Their first read would have to take the
+  longer way too, which changes the start of every worker, and the history of every seed of the simulator.

@@ -17,7 +17,7 @@ An independent check of `repair.rs`, `old_files.rs`, `check_in.rs` and `retireme
 - The note of a worker with an empty disk hides no record, as that worker has none. Whoever else knows of later members lists them before its own note.
 - A returning worker gives the catalog its standings before it lists the members that it knows of. Files wait for it meanwhile, unless its own disk has it as
   relieved. A holder that knows only of relieved witnesses could then let its files go too soon. That takes a backup from when the cluster had one machine, and a holder that
-  was down while the others joined. Rows are lost only if repair had no other copy to spread in that time. No case was made for it.
-  `exchange_standings` could list the members first.
+  was down while the others joined. Rows are lost only if repair had no other copy to spread in that time.
+  A story has since shown it, and it is [fixed](N-catalog-standings-came-before-their-members.md).
 
 **The tests that `ab3d2cf2` changed** only gained waits, and check as much as before.

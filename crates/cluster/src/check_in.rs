@@ -5,11 +5,7 @@
 //! with the catalog, but outlives its worker, so a machine that is merely dead holds nothing up. A worker with an empty disk has
 //! nothing to give, so it leaves its note before it is listed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{
@@ -105,7 +101,9 @@ async fn stay_checked_in(registry: &Registry, done_as: &mut Option<(TermNumber, 
     let note = note(name, standing);
     let found = registry.catalog.get(&key(name)).await?;
     if found.as_ref().is_none_or(|found| found.value != note) {
-        list_members(registry).await?;
+        // So that whoever waits for this worker also waits for those that only it knows of.
+        registry.fleet.list_known().await?;
+        registry.exchange_standings().await?;
         registry.compare_kept(&term).await?;
         registry.witness.late_records.until_empty().await;
         let revision = found.map(|found| found.revision);
@@ -117,16 +115,6 @@ async fn stay_checked_in(registry: &Registry, done_as: &mut Option<(TermNumber, 
     }
     *done_as = Some((term.number, standing));
     Ok(())
-}
-
-/// So that whoever waits for this worker also waits for those that only it knows of.
-async fn list_members(registry: &Registry) -> Result<(), Unavailable> {
-    let fleet = &registry.fleet;
-    let listed = BTreeSet::from_iter(fleet.listed().await?.into_iter().map(|member| member.name));
-    for member in fleet.known().iter().filter(|member| !listed.contains(&member.name)) {
-        fleet.list_failures(member).await?;
-    }
-    registry.exchange_standings().await.map(drop)
 }
 
 fn note(name: &str, standing: Standing) -> Vec<u8> {

@@ -132,6 +132,15 @@ impl Fleet {
         Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
     }
 
+    /// Gives the catalog the members that this worker knows of and it lacks.
+    pub(crate) async fn list_known(&self) -> Result<(), Unavailable> {
+        let listed = BTreeSet::from_iter(self.listed().await?.into_iter().map(|member| member.name));
+        for member in self.known().iter().filter(|member| !listed.contains(&member.name)) {
+            self.list_failures(member).await?;
+        }
+        Ok(())
+    }
+
     /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each
     /// of these would end an epoch, and every worker has its own.
     pub fn learn(&self, members: &[Member]) {

@@ -10,7 +10,10 @@ use baton_protocol::{
     standing::{Stage, Standings},
 };
 
-use crate::{Registry, Reply, Request, registry::parse};
+use crate::{
+    Registry, Reply, Request,
+    registry::{parse, restarted},
+};
 
 const KEY: &str = "standings";
 
@@ -43,7 +46,17 @@ impl Registry {
     /// Gives the catalog and this worker what the other has. The catalog must have recovered.
     pub(crate) async fn exchange_standings(&self) -> Result<Standings, Unavailable> {
         let own = self.witness.state.peek(|state| state.standings.clone()).await;
-        self.learn_standings(raise(&*self.catalog, &own).await?).await
+        let mut found = read(&*self.catalog).await?;
+        if !found.covers(&own) {
+            // These may end the wait for a member, so the wait for those that came after it must begin first.
+            let era = self.catalog.era();
+            self.fleet.list_known().await?;
+            if self.catalog.era() != era {
+                return Err(restarted());
+            }
+            found = raise(&*self.catalog, &own).await?;
+        }
+        self.learn_standings(found).await
     }
 
     /// Notes what the catalog has just said, in memory alone until the next update. Gives all that is known.
@@ -76,7 +89,7 @@ pub(crate) async fn read(catalog: &dyn Catalog) -> Result<Standings, Unavailable
     Ok(read_entry(catalog).await?.0)
 }
 
-/// Adds these to the catalog's. Gives what it then has.
+/// Adds these to the catalog's, which must already list the members of their time. Gives what it then has.
 pub(crate) async fn raise(catalog: &dyn Catalog, standings: &Standings) -> Result<Standings, Unavailable> {
     loop {
         let (mut found, revision) = read_entry(catalog).await?;

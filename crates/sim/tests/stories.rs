@@ -130,6 +130,11 @@ fn the_first_files_of_a_worker_with_an_empty_disk_are_not_old() {
 }
 
 #[test]
+fn old_files_wait_for_the_members_that_only_a_drained_worker_knows_of() {
+    check("drained_witness", 12, ("holders that waited for the members that a drained worker knew of", 12));
+}
+
+#[test]
 fn peers_with_a_stale_record_keep_what_a_drain_hands_them() {
     check("stale_peers", 8, ("drains to peers with a stale record", 8));
 }

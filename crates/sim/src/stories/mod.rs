@@ -149,6 +149,7 @@ const STORIES: &[(&str, Story)] = &[
     ("unheard_member", |cluster, seed| old_files::beside_an_unheard_member(cluster, seed).boxed()),
     ("new_scheduler", |cluster, seed| new_scheduler::story(cluster, seed).boxed()),
     ("slow_planning", |cluster, seed| slow_planning::story(cluster, seed).boxed()),
+    ("drained_witness", |cluster, seed| old_files::beside_a_drained_witness(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -2,14 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::record::RunRecord;
+use baton_protocol::{
+    record::RunRecord,
+    standing::{Stage, Standing, Standings},
+};
 use tokio::time::{sleep, timeout};
 
 use super::{start_machines, stream_up_to};
 use crate::{
     backup::Backup,
     checks::durable,
-    clients::drain,
+    clients::{drain, insist},
     cluster::{Cluster, name},
     data,
     faults::start_one_by_one,
@@ -159,6 +162,59 @@ pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
         world.violate(durable::RULE, format!("the recovered run is at {head}, and lacks {lost:?}"));
     }
     world.count("recovered runs whose records advanced");
+}
+
+/// A holder is down while others join, and while the only other witness that it knows of is drained. Then the cluster goes back to
+/// its first machine. The drained worker returns, and dies as soon as the catalog has its standing. The files must wait for the others.
+pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
+    let world = &cluster.world;
+    start_machines(&cluster, 1).await;
+    sleep(AT_REST).await;
+    let backup = Backup::take(world);
+    let [holder, drained] = [1, 2].map(|machine| cluster.add(machine));
+    let (_stream, _run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+    cluster.cut_power(cluster.machine(holder));
+    (3..6).for_each(|machine| _ = cluster.add(machine));
+    sleep(2 * AT_REST).await;
+    let is_gone = || standings(&cluster).of(&name(drained)).stage == Stage::Gone;
+    let _ = insist(&cluster, |worker| async move { worker.drain(&name(drained)).await }).await;
+    in_time(&cluster, "the drain", until(is_gone)).await;
+    sleep(AT_REST).await;
+
+    let record: RunRecord =
+        serde_json::from_slice(&world.catalog.lock().entries["runs/run"].value).expect("it is a record");
+    let head = record.saved.expect("it has saved versions").head;
+    let files = durable::files_of(&world.drives.lock(), &record.run, head).expect("a head names its files");
+    let count_held = || {
+        let drives = world.drives.lock();
+        files.iter().filter(|file| durable::any_copy(&drives[holder..=holder], &record.run, file).is_some()).count()
+    };
+    let held = count_held();
+    cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+    backup.restore_catalog(world);
+    backup.restore_disk(world, 0);
+    cluster.start(0);
+    let other = Run::new(&cluster, "run".into(), workflows::named("history"), data::complete(), None);
+    in_time(&cluster, "the second submission", other.submit()).await;
+    cluster.start(holder);
+    sleep(2 * AT_REST).await;
+    cluster.start(drained);
+    in_time(&cluster, "the standings", until(|| standings(&cluster).of(&name(drained)) != Standing::default())).await;
+    cluster.cut_power(cluster.machine(drained));
+    sleep(4 * AT_REST).await;
+    let left = count_held();
+    if left < held {
+        world.violate(durable::RULE, format!("{left} of {held} old files are left, and three witnesses are unheard"));
+    }
+    if held > 0 {
+        world.count("holders that waited for the members that a drained worker knew of");
+    }
+}
+
+fn standings(cluster: &Cluster) -> Standings {
+    let entry = cluster.world.catalog.lock().entries.get("standings").cloned();
+    entry.map(|entry| serde_json::from_slice(&entry.value).expect("the entry holds standings")).unwrap_or_default()
 }
 
 fn recovered(cluster: &Cluster) -> Option<RunRecord> {
