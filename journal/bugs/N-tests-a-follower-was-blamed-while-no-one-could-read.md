@@ -13,7 +13,7 @@ readable from then on, unless an outage was logged. But a storm can take the quo
 again and again (`--probe`). Time is taken off only if every worker was refusing, and no client got that version or a newer one
 (`tests/faults/recovery.py`). A history without probes is judged as before.
 
-**Test.** `test_a_wait_counts_unless_every_worker_refused_the_version`, in `tests/faults/test_order_checker.py`, has 13 histories. Ten must be
+**Test.** `test_a_wait_counts_unless_every_worker_refused_the_version`, in `tests/faults/test_order_checker.py`, has 16 histories. Twelve must be
 caught, such as those in which one worker serves, one is not asked, all are slow, or the follower stalls before or after the others do.
 On a real fleet:
 
@@ -26,4 +26,5 @@ On a real fleet:
 
 **Cost.** The scenes make more reads while a follower has been behind for half a second. The tests in CI do not probe.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first form of this check let three kinds of stall pass.
+[An independent check](attempts-the-check-of-followers-and-the-rest-after-a-refusal.md) found and closed them.

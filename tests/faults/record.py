@@ -31,6 +31,8 @@ ENDED = ("finished", "failed", "cancelled")
 ANSWER_TIMEOUT_S = 2
 HUNG_AFTER_S = 60
 PROBE_AFTER_S = 0.5
+# As long as a follower may wait, or a worker that is only slow would seem to refuse.
+PROBE_TIMEOUT_S = 5
 
 
 class History:
@@ -147,7 +149,7 @@ class Run:
         """While the follower waits for a version that others know of, this shows whether one node could give it."""
         while follower.poll() is None:
             if self._newest_named > self._followed and time.time() > self._followed_at + PROBE_AFTER_S:
-                self.record(**self.send(node, "state", self.id, "--json") | {"op": "probe"})
+                self.record(**self.send(node, "state", self.id, "--json", timeout_s=PROBE_TIMEOUT_S) | {"op": "probe"})
             time.sleep(0.1)
 
     def follow_results(self):
@@ -185,8 +187,8 @@ class Run:
         self.record(**event, out=out)
         return event
 
-    def send(self, node, verb, *arguments):
-        command = [self.load.options.baton, verb, *arguments, "--cluster", node, "--timeout", str(ANSWER_TIMEOUT_S)]
+    def send(self, node, verb, *arguments, timeout_s=ANSWER_TIMEOUT_S):
+        command = [self.load.options.baton, verb, *arguments, "--cluster", node, "--timeout", str(timeout_s)]
         event = {"op": verb, "node": node, "start": time.time()}
         try:
             done = subprocess.run(command, capture_output=True, text=True, timeout=HUNG_AFTER_S)

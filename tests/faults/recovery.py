@@ -9,6 +9,8 @@ from dataclasses import dataclass
 MAKING_S = 2
 STALL_S = 8
 FOLLOWER_S = 5
+# After a longer gap between two probes, a worker was not being asked.
+PROBE_GAP_S = 1
 
 
 @dataclass
@@ -76,6 +78,7 @@ def unreadable_seconds(run, version, start, end):
     """For how long in that time every worker was being asked for `version` or a newer one, and none gave it to anyone.
 
     A refusal by some workers proves nothing, since a follower must find the others. Nor does a question left unasked.
+    Nor do refusals between two reads that are less than the limit apart: others could read, and so could the follower.
     """
     probes = [probe for probe in run.sent("probe") if start < probe["end"] and probe["start"] < end]
     served = [
@@ -85,6 +88,8 @@ def unreadable_seconds(run, version, start, end):
     workers = {node for follower in run.sent("state-follow") for node in follower["node"].split(",")}
     seconds = 0
     for after, before in itertools.pairwise([start, *sorted(at for at in served if start < at < end), end]):
+        if start < after and before < min(end, after + FOLLOWER_S):
+            continue
         spans = [_refusing([it for it in probes if it["node"] == node], version, after, before) for node in workers]
         if spans and all(spans):
             seconds += max(0, min(last for _, last in spans) - max(first for first, _ in spans))
@@ -96,7 +101,11 @@ def _refusing(probes, version, after, before):
     probes = [probe for probe in probes if after < probe["end"] and probe["start"] < before]
     if not (refused := next((probe for probe in probes if not _gave(probe, version)), None)):
         return None
-    return max(after, refused["start"]), min(before, probes[-1]["end"])
+    asked_until = refused["end"]
+    for probe in probes:
+        if probe["start"] <= asked_until + PROBE_GAP_S:
+            asked_until = max(asked_until, probe["end"])
+    return max(after, refused["start"]), min(before, asked_until)
 
 
 def _gave(probe, version):
