@@ -46,7 +46,7 @@ with `no catalog quorum`, and each follower was the first to be served again. In
 named a version that no one could read. That was judged by hand. The check was wrong, and [has been replaced](bugs/N-tests-a-follower-was-blamed-while-no-one-could-read.md)
 by one that judges such waits by itself. These two records were not kept, so it has not judged them.
 Both scenes were played twice more with their seeds, once with each check. No follower waited over 1.9 s. With the new check, `spilling`
-failed for another reason: [a queued run did not name stalled disks](bugs/N-scheduler-a-queued-run-hides-stalled-disks.md). That bug is open.
+failed for another reason: [a queued run did not name stalled disks](bugs/N-scheduler-a-queued-run-hides-stalled-disks.md). That is fixed.
 
 The added histories had a stream and one or two analysts as their load.
 

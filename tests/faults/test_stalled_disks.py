@@ -214,14 +214,8 @@ def test_disks_stall_at_random_among_kills_and_one_stays_so(load, cache, tmp_pat
         lasting.free_disk()
 
 
-class StillQueued(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(
-    raises=StillQueued, strict=False, reason="a known issue: N-scheduler-a-queued-run-hides-stalled-disks"
-)
-def test_a_queued_run_names_the_stalled_disks_too(cache, tmp_path):
+@pytest.mark.parametrize("sound", [0, 2], ids=["the scheduler's disk answers", "it does not"])
+def test_a_queued_run_names_the_stalled_disks_too(sound, cache, tmp_path):
     fleet = Fleet(tmp_path, 3, members=1, **stallable_disks(cache))
     for worker in fleet.workers:
         worker.arguments += ["--memory", "1MiB"]
@@ -230,11 +224,16 @@ def test_a_queued_run_names_the_stalled_disks_too(cache, tmp_path):
         fleet.wait_for_version(first := submit(fleet, endless, "synthetic:claims=9000"), 1)
         second = submit(fleet, endless, "synthetic:claims=9001")
         fleet.wait_for_status(second, "a place in the queue", lambda status: status["place"])
-        for worker in fleet.workers[1:]:
+        stalled = fleet.workers[:sound] + fleet.workers[sound + 1 :]
+        for worker in stalled:
             worker.stall_disk()
         fleet.wait_for_phase(first, "paused")
         deadline = time.monotonic() + NOTICING_S
         while not waits_for_disks(status := fleet.status(second)):
-            if time.monotonic() > deadline:
-                raise StillQueued(status)
+            assert time.monotonic() < deadline, status
             time.sleep(0.2)
+        stalled[0].free_disk()
+        fleet.wait_for_status(second, "the reason to go", lambda status: not waits_for_disks(status))
+        stalled[1].free_disk()
+        fleet.command("cancel", first)
+        fleet.wait_for_version(second, 1)

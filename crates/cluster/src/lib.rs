@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
 //! | `roll_call` | whether a worker that reaches no other machine is the last one, or only cut off |
+//! | `sound_disks` | whether enough machines have disks that answer |
 //! | `identity`, `drains` | which cluster this worker belongs to; who may leave it |
 //! | `rpc`, `message` | typed calls, which the crates above use too; and this crate's own |
 //! | `registry`, `event_log` | the runs' records in the catalog, and the log of changes |
@@ -52,6 +53,7 @@ mod roll_call;
 mod room;
 pub mod rpc;
 pub mod run_errors;
+mod sound_disks;
 mod spares;
 mod standings;
 mod submissions;

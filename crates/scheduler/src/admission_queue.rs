@@ -12,18 +12,21 @@ use baton_protocol::{
     record::RunRecord,
 };
 use baton_store::LocalStores;
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Reply, Request, client::is_passed_over, speed_probe::report_speed_probes};
 
 const TICK: Duration = Duration::from_millis(250);
+const DISK_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The scheduler's clock begins here, so that a run can have arrived before the process started.
 const CLOCK_START: Duration = Duration::from_secs(1 << 30);
 
 /// The runs that wait and those that are admitted. Every worker has a queue, and the scheduler's is the one in use.
 pub struct AdmissionQueue {
     scheduler: Shared<Scheduler>,
+    /// As of the last look. See [`Fleet::lack_of_disks`].
+    lack_of_disks: Shared<Option<String>>,
     opened: Instant,
     fleet: Arc<Fleet>,
     registry: Arc<Registry>,
@@ -32,7 +35,8 @@ pub struct AdmissionQueue {
 impl AdmissionQueue {
     /// An empty queue. Nothing expires until [`AdmissionQueue::start`].
     pub fn new(policy: Policy, fleet: Arc<Fleet>, registry: Arc<Registry>) -> Arc<Self> {
-        Arc::new(Self { scheduler: Shared::new(Scheduler::new(policy)), opened: Instant::now(), fleet, registry })
+        let scheduler = Shared::new(Scheduler::new(policy));
+        Arc::new(Self { scheduler, lack_of_disks: Shared::default(), opened: Instant::now(), fleet, registry })
     }
 
     /// Starts the background tasks. `on_expiry` gets the id of each run whose coordinator has stopped renewing its
@@ -40,7 +44,7 @@ impl AdmissionQueue {
     pub fn start(self: &Arc<Self>, on_expiry: impl Fn(&str) + Send + Sync + 'static) {
         let this = self.clone();
         self.fleet.host.spawn(async move {
-            _ = join3(keep_time(&this, on_expiry), clear_ended(&this), clear_suspects(&this)).await
+            _ = join4(keep_time(&this, on_expiry), clear_ended(&this), clear_suspects(&this), watch_disks(&this)).await
         });
         self.fleet.host.spawn(report_speed_probes(self.fleet.clone()));
     }
@@ -49,7 +53,10 @@ impl AdmissionQueue {
     pub async fn answer(self: &Arc<Self>, request: Request) -> Reply {
         match request {
             Request::Apply(application, members) => return Reply::Verdict(self.apply(*application, members).await),
-            Request::Queue(id) => return Reply::Queue(self.scheduler.peek(|it| it.queue(id.as_deref()).collect())),
+            Request::Queue(id) => {
+                let places = self.scheduler.peek(|it| it.queue(id.as_deref()).collect());
+                return Reply::Queue(places, self.lack_of_disks.peek(Clone::clone));
+            }
             Request::Leave(run, epoch) => self.leave(&run, epoch),
             Request::SpeedProbe(worker, time) => self.scheduler.update(|it| it.note_speed_probe(worker, time)),
         }
@@ -143,5 +150,24 @@ async fn clear_suspects(queue: &AdmissionQueue) {
         let of_interest = members.iter().take_while(|member| is_scheduler || is_passed_over(&queue.fleet, member));
         let suspects: Vec<&Member> = of_interest.filter(|member| queue.fleet.is_suspect(member)).collect();
         join_all(suspects.into_iter().map(|member| queue.fleet.is_available(member))).await;
+    }
+}
+
+/// A run that waits has no workers to tell it of stalled disks. The scheduler looks once for all, however many wait.
+async fn watch_disks(queue: &AdmissionQueue) {
+    let fleet = &queue.fleet;
+    let is_other = |member: &&Member| member.machine != fleet.me.machine && !member.draining && !member.gone;
+    loop {
+        if queue.scheduler.peek(Scheduler::is_idle) {
+            queue.lack_of_disks.update(|lack| *lack = None);
+            queue.scheduler.until(|scheduler| !scheduler.is_idle()).await;
+        }
+        sleep(DISK_LOOK_GAP).await;
+        let (members, has_queue) = (fleet.known(), queue.scheduler.peek(|it| it.queue(None).next().is_some()));
+        let reason = match members.iter().filter(is_other).find(|member| !fleet.is_suspect(member)) {
+            Some(other) if has_queue => fleet.lack_of_disks(other).await,
+            _ => None,
+        };
+        queue.lack_of_disks.update(|lack| *lack = reason);
     }
 }

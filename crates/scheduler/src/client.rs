@@ -28,23 +28,34 @@ pub fn time_limit(fleet: &Fleet, policy: &Policy, demand: &Demand) -> Duration {
 
 /// The places of the runs that wait, or of the one with this id; none if the scheduler does not answer.
 pub async fn places(fleet: &Fleet, id: Option<&str>) -> BTreeMap<String, Place> {
+    ask_for_queue(fleet, id).await.0
+}
+
+/// The same, and why none of them could save, if too few disks answer.
+async fn ask_for_queue(fleet: &Fleet, id: Option<&str>) -> (BTreeMap<String, Place>, Option<String>) {
     match timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Queue(id.map(Into::into)))).await {
-        Ok(Some(Reply::Queue(places))) => places.into_iter().map(|place| (place.id.clone(), place)).collect(),
-        _ => BTreeMap::new(),
+        Ok(Some(Reply::Queue(places, lack_of_disks))) => {
+            (places.into_iter().map(|place| (place.id.clone(), place)).collect(), lack_of_disks)
+        }
+        _ => Default::default(),
     }
 }
 
-/// Tells those that are queued their places. No record has them, as one admission would change them all.
+/// Tells those that are queued their places. No record has them, as one admission would change them all. While too few
+/// disks answer they are shown as paused, like the runs before them. The scheduler keeps their places.
 pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
     let queued: Vec<_> = statuses.iter_mut().filter(|status| status.phase == Phase::Queued).collect();
-    let mut places = match &queued[..] {
+    let (mut places, lack_of_disks) = match &queued[..] {
         [] => return,
-        [only] => places(fleet, Some(&only.id)).await,
-        _ => places(fleet, None).await,
+        [only] => ask_for_queue(fleet, Some(&only.id)).await,
+        _ => ask_for_queue(fleet, None).await,
     };
     for status in queued {
         if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
-            (status.place, status.reason) = (Some(place), Some(reason));
+            match lack_of_disks {
+                Some(_) => (status.phase, status.reason) = (Phase::Paused, lack_of_disks.clone()),
+                None => (status.place, status.reason) = (Some(place), Some(reason)),
+            }
         }
     }
 }

@@ -53,8 +53,8 @@ pub enum Reply {
     Nothing,
     /// Whether the run may begin, or go on.
     Verdict(Verdict),
-    /// The places of runs that wait.
-    Queue(Vec<Place>),
+    /// The places of runs that wait, and why none of them could save, if too few disks answer.
+    Queue(Vec<Place>, Option<String>),
 }
 
 impl Rpc for Request {
