@@ -2,23 +2,28 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 327, 313 are fixed and 14 are open.
+Of these 368, 360 are fixed and 8 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
 [changed tests](attempts-changed-tests.md),
 [check ins and roll calls](attempts-check-ins-and-roll-calls.md),
 [copies](attempts-copies.md),
+[dates keys and times](attempts-dates-keys-and-times.md),
 [documents](attempts-documents.md),
 [errors and functions](attempts-errors-and-functions.md),
 [evidence](attempts-evidence.md),
 [fallback](attempts-fallback.md),
 [half dead machines](attempts-half-dead-machines.md),
+[handovers and skipped epochs](attempts-handovers-and-skipped-epochs.md),
+[inferences](attempts-inferences.md),
 [inputs](attempts-inputs.md),
 [large messages](attempts-large-messages.md),
 [last mile again](attempts-last-mile-again.md),
 [last mile](attempts-last-mile.md),
 [last](attempts-last.md),
+[leases and offices](attempts-leases-and-offices.md),
+[logins reports and windows](attempts-logins-reports-and-windows.md),
 [memory](attempts-memory.md),
 [names](attempts-names.md),
 [notes tokens failover](attempts-notes-tokens-failover.md),
@@ -31,8 +36,14 @@ Independent checks tried to break the fixes:
 [room in the catalog](attempts-room-in-the-catalog.md),
 [security](attempts-security.md),
 [sql again](attempts-sql-again.md),
+[stale records](attempts-stale-records.md),
 [stalled disks](attempts-stalled-disks.md),
 [supervision](attempts-supervision.md),
+[the check of followers and the rest after a refusal](attempts-the-check-of-followers-and-the-rest-after-a-refusal.md),
+[the last plan](attempts-the-last-plan.md),
+[three late fixes and five changed tests](attempts-three-late-fixes-and-five-changed-tests.md),
+[votes again](attempts-votes-again.md),
+[votes](attempts-votes.md),
 [wide rows](attempts-wide-rows.md),
 [zones and queries](attempts-zones-and-queries.md).
 
@@ -203,7 +214,7 @@ Independent checks tried to break the fixes:
 | --- | --- | --- |
 | O1 | [In an outage, runs that have not begun blame the queue](O1-waiting-runs-give-false-reasons-in-an-outage.md) | fixed |
 | O2 | [With only TCP blocked, a run said `running` for 40 s](O2-blocked-tcp-says-running.md) | fixed |
-| O3 | [Each large run over other files or columns keeps megabytes in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
+| O3 | [Each large run over other files keeps megabytes in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
 | O4 | [A full etcd could not be read after an election](O4-a-full-etcd-is-unreadable-after-an-election.md) | fixed |
 | O5 | [A lock on the progress table used up the database's connections](O5-a-locked-progress-table-uses-up-connections.md) | fixed |
 | O6 | [A sink that no table can take was accepted](O6-a-sink-that-no-table-can-take.md) | fixed |
@@ -231,17 +242,19 @@ Independent checks tried to break the fixes:
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
 | catalog | [A backup from when the cluster had one machine is believed while the machines that joined it are away](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
 | catalog | [One broken path held up the catalog's recovery](N-catalog-a-broken-path-held-up-a-recovery.md) | fixed |
+| catalog | [A member that was down hid that etcd is full](N-catalog-a-dead-member-hid-that-etcd-is-full.md) | fixed |
 | catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | fixed |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
-| catalog | [A drain may hand a recovered run's files to peers that take them for garbage](N-catalog-a-drain-to-peers-with-a-stale-record.md) | **open** |
+| catalog | [A drain handed a recovered run's files to peers that took them for garbage](N-catalog-a-drain-to-peers-with-a-stale-record.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
+| catalog | [A full etcd made coordinators spin](N-catalog-a-full-etcd-made-coordinators-spin.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
 | catalog | [In a fleet of over 64 workers, one dead machine and a restart of the catalog stopped every run](N-catalog-a-large-fleet-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
 | catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
-| catalog | [A worker with an empty disk can keep a deleted run's files](N-catalog-a-new-worker-takes-new-files-for-old.md) | **open** |
+| catalog | [A worker with an empty disk could keep a deleted run's files](N-catalog-a-new-worker-takes-new-files-for-old.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
 | catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
@@ -251,16 +264,22 @@ Independent checks tried to break the fixes:
 | catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
 | catalog | [After an old backup, a run was lost if its id had been used and deleted nine times](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md) | fixed |
 | catalog | [A stray record of a forgotten term took a finished run back to version 2](N-catalog-a-stray-record-of-a-forgotten-term.md) | fixed |
+| catalog | [A submission was taken to be safe in the catalog too soon](N-catalog-a-submission-was-taken-to-be-safe-too-soon.md) | fixed |
 | catalog | [The catalog could lack pieces of a large submission for good](N-catalog-a-submission-with-pieces-missing.md) | fixed |
 | catalog | [A wiped worker did not count while two other machines were down](N-catalog-a-wiped-worker-waited-for-an-operator.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
+| catalog | [Delivery stops if the runs cannot all be listed within five seconds](N-catalog-all-runs-must-be-listed-within-five-seconds.md) | **open** |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
 | catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
 | catalog | [A worker that had just started kept a deleted run's files](N-catalog-new-files-were-taken-for-old.md) | fixed |
 | catalog | [Old files waited for a retired worker once the catalog had lost its note](N-catalog-old-files-waited-for-a-retired-worker.md) | fixed |
-| catalog | [A recovered run's files of later epochs stay under its former id](N-catalog-originals-of-later-epochs-stay.md) | **open** |
+| catalog | [A recovered run's files of later epochs stayed under its former id](N-catalog-originals-of-later-epochs-stay.md) | fixed |
+| catalog | [A recovered run's files stayed under its former id while the run with that id waited](N-catalog-originals-stayed-beside-a-waiting-run.md) | fixed |
 | catalog | [Saved versions were lost for good if a user acted while an old backup was believed](N-catalog-saved-versions-lost-after-a-backup.md) | fixed |
+| catalog | [Epochs that a run had skipped counted as its attempts](N-catalog-skipped-epochs-counted-as-attempts.md) | fixed |
+| catalog | [Old files could go before every witness was heard](N-catalog-standings-came-before-their-members.md) | fixed |
+| catalog | [The scrub of a large catalog took quadratic time](N-catalog-the-scrub-of-a-large-catalog-took-quadratic-time.md) | fixed |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
 | catalog | [A web page could write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | fixed |
 | client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
@@ -282,16 +301,23 @@ Independent checks tried to break the fixes:
 | delivery | [A crash of the database took back rows that counted as delivered](N-delivery-a-crash-took-back-delivered-rows.md) | fixed |
 | delivery | [A `delete` just after a failover went by the old primary's word](N-delivery-a-delete-just-after-a-failover.md) | fixed |
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
+| delivery | [After three silent cuts during one version, the next takeover waits 30 s](N-delivery-a-fourth-silent-cut-in-one-version.md) | **open** |
+| delivery | [Delivery did not follow a failover if the old primary hung](N-delivery-a-hung-primary-hid-its-successor.md) | fixed |
+| delivery | [A progress table without its key stopped delivery for good](N-delivery-a-progress-table-without-its-key.md) | fixed |
+| delivery | [A reload of the database's settings could make a commit asynchronous](N-delivery-a-reload-made-a-commit-asynchronous.md) | fixed |
 | delivery | [After a failover, the sink writer went on asking the old primary](N-delivery-a-session-stays-with-the-old-primary.md) | fixed |
-| delivery | [After two lost leases, a takeover from a writer that is silently cut off can take a minute](N-delivery-a-silent-cut-after-two-lost-leases.md) | **open** |
+| delivery | [After two lost leases, a takeover from a writer that was silently cut off took a minute](N-delivery-a-silent-cut-after-two-lost-leases.md) | fixed |
 | delivery | [A worker whose trial took over a second never got the lease](N-delivery-a-slow-trial-never-takes-the-lease.md) | fixed |
 | delivery | [A worker that had lost the lease before left it for minutes to one that had no database](N-delivery-a-worker-held-back-for-no-transaction.md) | fixed |
 | delivery | [The index of a new table hid another run's table](N-delivery-an-index-hides-a-table.md) | fixed |
 | delivery | [A run was deleted on the word of a database that had since lost its rows](N-delivery-an-old-report-is-believed.md) | fixed |
+| delivery | [Behind several hung hosts, a delivery was never confirmed](N-delivery-hung-hosts-were-waited-for-in-turn.md) | fixed |
+| delivery | [The lease still went round for ever if other runs were delivered meanwhile](N-delivery-other-commits-kept-the-lease-going-round.md) | fixed |
 | delivery | [Statuses flooded the database with logins, and queued up when it was silent](N-delivery-statuses-flooded-the-database.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
 | delivery | [The sink writer's lease went round for ever, and nothing was delivered](N-delivery-the-lease-went-round-for-ever.md) | fixed |
 | delivery | [After a failover, the list of runs claimed versions that the table lacked](N-delivery-the-list-showed-the-old-primarys-number.md) | fixed |
+| delivery | [Beyond 16,000 runs on one connection, the oldest showed nothing delivered](N-delivery-the-oldest-of-16000-runs-showed-nothing-delivered.md) | fixed |
 | delivery | [A run was deleted on the word of a sink writer that had restarted without its connection](N-delivery-the-report-of-an-earlier-process-is-believed.md) | fixed |
 | drain | [A worker that renewed its entry could write over a request to drain it](N-drain-a-request-is-written-over.md) | fixed |
 | drain | [A `drain` that died halfway kept other drains refused](N-drain-an-abandoned-request-refuses-others.md) | fixed |
@@ -300,12 +326,18 @@ Independent checks tried to break the fixes:
 | fallback | [A coordinator that was choosing a plainer plan was taken for lost](N-fallback-a-coordinator-that-plans-is-taken-for-lost.md) | fixed |
 | fallback | [A halt outlives the plan that overcame it](N-fallback-a-halt-outlives-its-plan.md) | fixed |
 | fallback | [A wide table is broadcast, and pauses a run that fits](N-fallback-a-wrong-broadcast-pauses-a-run.md) | fixed |
+| fallback | [A cancelled run kept its reservation while its plans were compared](N-fallback-comparing-plans-outlived-a-cancel.md) | fixed |
 | frontend | [Honest readers were refused for lack of room](N-frontend-honest-readers-are-refused.md) | fixed |
 | frontend | [On a cluster that is not secured, unread pages kept out a run's other readers](N-frontend-unread-pages-keep-out-other-readers.md) | fixed |
+| functions | [A date equalled no instant, or two, where midnight is skipped or repeats](N-functions-a-date-equalled-no-instant-or-two.md) | fixed |
 | functions | [A date was read on the wrong clock, and an instant still lost its zone in places](N-functions-a-date-on-the-wrong-clock.md) | fixed |
 | functions | [An instant lost its zone where it met a date](N-functions-a-date-took-the-zone-from-an-instant.md) | fixed |
 | functions | [A cast to `FLOAT` made an infinity of a large number](N-functions-a-float-became-infinite.md) | fixed |
+| functions | [A map's key, and a text that meets a time of day, were still cut in places](N-functions-a-key-or-a-text-was-still-cut.md) | fixed |
 | functions | [`map_extract` found the entry of another key](N-functions-a-map-found-another-key.md) | fixed |
+| functions | [A map that holds structs failed the run for a key of a wider type](N-functions-a-map-with-structs-failed-for-a-wider-key.md) | fixed |
+| functions | [A text that shares a result with a time of day is cut to that time's unit](N-functions-a-text-that-becomes-a-time-is-cut.md) | fixed |
+| functions | [A text that was compared with a time of day was cut in a row, a list, a subquery or `nullif`](N-functions-a-text-was-cut-in-a-row-or-a-subquery.md) | fixed |
 | functions | [9999-12-31 still failed a run in subqueries and lists](N-functions-far-dates-in-subqueries-and-lists.md) | fixed |
 | functions | [Three more overflows gave a made-up value, and zeros ordered lists](N-functions-more-made-up-values.md) | fixed |
 | functions | [The fix of W37 cut the nanoseconds of a time, and refused `TIMESTAMP(9)` in `VALUES`](N-functions-nanoseconds-cut-or-refused.md) | fixed |
@@ -323,23 +355,32 @@ Independent checks tried to break the fixes:
 | host | [A worker that could not read its records was listed without a reason](N-host-unreadable-records-had-no-reason.md) | fixed |
 | host | [Spilled rows whose reads hung ended one epoch after another](N-host-unreadable-spills-ended-every-epoch.md) | fixed |
 | http | [A request's head of somewhat over 32 KiB was served](N-http-head-limit.md) | fixed |
+| inputs | [A batch that too few machines saw waited with a false reason](N-inputs-a-batch-waited-with-a-false-reason.md) | fixed |
+| inputs | [A copy that was made of hard links passed for the store](N-inputs-a-copy-of-hard-links-passed-for-the-store.md) | fixed |
 | inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | fixed |
+| inputs | [A stream that a drained machine had taken could not go on with two machines](N-inputs-a-drained-asker-raised-the-majority.md) | fixed |
+| inputs | [Two of five machines decided on a batch, because the others did not see it](N-inputs-a-few-machines-decided-on-a-batch.md) | fixed |
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
 | inputs | [A run that waited to be planned behind a silent bucket gave no reason](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md) | fixed |
 | inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | fixed |
+| inputs | [A second store is believed at a submission while most machines lack their mount](N-inputs-a-second-store-while-most-lack-their-mount.md) | **open** |
 | inputs | [A worker that was cut off from the store held a run up for 45 s](N-inputs-a-silent-bucket-holds-a-run.md) | fixed |
+| inputs | [Two machines trusted a store that most had been seen to leave](N-inputs-a-store-that-most-had-left-was-trusted.md) | fixed |
 | inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | fixed |
+| inputs | [A stray file in a mount point passed for a stream, which then waited for ever](N-inputs-a-stray-file-passed-for-a-stream.md) | fixed |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
 | inputs | [A fleet that had drained most of its machines took no submission](N-inputs-drained-machines-had-a-vote.md) | fixed |
-| inputs | [Exactly half of the machines are believed on a second store, while all others are down](N-inputs-half-of-the-machines-on-a-second-store.md) | **open** |
+| inputs | [Half of the machines failed a run by their stale store](N-inputs-half-of-the-machines-failed-a-run.md) | fixed |
+| inputs | [Exactly half of the machines were believed on a second store, while all others were down](N-inputs-half-of-the-machines-on-a-second-store.md) | fixed |
 | inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
 | inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
 | inputs | [A submission believed a second store, although the other machines were up](N-inputs-machines-that-were-up-counted-as-down.md) | fixed |
 | inputs | [A file of DuckDB's was refused, as a page had more values than it needed](N-inputs-surplus-values-were-taken-for-damage.md) | fixed |
+| inputs | [The machine that took a submission let half of the fleet win](N-inputs-the-asker-tipped-the-vote.md) | fixed |
 | inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
 | inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
 | memory | [A long chain of windows is paused for memory that it does not need](N-memory-a-chain-of-windows-claims-too-much.md) | fixed |
@@ -348,25 +389,29 @@ Independent checks tried to break the fixes:
 | memory | [A part that had gone to disk was loaded whole, without a check of memory](N-memory-a-spilled-part-is-loaded-unchecked.md) | fixed |
 | memory | [Twenty `stddev` calls over extreme values filled a worker](N-memory-deviations-of-extreme-values.md) | fixed |
 | memory | [A window with wide sort keys pauses a run, by how its files are split](N-memory-files-decide-whether-a-window-pauses.md) | fixed |
-| memory | [A step that makes long texts from short values pauses a run, by how its files are split](N-memory-one-batch-makes-too-much-for-a-step.md) | **open** |
+| memory | [A step that makes long texts from short values pauses a run, by how its files are split](N-memory-one-batch-makes-too-much-for-a-step.md) | fixed |
 | memory | [Several operators bounded their work by rows, however wide those were](N-memory-operators-count-rows-and-not-bytes.md) | fixed |
 | memory | [A worker that spills kept 20 MiB more than before](N-memory-spills-go-through-idle-threads.md) | fixed |
-| memory | [Wide keys of a window or a join pause a run, for the window by how its files are split](N-memory-wide-keys-of-a-shard-do-not-fit.md) | **open** |
+| memory | [The last plan took a stage's first rows for typical](N-memory-the-first-rows-were-taken-for-typical.md) | fixed |
+| memory | [Wide keys of a window or a join pause a run, for the window by how its files are split](N-memory-wide-keys-of-a-shard-do-not-fit.md) | fixed |
+| memory | [A sink's few wide rows fell into one range, and paused the run](N-memory-wide-rows-of-a-sink-fell-in-one-range.md) | fixed |
 | memory | [Wide rows in a window take a worker past its budget before the run is paused](N-memory-wide-rows-of-a-window-pass-the-budget.md) | fixed |
 | net | [A link that had healed kept its short time limit](N-net-a-healed-link-keeps-its-short-limit.md) | fixed |
 | optimizer | [A join holds its large side, as nothing tells how few rows pass a `<`](N-optimizer-a-range-is-not-estimated.md) | fixed |
 | optimizer | [After an outer join, rows without a match were looked for in the wrong shard](N-optimizer-unmatched-rows-were-taken-for-sharded.md) | fixed |
 | orders | [A lone worker showed a pause that was never acknowledged](N-orders-a-lone-worker-showed-an-unacknowledged-pause.md) | fixed |
 | orders | [The answer to a repeated order gave the summary of an error as if it were the message](N-orders-a-repeated-order-gives-a-bare-summary.md) | fixed |
+| pauses | [In a small fleet, the last machine could take over 10 s to name an outage](N-pauses-a-bystander-waited-for-the-dead-in-turn.md) | fixed |
 | pauses | [A crowded run was judged by its plainest plan](N-pauses-a-crowded-run-was-judged-by-its-plainest-plan.md) | fixed |
 | pauses | [A copy on a worker that was cut off began replays for ever](N-pauses-a-cut-off-copy-began-replays-for-ever.md) | fixed |
 | pauses | [In a large fleet, a worker that had been cut off missed the outage that followed](N-pauses-a-cut-off-worker-missed-the-outage.md) | fixed |
 | pauses | [A worker that is cut off gives waiting runs a false reason](N-pauses-a-cut-off-worker-names-an-outage.md) | fixed |
 | pauses | [A replay that ran out of memory was tried again for ever](N-pauses-a-replay-without-room-retried-for-ever.md) | fixed |
 | pauses | [With a slow catalog, or few survivors of a large fleet, a cut was still called an outage](N-pauses-roll-calls-were-answered-too-late.md) | fixed |
+| protocol | [With `in_flight` above 256, a run got further ahead than promised](N-protocol-a-large-in-flight-runs-further-ahead.md) | fixed |
 | runtime | [A batch that goes to many sinks is claimed once for each](N-runtime-a-batch-is-claimed-once-for-each-sink.md) | fixed |
 | runtime | [A bundle grew a hundredfold at its relay](N-runtime-a-bundle-grew-at-its-relay.md) | fixed |
-| runtime | [A huge row of a sink can have a healthy worker taken for lost](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) | **open** |
+| runtime | [A huge row of a sink can have a healthy worker taken for lost](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) | fixed |
 | runtime | [A large state held up heartbeats, and so ended epochs](N-runtime-a-large-state-holds-up-heartbeats.md) | fixed |
 | runtime | [A sink's row of over 1 GiB asked for more memory](N-runtime-a-row-of-over-1-gib-asked-for-memory.md) | fixed |
 | runtime | [A row of over 1 GiB outside a sink was blamed on the workers](N-runtime-a-row-of-over-1-gib-blamed-the-workers.md) | fixed |
@@ -375,9 +420,10 @@ Independent checks tried to break the fixes:
 | runtime | [The rows that may wait at a worker grew with the number of senders](N-runtime-rows-in-motion-grew-with-the-senders.md) | fixed |
 | sandbox | [Sandboxes had no common limit on memory](N-sandbox-no-common-limit-on-memory.md) | fixed |
 | sandbox | [Sandboxes that passed the common limit made a run retry for ever](N-sandbox-the-common-limit-blames-the-machine.md) | fixed |
-| scheduler | [Just after the scheduler has changed, a new small run can be admitted without room](N-scheduler-a-fresh-small-run-is-one-too-many.md) | **open** |
+| scheduler | [Just after the scheduler had changed, a new run could be admitted without room](N-scheduler-a-fresh-small-run-is-one-too-many.md) | fixed |
 | scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | fixed |
 | scheduler | [A new scheduler admits a queued small run that does not fit](N-scheduler-a-new-one-admits-what-does-not-fit.md) | fixed |
+| scheduler | [A queued run did not say that too few disks answer](N-scheduler-a-queued-run-hides-stalled-disks.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
 | sql | [`next` made a number of a date](N-sql-feedback-made-a-number-of-a-date.md) | fixed |
@@ -396,9 +442,15 @@ Independent checks tried to break the fixes:
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
 | store | [On a slow disk, one late answer had every file read again](N-store-a-late-answer-put-all-files-in-doubt.md) | fixed |
 | store | [Saving a huge carried row ended epochs and broke connections](N-store-huge-files-broke-connections.md) | fixed |
+| store | [Many files of ordinary size could fill a connection](N-store-many-files-could-fill-a-connection.md) | fixed |
 | streams | [Slow writes of its record kept a run on streams far below its `in_flight`](N-streams-three-versions-for-each-write.md) | fixed |
+| submission | [A long chain of steps was accepted or refused by the host's load](N-submission-the-hosts-load-decides-on-a-long-chain.md) | fixed |
+| tests | [The checker blamed a follower for time in which no one could read](N-tests-a-follower-was-blamed-while-no-one-could-read.md) | fixed |
+| tests | [A test judged a status that said that it was not whole yet](N-tests-a-withheld-status-was-judged.md) | fixed |
+| tests | [The story `frozen_voter` sometimes froze its worker between two epochs](N-tests-a-worker-was-frozen-between-two-epochs.md) | fixed |
+| tests | [Four faults of the harness made tests fail by chance](N-tests-four-races-in-the-harness.md) | fixed |
 | tests | [A test killed three machines of five before their cluster was founded](N-tests-machines-were-killed-before-the-founding.md) | fixed |
-| tests | [Some tests fail on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | **open** |
+| tests | [A test of a large fleet fails on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | **open** |
 | tests | [The simulator demanded that a cancelled run's next states be computed again](N-tests-the-checker-wanted-a-cancelled-runs-next-states.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
 | why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |
