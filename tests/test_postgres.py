@@ -204,6 +204,22 @@ def test_and_though_several_hosts_hang(database, tmp_path):
     assert database.query("SELECT id FROM late") == [(7,)]
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-spare-logins-pass-the-limit-of-sessions")
+def test_a_hung_host_does_not_multiply_the_sessions_on_a_database_with_several_addresses(database, tmp_path):
+    def all_delivered():
+        sessions = database.query("SELECT FROM pg_stat_activity WHERE application_name LIKE 'baton%'")
+        # One is for the worker that stands by.
+        assert len(sessions) <= 5 + 1
+        return all(len(database.query("SELECT FROM queue WHERE _run = %s", run)) for run in runs)
+
+    with socket.create_server(("127.0.0.1", 0), backlog=4096) as hung:
+        hosts = f"127.0.0.1:{hung.getsockname()[1]}," + f"127.0.0.1:{database.port}," * 2
+        url = database.url.replace("@localhost", f"@{hosts}localhost")
+        with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=url) as cluster:
+            runs = [send(cluster, tmp_path, "queue", "SELECT 7 AS id") for _ in range(6)]
+            wait_for("the rows", all_delivered)
+
+
 def test_a_run_is_not_deleted_on_the_word_of_a_database_that_can_no_longer_be_asked(database, cluster, tmp_path):
     database.back_up()
     run = fed_run(cluster, tmp_path)

@@ -11,7 +11,7 @@ from harness import wait_for
 from harness.client import Client
 from harness.feed import FedRun
 
-from .fleet import kill, start
+from .fleet import Fleet, kill, start
 from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, refusal, totals, wait_for_refusal, write_count
 from .test_mounts import spoil, spoilable_fleet
 
@@ -256,3 +256,29 @@ def test_a_batch_that_has_reached_one_of_two_copies_is_said_to_be_waited_for(tmp
         wait_for_verdict(fleet, run, "waiting for _SUCCESS in days/2/")
         write_batch(data, 2)
         fleet.wait_for_phase(run, "finished")
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-draining-asker-silences-its-machine")
+@pytest.mark.parametrize("machines", [2, 4])
+def test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_drains(machines, tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    # The first worker and the last are on one machine.
+    fleet = Fleet(tmp_path, machines + 1, machines=machines, members=1)
+    mount_all(fleet.workers, tmp_path / "run/data")
+    mount_all(fleet.workers[1 : 1 + machines // 2], tmp_path / "lagging")
+    with fleet:
+        fleet.command("drain", fleet.workers[0].name)
+        wait_for("the reason", lambda: "see different files" in refusal(fleet.workers[0], workflow))
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-stray-name-with-a-digit-passes-for-a-batch")
+def test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream(tmp_path):
+    workflow = write_stream(tmp_path)
+    for day in (1, 2):
+        write_batch(tmp_path / "run/data", day)
+    with mounted_fleet(tmp_path, 4) as fleet:
+        (tmp_path / "empty/days").mkdir()
+        (tmp_path / "empty/days/00_NOT_MOUNTED").touch()
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
+        wait_for("its end", lambda: fleet.status(run)["phase"] == "finished", timeout=15)
