@@ -1,6 +1,6 @@
 # N: A draining worker that takes a submission takes away the vote of its whole machine
 
-**State:** open. **Against:** P2, P58, P62.
+**State:** fixed. **Against:** P2, P58, P62.
 
 **How it showed.** One of two machines had a store that lacked a file. The other had two workers, of which one had been drained. That one took a submission.
 The run finished over the lagging store, and counted two rows of three. So it was with two lagging machines of four. With no drain the submission is refused, as
@@ -10,9 +10,10 @@ the machines see different files. So it was at 66be8e8, drain or not.
 The asker never asks another worker of its own machine, so that machine is left out although it stays. Since [the second](N-inputs-a-drained-asker-raised-the-majority.md)
 it is not counted either, so the other machine of two decides alone.
 
-**Fix.** None yet. Submit through a worker that does not drain.
+**Fix.** The asker votes for its machine while any worker there neither drains nor is gone (`own_vote` in `inputs/src/sightings.rs`).
 
-**Test.** `tests/faults/test_majorities.py::test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_drains`, which is expected to fail.
+**Test.** `tests/faults/test_majorities.py::test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_drains`.
 
-**Attempts.** None. It is left to try that the asker keeps its vote while any worker of its machine neither drains nor is gone (`is_voter` in
-`inputs/src/pin.rs`, and `own_vote` in `sightings.rs`).
+**Cost.** None.
+
+**Attempts that failed.** None.

@@ -1,6 +1,6 @@
 # N: A stray file whose name begins with a digit passes for a batch, and the stream waits
 
-**State:** open. **Against:** P45, P48, P59.
+**State:** fixed. **Against:** P45, P48, P59.
 
 **How it showed.** Two of four machines had the data. The others had only a file `days/00_NOT_MOUNTED`. The run said `waiting for _SUCCESS in days/1/`, which was
 complete, and did not go on.
@@ -8,8 +8,10 @@ complete, and did not go on.
 **Cause.** [The earlier fix](N-inputs-a-stray-file-passed-for-a-stream.md) looks only at the first character that stands where the path has `{iteration}`
 (`has_stream` in `connectors/src/snapshot.rs`).
 
-**Fix.** None yet. Remove the file.
+**Fix.** A name counts only if all of it is what the path gives for some iteration.
 
-**Test.** `tests/faults/test_majorities.py::test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream`, which is expected to fail.
+**Test.** `tests/faults/test_majorities.py::test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream`.
 
-**Attempts.** None. It is left to try that a name counts only if all of it is one that the path gives for some iteration.
+**Cost.** None.
+
+**Attempts that failed.** None.

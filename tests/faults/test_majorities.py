@@ -258,7 +258,6 @@ def test_a_batch_that_has_reached_one_of_two_copies_is_said_to_be_waited_for(tmp
         fleet.wait_for_phase(run, "finished")
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-draining-asker-silences-its-machine")
 @pytest.mark.parametrize("machines", [2, 4])
 def test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_drains(machines, tmp_path):
     workflow = write_count(tmp_path, "rows/")
@@ -271,7 +270,6 @@ def test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_d
         wait_for("the reason", lambda: "see different files" in refusal(fleet.workers[0], workflow))
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-stray-name-with-a-digit-passes-for-a-batch")
 def test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream(tmp_path):
     workflow = write_stream(tmp_path)
     for day in (1, 2):
@@ -281,4 +279,4 @@ def test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream(t
         (tmp_path / "empty/days/00_NOT_MOUNTED").touch()
         mount_all(fleet.workers[2:], tmp_path / "empty")
         run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
-        wait_for("its end", lambda: fleet.status(run)["phase"] == "finished", timeout=15)
+        wait_for("its end", lambda: fleet.status(run)["phase"] == "finished")

@@ -117,14 +117,20 @@ pub fn folder_id(root: &str, path: &str) -> Option<u128> {
 pub fn has_stream(root: &str, path: &str) -> bool {
     let has_name = || {
         let (folder, source) = (stream_folder(path)?, source::open(root).ok()?);
-        let (store, prefix) = (source.store()?, path.split_once(ITERATION)?.0.rsplit('/').next()?);
+        let (store, pattern) = (source.store()?, path.split('/').find(|part| part.contains(ITERATION))?);
         let names = store.some_names_at(&folder, store.locations(&folder).ok()?.first()?).ok()?;
         // A mount point may hold a stray file.
-        let mut rests = names.iter().filter_map(|name| name.strip_prefix(prefix));
-        Some(rests.any(|rest| rest.starts_with(|first: char| first.is_ascii_digit())))
+        Some(names.iter().any(|name| is_batch_name(name, pattern)))
     };
     // A folder from which no batch is removed grows long, and need not be listed.
     batch_stamp(root, path, 1).is_some() || has_name() == Some(true)
+}
+
+/// Whether `pattern`, one part of a stream's path, gives `name` for some iteration.
+fn is_batch_name(name: &str, pattern: &str) -> bool {
+    let rest = pattern.find(ITERATION).and_then(|start| name.get(start..)).unwrap_or_default();
+    let mut iterations = (1..=rest.len()).map_while(|digits| rest.get(..digits)?.parse::<u64>().ok());
+    iterations.any(|iteration| pattern.replace(ITERATION, &iteration.to_string()) == name)
 }
 
 fn stream_folder(path: &str) -> Option<String> {

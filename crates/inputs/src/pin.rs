@@ -262,7 +262,7 @@ async fn vote<'a>(
         (voter, root.ask(voter, Question::View(source.clone(), own_origin.listing)).await)
     };
     // The others that drain have no vote, so this one must not break a tie. For a batch all of the worker group have one.
-    let is_voter = source.batch.is_some() || voters.is_empty() || !fleet.is_draining();
+    let is_voter = source.batch.is_some() || voters.is_empty() || sightings::own_vote(root).is_some();
     let mut tally = Tally::new(voters.len() + usize::from(is_voter), trusted);
     if is_voter {
         let mine = if has_vote(root, own) { View::Same } else { source.lack_in(root, own).await };

@@ -39,10 +39,11 @@ pub(crate) fn are_most(root: DataRoot<'_>, voters: &[&Member], machines: usize) 
     2 * machines > voters.len() + usize::from(own_vote(root).is_some())
 }
 
-/// A machine that drains has no vote, so it does not raise the majority either.
-fn own_vote(root: DataRoot<'_>) -> Option<&Member> {
-    let fleet = &root.inputs.fleet;
-    (!fleet.is_draining()).then_some(&fleet.me)
+/// This worker votes for its machine. One whose workers all drain has no vote, so it does not raise the majority either.
+pub(crate) fn own_vote(root: DataRoot<'_>) -> Option<&Member> {
+    let (fleet, me) = (&root.inputs.fleet, &root.inputs.fleet.me);
+    let stays_here = |it: &Member| it.machine == me.machine && it.name != me.name && !it.gone && !it.draining;
+    (!fleet.is_draining() || fleet.known().iter().any(stays_here)).then_some(me)
 }
 
 /// The latest sighting of each input, the oldest first.
