@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 368, 360 are fixed and 8 are open.
+Of these 373, 362 are fixed and 11 are open.
 
 Independent checks tried to break the fixes:
 [catalog storage](attempts-catalog-storage.md),
@@ -19,6 +19,7 @@ Independent checks tried to break the fixes:
 [inferences](attempts-inferences.md),
 [inputs](attempts-inputs.md),
 [large messages](attempts-large-messages.md),
+[last fixes](attempts-last-fixes.md),
 [last mile again](attempts-last-mile-again.md),
 [last mile](attempts-last-mile.md),
 [last](attempts-last.md),
@@ -245,6 +246,7 @@ Independent checks tried to break the fixes:
 | catalog | [A member that was down hid that etcd is full](N-catalog-a-dead-member-hid-that-etcd-is-full.md) | fixed |
 | catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | fixed |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
+| catalog | [A drain never ends after another worker was drained, restarted and taken away](N-catalog-a-drain-never-ends-after-another.md) | **open** |
 | catalog | [A drain handed a recovered run's files to peers that took them for garbage](N-catalog-a-drain-to-peers-with-a-stale-record.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
 | catalog | [A full etcd made coordinators spin](N-catalog-a-full-etcd-made-coordinators-spin.md) | fixed |
@@ -252,6 +254,7 @@ Independent checks tried to break the fixes:
 | catalog | [In a fleet of over 64 workers, one dead machine and a restart of the catalog stopped every run](N-catalog-a-large-fleet-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
+| catalog | [After a power cut, a machine that is then lost keeps the others from removing old files](N-catalog-a-lost-machine-keeps-old-files.md) | **open** |
 | catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
 | catalog | [A worker with an empty disk could keep a deleted run's files](N-catalog-a-new-worker-takes-new-files-for-old.md) | fixed |
@@ -313,6 +316,7 @@ Independent checks tried to break the fixes:
 | delivery | [A run was deleted on the word of a database that had since lost its rows](N-delivery-an-old-report-is-believed.md) | fixed |
 | delivery | [Behind several hung hosts, a delivery was never confirmed](N-delivery-hung-hosts-were-waited-for-in-turn.md) | fixed |
 | delivery | [The lease still went round for ever if other runs were delivered meanwhile](N-delivery-other-commits-kept-the-lease-going-round.md) | fixed |
+| delivery | [Behind a hung host, a database with several addresses gets more than five sessions](N-delivery-spare-logins-pass-the-limit-of-sessions.md) | **open** |
 | delivery | [Statuses flooded the database with logins, and queued up when it was silent](N-delivery-statuses-flooded-the-database.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
 | delivery | [The sink writer's lease went round for ever, and nothing was delivered](N-delivery-the-lease-went-round-for-ever.md) | fixed |
@@ -359,6 +363,7 @@ Independent checks tried to break the fixes:
 | inputs | [A copy that was made of hard links passed for the store](N-inputs-a-copy-of-hard-links-passed-for-the-store.md) | fixed |
 | inputs | [A flipped bit in a Parquet footer can give wrong values](N-inputs-a-damaged-footer-is-believed.md) | fixed |
 | inputs | [A stream that a drained machine had taken could not go on with two machines](N-inputs-a-drained-asker-raised-the-majority.md) | fixed |
+| inputs | [A draining worker that takes a submission takes away the vote of its whole machine](N-inputs-a-draining-asker-silences-its-machine.md) | fixed |
 | inputs | [Two of five machines decided on a batch, because the others did not see it](N-inputs-a-few-machines-decided-on-a-batch.md) | fixed |
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
@@ -369,6 +374,7 @@ Independent checks tried to break the fixes:
 | inputs | [Two machines trusted a store that most had been seen to leave](N-inputs-a-store-that-most-had-left-was-trusted.md) | fixed |
 | inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | fixed |
 | inputs | [A stray file in a mount point passed for a stream, which then waited for ever](N-inputs-a-stray-file-passed-for-a-stream.md) | fixed |
+| inputs | [A stray file whose name begins with a digit passes for a batch, and the stream waits](N-inputs-a-stray-name-with-a-digit-passes-for-a-batch.md) | fixed |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |

@@ -279,4 +279,4 @@ def test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream(t
         (tmp_path / "empty/days/00_NOT_MOUNTED").touch()
         mount_all(fleet.workers[2:], tmp_path / "empty")
         run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
-        wait_for("its end", lambda: fleet.status(run)["phase"] == "finished")
+        wait_for("its end", lambda: fleet.status(run)["phase"] == "finished", timeout=15)
