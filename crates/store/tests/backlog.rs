@@ -58,16 +58,26 @@ impl LocalStores for SlowPair {
     }
 }
 
-#[tokio::test]
-async fn many_files_at_once_do_not_fill_a_connection() {
+/// Stores so many files at once, and gives the most bytes that were on their way to one machine.
+async fn largest_backlog(files: u64, file_bytes: usize) -> usize {
     let dir = tempfile::tempdir().unwrap();
     let (host, _) = Host::real(dir.path(), baton_host::listen("127.0.0.1:0").await.unwrap(), 1, None).unwrap();
     let (local_store, pair) = (LocalStore::new(host.clone(), "own".into(), 1 << 30), Arc::new(SlowPair::default()));
     let store = Store::new(host, Arc::new(local_store), pair.clone());
-    let (run, contents) = (RunKey { id: "run".into(), generation: 1 }, Bytes::from(vec![0; 8 << 20]));
+    let (run, contents) = (RunKey { id: "run".into(), generation: 1 }, Bytes::from(vec![0; file_bytes]));
     let name = |version| FileName { group: 0, epoch: 1, version, digest: Digest(0) };
-    try_join_all((0..400).map(|version| store.put(&run, name(version), contents.clone()))).await.unwrap();
+    try_join_all((0..files).map(|version| store.put(&run, name(version), contents.clone()))).await.unwrap();
+    pair.backlog.lock().1
+}
+
+#[tokio::test]
+async fn many_files_at_once_do_not_fill_a_connection() {
     // A connection holds twice as much, and a huge file may take the other half.
-    let most = pair.backlog.lock().1;
+    let most = largest_backlog(400, 8 << 20).await;
     assert!(most <= 1 << 30, "{} MiB were on their way", most >> 20);
+}
+
+#[tokio::test]
+async fn huge_files_take_turns() {
+    assert_eq!(largest_backlog(3, 65 << 20).await, 65 << 20);
 }
