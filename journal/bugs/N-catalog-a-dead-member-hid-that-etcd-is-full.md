@@ -11,7 +11,7 @@ on the member that the client had drawn to begin with.
 **Fix.** The first member that says that etcd is full ends the call (`catalog/src/etcd/failover.rs`).
 
 **Test.** `a_member_that_is_down_does_not_hide_that_the_others_are_full` tries each place for a dead and for a silent member. The test
-that showed the bug is unchanged.
+that showed the bug is unchanged. An independent check took the fix out, and the new test failed with `no catalog quorum: connection refused`.
 
 **Cost.** Such a write was then refused at once, where it took 5 s. That [made coordinators spin](N-catalog-a-full-etcd-made-coordinators-spin.md), which is fixed too.
 

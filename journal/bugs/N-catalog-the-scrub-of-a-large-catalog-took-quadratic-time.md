@@ -10,7 +10,8 @@ With 100,000, a start and one pass of the scrub took 55 s of etcd's processor ti
 **Fix.** The pass reads the revisions first, and they have the same names as the values. Every 64th name now ends a range
 (`catalog/src/launcher/scrub.rs`). The ranges still cover every key.
 
-**Test.** `a_pass_reads_each_record_once_and_has_etcd_walk_few_more`, in the same file. By hand, the case with 100,000 now takes 11 s.
+**Test.** `a_pass_reads_each_record_once_and_has_etcd_walk_few_more`, in the same file. An independent check put the old pass back, and the
+test failed. By hand, the case with 100,000 now takes 11 s.
 No probe was missed at that size, before or after, so we have not shown that this was the only cause of the missed ones.
 
 **Cost.** One name in memory for each 64 entries.

@@ -16,6 +16,9 @@ are the same. A message that goes through a gateway is still copied once, while 
 in `tests/test_huge_messages.py`. Without the fix the latter fails only on a crowded machine. The fix was tried at loads of up to 300, where
 the old code did not always fail either.
 
+An independent check took the fix out of `links.rs`. The second test still passed, at a load of 110, and the first does not reach that file. So
+`tests/faults/test_large_copies.py` was added, which sees the copy itself, at any load. It failed in three runs of three without the fix.
+
 **Cost.** None.
 
 **Attempts that failed.** The [fix for carried rows](N-store-huge-files-broke-connections.md) also covers a sink's messages and

@@ -14,5 +14,7 @@ The same run now finished in its first epoch. [The rows of an exchange](N-runtim
 
 **Test.** `test_a_carried_row_of_840_mb_is_saved_without_breaking_a_connection`, in `tests/test_huge_messages.py`. It is the workflow
 that showed the bug, but that depends on the host's load: the one time that the test was run without the fix, it passed.
+So an independent check added `huge_files_take_turns`, in `crates/store/tests/backlog.rs`, which fails without the turns. No test is known to fail
+without the other half of the fix, the thread that runs the tasks meanwhile.
 
 **Cost.** Files of over 64 MiB are saved one after another, also those of different runs. Each call is measured once more.
