@@ -363,7 +363,7 @@ components:
         host: {type: string}
         address: {type: string}
         up: {type: boolean, description: Whether it answered just now.}
-        reason: {type: [string, "null"], description: "Why it did not, or why it is left out all the same."}
+        reason: {type: [string, "null"], description: "Why it did not, why it is left out all the same, or for whom it keeps old files."}
         draining: {type: boolean}
         drained: {type: boolean, description: Whether it can be stopped.}
     State:

@@ -16,10 +16,6 @@ def known(seed, bug):
 @pytest.mark.parametrize(
     "seed",
     [
-        known(821505, "N-catalog-a-drain-never-ends-after-another"),
-        known(825781, "N-catalog-a-drain-never-ends-after-another"),
-        known(821716, "N-catalog-a-lost-machine-keeps-old-files"),
-        known(828481, "N-catalog-a-lost-machine-keeps-old-files"),
         known(829899, "N-inputs-a-replay-waits-for-a-majority-in-silence"),
     ],
 )

@@ -113,7 +113,7 @@ async fn enrol(registry: &Registry, term: &Term, application: &mut Application) 
     }
     // Whoever retires a witness that has noted this worker passes on only what the catalog has.
     fleet.stay_registered().await?;
-    registry.witness.state.edit(|state| state.standings.raise(&fleet.me.name, *standing)).await;
+    begin_turn(registry, *standing).await?;
     registry.exchange_standings().await?;
     let request = Request::Note(vec![fleet.me.clone()], Standings::only(&fleet.me.name, *standing));
     // Each attempt asks others, as a large fleet that is starting has few witnesses.
@@ -123,6 +123,19 @@ async fn enrol(registry: &Registry, term: &Term, application: &mut Application) 
         Err(shortfall) if fleet.known().len() > MAX_ASKED && began.elapsed() < SEARCH_TIME => Err(shortfall.into()),
         Err(_) => tell_all(registry, &request, application).await,
     }
+}
+
+/// A drain ends the turn that it finds in this worker's state. A later one would outlast it, so none begins once there is a drain.
+async fn begin_turn(registry: &Registry, standing: Standing) -> Result<(), Unavailable> {
+    let (fleet, mut is_draining) = (&registry.fleet, false);
+    let begin = |state: &mut WitnessState| {
+        is_draining = fleet.is_draining();
+        if !is_draining {
+            state.standings.raise(&fleet.me.name, standing);
+        }
+    };
+    registry.witness.state.edit(begin).await;
+    if is_draining { Err(Unavailable("this worker is being drained".into())) } else { Ok(()) }
 }
 
 async fn tell_all(registry: &Registry, request: &Request, application: &mut Application) -> Result<(), Unavailable> {

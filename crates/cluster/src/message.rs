@@ -87,7 +87,7 @@ pub enum Reply {
         outages: Vec<String>,
         /// Whether its own disk does not answer.
         has_stalled_disk: bool,
-        /// The members that must be heard before it can finish draining.
+        /// The members that must be heard before it can finish draining, or remove files that no run seems to need.
         awaited: Option<String>,
     },
     /// The record, if the worker has seen one.
@@ -226,8 +226,8 @@ impl Cluster {
         let (fleet, draining) = (&self.fleet, self.fleet.is_draining());
         let idle = fleet.has_retired() && !is_working && self.local_store.is_empty();
         let has_stalled_disk = fleet.host.disk.is_stalled();
-        let (partial_partitions, awaited) =
-            (fleet.partial_partitions.names(), self.old_files.awaited().filter(|_| draining));
+        let partial_partitions = fleet.partial_partitions.names();
+        let awaited = if draining || self.old_files.has_waited_long() { self.old_files.awaited() } else { None };
         Reply::Alive { draining, idle, partial_partitions, outages, has_stalled_disk, awaited }
     }
 }

@@ -31,6 +31,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each member lengthens the time between one worker's reads of the notes by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(100);
+/// Members that are alive check in sooner, so no operator is asked to forget them.
+const LONG_WAIT: Duration = Duration::from_secs(10);
 
 /// See the module.
 #[derive(Default)]
@@ -43,6 +45,8 @@ struct Stock {
     files: BTreeMap<RunKey, Arc<[FileName]>>,
     /// The members that have not checked in, once that has been read.
     absent: Option<Vec<Member>>,
+    /// Since when some of the files have stayed for no other reason.
+    waiting_since: Option<Instant>,
 }
 
 /// Those of one run's files that must stay. It is taken before the record that says which are garbage.
@@ -63,6 +67,17 @@ impl OldFiles {
     /// The names of the members for whose sake files are held, if there are any.
     pub fn awaited(&self) -> Option<String> {
         self.with_stock(|stock| stock.absent.as_ref().filter(|it| !it.is_empty()).map(|it| name_some(it.iter())))?
+    }
+
+    /// Notes whether a round of repair has kept files only because they are old.
+    pub fn note_round(&self, has_waiting_files: bool) {
+        let since = |stock: &Stock| stock.waiting_since.unwrap_or_else(Instant::now);
+        self.with_stock(|stock| stock.waiting_since = has_waiting_files.then(|| since(stock)));
+    }
+
+    /// Whether files have been kept for so long that an operator should know.
+    pub fn has_waited_long(&self) -> bool {
+        self.with_stock(|stock| stock.waiting_since).flatten().is_some_and(|since| since.elapsed() > LONG_WAIT)
     }
 
     fn with_stock<R>(&self, look: impl FnOnce(&mut Stock) -> R) -> Option<R> {
@@ -96,7 +111,7 @@ async fn take_stock(cluster: &Cluster, term: TermNumber, will_do: impl Fn(&Stock
     cluster.local_store.discover().await?;
     let files = cluster.local_store.inventory().into_iter().map(|(run, files)| (run, files.into())).collect();
     let mut stock = stock.lock();
-    *stock = stock.take().filter(will_do).or(Some(Stock { term, files, absent: None }));
+    *stock = stock.take().filter(will_do).or(Some(Stock { term, files, absent: None, waiting_since: None }));
     Ok(())
 }
 

@@ -90,6 +90,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
             rounds.push(look_after(&cluster, run, files, known, began + PAUSE_PER_RUN * place, &has_quorum));
         }
         known = stream::iter(rounds).buffer_unordered(RUNS_AT_ONCE).collect().await;
+        cluster.old_files.note_round(known.values().any(|known| known.has_waiting_files));
         // Not within the round, or a recovered run's part of it might remove a copy that the release has counted on.
         let waiting = known.iter().filter(|(_, known)| known.has_waiting_files && has_quorum.load(Relaxed));
         let releases = Vec::from_iter(waiting.map(|(run, _)| old_files::release(&cluster, run)));

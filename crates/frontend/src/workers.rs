@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use baton_cluster::{Reply, Request};
-use baton_protocol::view::{Refusal, WorkerAddress, WorkerStatus};
+use baton_protocol::{
+    copies::Member,
+    view::{Refusal, WorkerAddress, WorkerStatus},
+};
 use futures::future::join_all;
 
 use crate::{Worker, unavailable};
@@ -38,8 +41,25 @@ impl Worker {
     /// Every worker, by name.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Refusal> {
         let fleet = &self.parts.fleet;
-        let members = fleet.refresh().await.map_err(unavailable)?;
-        let replies = join_all(members.iter().map(|member| fleet.call(member, &Request::Ping))).await;
+        let mut members = fleet.refresh().await.map_err(unavailable)?;
+        loop {
+            let workers = self.ping_all(&members).await;
+            if !workers.iter().any(|worker| worker.drained) {
+                return Ok(workers);
+            }
+            // While the slowest was awaited, one that had drained may have started again. It would then be at work.
+            let now = fleet.read_all().await.map_err(unavailable)?;
+            let is_same_process =
+                |member: &Member| now.iter().any(|it| it.name == member.name && it.life == member.life);
+            if members.iter().zip(&workers).all(|(member, worker)| !worker.drained || is_same_process(member)) {
+                return Ok(workers);
+            }
+            members = now;
+        }
+    }
+
+    async fn ping_all(&self, members: &[Member]) -> Vec<WorkerStatus> {
+        let replies = join_all(members.iter().map(|member| self.parts.fleet.call(member, &Request::Ping))).await;
         let mut workers = Vec::new();
         for (member, reply) in members.iter().cloned().zip(replies) {
             workers.push(WorkerStatus {
@@ -48,7 +68,7 @@ impl Worker {
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
                     Ok(Reply::Alive { awaited: Some(names), .. }) => Some(format!(
-                        "it keeps its files until the catalog has heard from {names}. Start them, or run `baton forget WORKER`"
+                        "it keeps old files until the catalog has heard from {names}. Start them, or run `baton forget WORKER`"
                     )),
                     Ok(Reply::No) => Some("it cannot read its records from its disk".into()),
                     reply => reply.err().map(|error| error.to_string()),
@@ -60,7 +80,7 @@ impl Worker {
                 address: member.address,
             });
         }
-        Ok(workers)
+        workers
     }
 
     /// Asks a worker to hand over its work and its copies. [`WorkerStatus::drained`] says when it has.

@@ -177,7 +177,7 @@ pub struct WorkerStatus {
     pub address: String,
     /// Whether it answered just now.
     pub up: bool,
-    /// Why it did not, or why it is left out all the same.
+    /// Why it did not, why it is left out all the same, or for whom it keeps old files.
     pub reason: Option<String>,
     /// Whether it has been asked to hand over its work and its copies.
     pub draining: bool,

@@ -7,7 +7,11 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_frontend::Worker;
-use baton_protocol::{copies::Member, standing::Standings};
+use baton_protocol::{
+    copies::Member,
+    standing::{Stage, Standing, Standings},
+    view::WorkerStatus,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -94,6 +98,40 @@ pub async fn restore_majority(cluster: Arc<Cluster>) {
     }
 }
 
+/// A worker that was lost before it checked in may have had a record that names the others' old files. So it is declared gone,
+/// once the list of workers asks for that.
+pub async fn free_old_files(cluster: Arc<Cluster>) {
+    let world = &cluster.world;
+    loop {
+        sleep(3 * DELAY).await;
+        let count = world.drives.lock().len();
+        for node in (0..count).filter(|&node| cluster.role(node) == Role::Gone && is_unheard(&cluster, node)) {
+            let forget = async move |worker: Worker| match is_awaited(&worker.workers().await?, node) {
+                true => worker.forget(&name(node)).await.map(|()| true),
+                false => Ok(false),
+            };
+            if let Some(Ok(true)) = ask(&cluster, world.chance.pick(&cluster.nodes()), forget).await {
+                world.count("workers that an operator declared gone: it never checked in (Loss)");
+            }
+        }
+    }
+}
+
+/// Whether some worker says that it keeps files for this node's sake, and asks for `baton forget`.
+pub fn is_awaited(workers: &[WorkerStatus], node: NodeId) -> bool {
+    let mut requests = workers.iter().filter_map(|it| it.reason.as_ref()).filter(|it| it.contains("baton forget"));
+    requests.any(|reason| reason.split([' ', ',', '.']).any(|word| word == name(node)))
+}
+
+/// Whether the catalog cannot tell that it has all of this member's records. One that has finished a drain is never such.
+fn is_unheard(cluster: &Cluster, node: NodeId) -> bool {
+    let standing = standings(cluster).of(&name(node));
+    let note = cluster.world.catalog.lock().entries.get(&format!("checked-in/{}", name(node))).cloned();
+    let note = note.map(|note| serde_json::from_slice::<(String, Standing)>(&note.value).expect("it is a note"));
+    let has_checked_in = note.is_some_and(|(_, noted)| noted.is_in_turn_of(standing));
+    is_listed(cluster, node) && standing.stage < Stage::Relieved && !has_checked_in
+}
+
 /// Whether the catalog has it as a member that is not gone.
 fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
     let entry = cluster.world.catalog.lock().entries.get(&format!("members/{}", name(node))).map(|it| it.value.clone());
@@ -147,7 +185,7 @@ fn is_recovered(cluster: &Cluster) -> bool {
     cluster.world.catalog.lock().recovered_term().is_some()
 }
 
-fn standings(cluster: &Cluster) -> Standings {
+pub fn standings(cluster: &Cluster) -> Standings {
     let entry = cluster.world.catalog.lock().entries.get("standings").map(|entry| entry.value.clone());
     entry.map(|value| serde_json::from_slice(&value).expect("the entry holds standings")).unwrap_or_default()
 }

@@ -130,6 +130,21 @@ fn the_first_files_of_a_worker_with_an_empty_disk_are_not_old() {
 }
 
 #[test]
+fn the_holders_of_old_files_say_whom_they_wait_for_until_it_is_forgotten() {
+    check("awaited_member", 8, ("workers that an operator declared gone: it never checked in (Loss)", 8));
+}
+
+#[test]
+fn a_worker_that_has_started_again_is_not_called_drained() {
+    check("stale_drain_report", 6, ("restarted workers that were not called drained", 6));
+}
+
+#[test]
+fn a_worker_that_is_drained_while_it_enrols_is_no_witness_afterwards() {
+    check("second_drain", 12, ("workers that were drained again", 120));
+}
+
+#[test]
 fn old_files_wait_for_the_members_that_only_a_drained_worker_knows_of() {
     check("drained_witness", 12, ("holders that waited for the members that a drained worker knew of", 12));
 }

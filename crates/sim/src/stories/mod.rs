@@ -39,6 +39,7 @@ mod old_witness;
 mod outages;
 mod repeated_order;
 mod replaced_witnesses;
+mod restarted_drain;
 mod restarted_gateway;
 mod restored_backup;
 mod reused_addresses;
@@ -150,6 +151,9 @@ const STORIES: &[(&str, Story)] = &[
     ("new_scheduler", |cluster, seed| new_scheduler::story(cluster, seed).boxed()),
     ("slow_planning", |cluster, seed| slow_planning::story(cluster, seed).boxed()),
     ("drained_witness", |cluster, seed| old_files::beside_a_drained_witness(cluster, seed).boxed()),
+    ("awaited_member", |cluster, seed| old_files::until_a_member_is_forgotten(cluster, seed).boxed()),
+    ("stale_drain_report", |cluster, seed| restarted_drain::during_the_report(cluster, seed).boxed()),
+    ("second_drain", |cluster, seed| restarted_drain::and_drained_again(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -4,23 +4,24 @@ use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
     record::RunRecord,
-    standing::{Stage, Standing, Standings},
+    standing::{Stage, Standing},
 };
 use tokio::time::{sleep, timeout};
 
 use super::{start_machines, stream_up_to};
 use crate::{
     backup::Backup,
-    checks::durable,
+    checks::{RUNS_END, durable},
     clients::{drain, insist},
     cluster::{Cluster, name},
     data,
     faults::start_one_by_one,
     long_after::lose_catalog,
+    operator::{free_old_files, is_awaited, standings},
     run::Run,
     scenario::{in_time, settle},
     workflows,
-    world::DriveHealth,
+    world::{DriveHealth, Owner},
 };
 
 const LAST_DAY: u64 = 8;
@@ -103,6 +104,36 @@ pub async fn beside_an_unheard_member(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the delete", run.delete()).await;
     settle(&cluster).await;
     world.count("newcomers that freed their disks beside an unheard member");
+}
+
+/// A worker is lost before it has checked in. The old files wait for it, their holders say so, and `baton forget` ends that.
+pub async fn until_a_member_is_forgotten(cluster: Arc<Cluster>, seed: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    let has_drain = seed.is_multiple_of(2);
+    start_machines(&cluster, chance.pick(&[3, 4]) + usize::from(has_drain)).await;
+    let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+    world.catalog.lock().restart();
+    while world.catalog.lock().entries.contains_key(&format!("checked-in/{}", name(2))) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.lose(2);
+    sleep(2 * AT_REST).await;
+    let list = async || insist(&cluster, |worker| async move { worker.workers().await }).await.unwrap_or_default();
+    if has_drain {
+        drain(&cluster, 1);
+    } else {
+        in_time(&cluster, "the delete", run.delete()).await;
+    }
+    sleep(12 * AT_REST).await;
+    if !is_awaited(&list().await, 2) {
+        world.violate(RUNS_END, "no worker says that its files wait for w2");
+    }
+    world.spawn(Owner::Outside, free_old_files(cluster.clone()));
+    settle(&cluster).await;
+    if is_awaited(&list().await, 2) {
+        world.violate(RUNS_END, "w2 is forgotten, and still said to be awaited");
+    }
 }
 
 /// A run returns under a recovered id, with a witness that has the files of its last version but an earlier record. The other
@@ -210,11 +241,6 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     if held > 0 {
         world.count("holders that waited for the members that a drained worker knew of");
     }
-}
-
-fn standings(cluster: &Cluster) -> Standings {
-    let entry = cluster.world.catalog.lock().entries.get("standings").cloned();
-    entry.map(|entry| serde_json::from_slice(&entry.value).expect("the entry holds standings")).unwrap_or_default()
 }
 
 fn recovered(cluster: &Cluster) -> Option<RunRecord> {
