@@ -1,22 +1,35 @@
-# N: A second store is believed at a submission while most machines lack their mount
+# N: A second store is believed while most machines lack their mount
 
-**State:** open. **Against:** P2, P58, P62.
+**State:** fixed. **Against:** P2, P58, P60, P62.
 
 **How it showed.** Two of five machines shared a store that lacked a file. The other three were up, and their mount was missing. The two took a
-submission over their store. With the mounts in place, the three outvote them.
+submission over their store. With the mounts in place, the three outvote them. Two lagging copies gave a stream's batch in the same way.
 
-**Cause.** At a submission, machines that see nothing of an input are left out, so that a missing mount costs nothing and data may be mounted on only a few.
+**Cause.** Machines that see nothing of an input were left out of its vote, unless the asker remembered that most had shared another store.
 
-**Fix.** Only in part. If an earlier vote has seen most machines share the input's folder, another folder needs most of all machines, whatever
-they see (`inputs/src/tally.rs`). The refusal asks whether it is mounted. The bug is left where the asker knows of no such vote: the input is new,
-machines have copies of their own, or the asker has restarted since. A stream that is submitted then has no store noted, so the same holds for its later batches.
+**Fix.** The rule is turned round (`inputs/src/tally.rs`). A machine that sees nothing counts against every view, as one that is down does.
+It is left out only in favour of a store that most machines have been seen to share. So to know less never lets more win.
 
-**Test.** `tests/faults/test_majorities.py::test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount`. Its case `False` is
-expected to fail. The test after it shows that new files in the same folder are still taken.
+That knowledge is now in the catalog, and no longer in each worker's memory (`inputs/src/sightings.rs`). It is written before the submission is accepted,
+and holds whoever asks, also after all workers have restarted. It takes at most 256 entries of eight inputs each. What an earlier incarnation of the catalog
+was told does not count, as a restored one may name a store that most machines have since left. A stream's store is still part of its submission.
 
-**Cost.** If an input's folder, or its single file, is made anew while half of the machines or more see nothing there, submissions over it are refused. That
-lasts until those have it or are drained, or the asker restarts.
+It is still [assumed](../../docs/guarantees.md#inputs) that the store which most machines shared at the last such submission is the fleet's. For a stream's
+batches that is the run's own submission.
 
-**Attempts that failed.** None was made for the rest. With no earlier vote, every machine sees just what it would see if the two had the only, true store. So
-any rule that refuses the one refuses the other, and `test_workers_that_restart_with_a_bad_mount_cost_only_time[empty-3]` demands that the other is taken.
-What is left to try is to keep the outcomes of votes in the catalog, which would cover restarts, or to give up data that is mounted on no more than half of the machines.
+**Test.** In `tests/faults/test_majorities.py`: `test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount` and the four after it.
+Three older tests set their scene with a submission that half of the machines or more had never seen, which is this bug. The two on stray files, which are
+now one, have all machines see the stream first. `test_a_store_is_not_taken_for_the_fleets_because_most_machines_lacked_their_mount_at_submission` now demands
+the refusal. Two lines in the tests of `tally.rs` demanded the old rule.
+
+**Cost.**
+
+- Data that half of the machines or more have never had is refused, until they have it or are drained. The reason says so. Such data was never offered:
+  [every worker must see the inputs](../../docs/operations.md).
+- Where machines have copies of their own, or a stream has no store noted, batches wait while half of the machines or more lack their mount or are down.
+- After the whole catalog has restarted, an input needs most machines for one submission. After a worker has restarted it no longer does.
+- A submission over a folder reads the catalog once more for each input. If the files are new it reads again, and writes. The time has not been measured.
+- One message between workers is gone, and the catalog has a new kind of entry.
+
+**Attempts that failed.** The first fix refused only a store other than the one that the asker remembered. Keeping that in the catalog would have covered restarts,
+but no new input. With no earlier vote, every machine sees just what it would see if the two had the only, true store. So no rule can refuse the one and take the other.

@@ -10,7 +10,7 @@ complete, and did not go on.
 
 **Fix.** A name counts only if all of it is what the path gives for some iteration.
 
-**Test.** `tests/faults/test_majorities.py::test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream`.
+**Test.** `tests/faults/test_majorities.py::test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream`, with `00_NOT_MOUNTED`.
 
 **Cost.** None.
 

@@ -93,9 +93,10 @@ def test_a_store_is_not_taken_for_the_fleets_because_most_machines_lacked_their_
     with mounted_fleet(tmp_path, 5) as fleet:
         mount_all(fleet.workers[:2], lagging)
         mount_all(fleet.workers[2:], tmp_path / "empty")
+        wait_for("the reason", lambda: "is it mounted" in refusal(fleet.workers[0], workflow))
+        mount_all(fleet.workers[2:], data)
         run = Client(fleet.workers[0].address, 5).submit(workflow, ROOT)
         fleet.wait_for_version(run, 1)
-        mount_all(fleet.workers[2:], data)
         kill(fleet.workers[2:])
         write_batch(data, 2)
         write_batch(lagging, 2, files=0)
@@ -127,7 +128,7 @@ def test_a_machine_that_has_drained_breaks_no_tie(tmp_path):
 
 
 def test_two_machines_do_not_trust_a_store_that_most_have_been_seen_to_leave(tmp_path):
-    """The three that leave restart, and so forget that all five have shared it."""
+    """The three that leave restart with copies of their own, so no other store takes its place."""
     workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
     with mounted_fleet(tmp_path, 5) as fleet:
         mount_all(fleet.workers, tmp_path / "lagging")
@@ -161,19 +162,30 @@ def test_half_of_the_machines_do_not_fail_a_run_by_their_stale_store(tmp_path):
         run.finish()
 
 
+@pytest.mark.parametrize("stray", ["NOT_MOUNTED", "00_NOT_MOUNTED"])
 @pytest.mark.parametrize("day", [1, 2])
-def test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream(day, tmp_path):
-    """Only two machines have the data, and its batches do not wait for the others."""
-    workflow, data = write_stream(tmp_path), tmp_path / "run/data"
-    write_batch(data, 1)
+def test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream(day, stray, tmp_path):
+    """Only two machines still have the data, and its batches do not wait for the others.
+
+    The first batch is not the one that most have seen, and for the second one of the two has a copy. Otherwise two
+    would be enough whatever the others say.
+    """
+    workflow, data, copy = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "copy"
+    for store, batch in [(data, 1), (copy, 1), (copy, 2)]:
+        write_batch(store, batch)
     with mounted_fleet(tmp_path, 4) as fleet:
+        taker = Client(fleet.workers[0].address, 4)
+        run = taker.submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
         (tmp_path / "empty/days").mkdir()
+        (tmp_path / "empty/days" / stray).touch()
         mount_all(fleet.workers[2:], tmp_path / "empty")
         if day == 1:
-            (tmp_path / "empty/days/NOT_MOUNTED").touch()
-        run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
-        fleet.wait_for_version(run, 1)
-        (tmp_path / "empty/days/NOT_MOUNTED").touch()
+            (data / "days/1/more.csv").write_text("n\n1\n")
+            run = taker.submit(workflow, ROOT)
+            fleet.wait_for_version(run, 1)
+        else:
+            mount(fleet.workers[1], copy)
         write_batch(data, 2)
         fleet.wait_for_phase(run, "finished")
 
@@ -221,28 +233,87 @@ def test_a_copy_that_is_made_of_hard_links_does_not_pass_for_the_store(tmp_path)
         wait_for_refusal(fleet.workers[0], workflow)
 
 
-UNSEEN = pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-second-store-while-most-lack-their-mount")
+def restart(fleet):
+    kill(fleet.workers)
+    start(fleet.workers)
+    fleet.wait_for_workers()
 
 
-@pytest.mark.parametrize("was_shared", [True, pytest.param(False, marks=UNSEEN)])
-def test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount(was_shared, tmp_path):
-    workflow = write_count(tmp_path, "rows/")
+@pytest.mark.parametrize("past", ["shared", "shared before a restart", "copies", None])
+def test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount(past, tmp_path):
+    workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
     with mounted_fleet(tmp_path, 5) as fleet:
-        if was_shared:
+        for worker in fleet.workers if past == "copies" else []:
+            mount(worker, shutil.copytree(data, tmp_path / f"copy-of-{worker.name}"))
+        if past:
             Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
+        if past == "shared before a restart":
+            restart(fleet)
         mount_all(fleet.workers[:2], tmp_path / "lagging")
         mount_all(fleet.workers[2:], tmp_path / "empty")
         wait_for("the reason", lambda: "is it mounted" in refusal(fleet.workers[0], workflow))
 
 
-def test_two_machines_take_new_files_on_the_store_that_most_have_shared_while_those_lack_their_mount(tmp_path):
+def test_two_lagging_copies_do_not_give_a_batch_while_most_machines_lack_their_mount(tmp_path):
+    workflow, copies = write_stream(tmp_path), [tmp_path / f"copy-{number}" for number in range(5)]
+    with mounted_fleet(tmp_path, 5) as fleet:
+        for worker, copy in zip(fleet.workers, copies, strict=True):
+            write_batch(copy, 1)
+            mount(worker, copy)
+        run = fleet.submit(workflow, ROOT)
+        fleet.wait_for_version(run, 1)
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        for number, copy in enumerate(copies):
+            write_batch(copy, 2, files=int(number >= 2))
+        wait_for_verdict(fleet, run, "is it mounted")
+        for worker, copy in zip(fleet.workers, copies, strict=True):
+            mount(worker, copy)
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1]
+
+
+def test_a_catalog_that_has_gone_back_does_not_vouch_for_a_store_that_most_have_left(tmp_path):
+    workflow, lagging = write_count(tmp_path, "rows/"), tmp_path / "lagging"
+    with mounted_fleet(tmp_path, 5) as fleet:
+        taker, (catalog,) = Client(fleet.workers[0].address, 2), fleet.members
+        mount_all(fleet.workers, lagging)
+        taker.run(workflow, ROOT, tmp_path / "first")
+        catalog.kill()
+        catalog.back_up()
+        catalog.start()
+        mount_all(fleet.workers, tmp_path / "run/data")
+        taker.run(workflow, ROOT, tmp_path / "second")
+        catalog.kill()
+        catalog.restore()
+        catalog.start()
+        restart(fleet)
+        mount_all(fleet.workers[:2], lagging)
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        wait_for("the reason", lambda: "is it mounted" in refusal(fleet.workers[0], workflow))
+
+
+def test_data_that_only_two_machines_are_meant_to_have_is_taken_once_the_others_are_drained(tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    with mounted_fleet(tmp_path, 4) as fleet:
+        mount_all(fleet.workers[2:], tmp_path / "empty")
+        wait_for("the reason", lambda: "Drain those" in refusal(fleet.workers[0], workflow))
+        fleet.command("drain", fleet.workers[3].name)
+        Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "got")
+    assert totals(tmp_path / "got") == [3]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_two_machines_take_new_files_on_the_store_that_most_have_shared_while_those_lack_their_mount(
+    restarts, tmp_path
+):
     workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
     with mounted_fleet(tmp_path, 5) as fleet:
-        taker = Client(fleet.workers[0].address, 2)
-        taker.run(workflow, ROOT, tmp_path / "first")
+        Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
         mount_all(fleet.workers[2:], tmp_path / "empty")
+        if restarts:
+            restart(fleet)
         shutil.copy(data / "rows/0.parquet", data / "rows/3.parquet")
-        taker.run(workflow, ROOT, tmp_path / "second")
+        Client(fleet.workers[restarts].address, 2).run(workflow, ROOT, tmp_path / "second")
     assert totals(tmp_path / "second") == [4]
 
 
@@ -268,15 +339,3 @@ def test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_d
     with fleet:
         fleet.command("drain", fleet.workers[0].name)
         wait_for("the reason", lambda: "see different files" in refusal(fleet.workers[0], workflow))
-
-
-def test_a_stray_file_whose_name_begins_with_a_digit_is_not_taken_for_a_stream(tmp_path):
-    workflow = write_stream(tmp_path)
-    for day in (1, 2):
-        write_batch(tmp_path / "run/data", day)
-    with mounted_fleet(tmp_path, 4) as fleet:
-        (tmp_path / "empty/days").mkdir()
-        (tmp_path / "empty/days/00_NOT_MOUNTED").touch()
-        mount_all(fleet.workers[2:], tmp_path / "empty")
-        run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
-        wait_for("its end", lambda: fleet.status(run)["phase"] == "finished", timeout=15)

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `pin` | pinning an input, or a stream's batch, as most machines see it |
 //! | `tally` | how many machines that takes |
-//! | `sightings` | which files most machines have been seen to share |
+//! | `sightings` | which files most machines have been seen to share, as the catalog keeps it |
 //! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
@@ -23,6 +23,7 @@ mod tally;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use baton_catalog::Catalog;
 use baton_cluster::{Fleet, rpc::Rpc};
 use baton_connectors::{File, InputError, Probe};
 use baton_host::{
@@ -35,7 +36,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     pin::{Pinned, Source, View},
-    sightings::{Sighting, Sightings},
     tally::Origin,
 };
 
@@ -49,14 +49,14 @@ pub use crate::{
 pub struct Inputs {
     host: Host,
     fleet: Arc<Fleet>,
+    catalog: Arc<dyn Catalog>,
     outages: Mutex<BTreeSet<String>>,
-    sightings: Sightings,
 }
 
 impl Inputs {
     /// The view of a worker that has just started.
-    pub fn new(host: Host, fleet: Arc<Fleet>) -> Arc<Self> {
-        Arc::new(Self { host, fleet, outages: Mutex::default(), sightings: Sightings::default() })
+    pub fn new(host: Host, fleet: Arc<Fleet>, catalog: Arc<dyn Catalog>) -> Arc<Self> {
+        Arc::new(Self { host, fleet, catalog, outages: Mutex::default() })
     }
 
     /// Answers another worker.
@@ -102,8 +102,6 @@ pub(crate) enum Question {
     Check { probe: Probe, scope: Option<String> },
     /// What are the digests of your listings of these streams' batches? Gets [`Answer::Listed`].
     List { paths: Vec<String>, version: Version },
-    /// Remember how this vote has ended. Gets [`Answer::Noted`].
-    Note(Sighting),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,7 +113,6 @@ pub(crate) enum Answer {
     Digested(Result<Vec<File>, InputError>),
     Checked(Result<(), InputError>),
     Listed(Vec<Digest>),
-    Noted,
 }
 
 /// One worker's access to one data root.
@@ -150,10 +147,6 @@ impl DataRoot<'_> {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)
             }
             Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
-            Question::Note(sighting) => {
-                self.inputs.sightings.insert(sighting);
-                Answer::Noted
-            }
         }
     }
 }

@@ -145,13 +145,17 @@ pub async fn pin_input(
         false => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
     let voters = voters(root, &[&members]);
-    let sighted = sightings::shared_origin(root, path, &voters);
+    let (is_compared, unsettled) = (is_folder && !voters.is_empty(), |error| InputError::unsettled(path, error));
+    let sighted =
+        if is_compared { sightings::shared_origin(root, path, &voters).await.map_err(unsettled)? } else { None };
     let trusted = if is_folder { Trusted::Files(sighted) } else { Trusted::Bucket };
     let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted).await?;
-    sightings::note(root, path, &voters, &winners);
-    // A few may have won because the others lack their mount just now. That does not make theirs the fleet's store.
-    let is_fleets = |origin: &Origin| sightings::are_most(root, &voters, winners.len()) || sighted == Some(*origin);
-    let store = common_origin(&winners).filter(is_fleets).and_then(|origin| origin.store);
+    let origin = common_origin(&winners);
+    if is_compared && (sighted.is_none() || sighted != origin) {
+        sightings::note(root, path, &voters, &winners).await.map_err(unsettled)?;
+    }
+    // Winners that share a store are most machines, or have the one that most have been seen to share.
+    let store = origin.and_then(|origin| origin.store);
     let store = store.filter(|_| path.contains("{iteration}") && !is_provisional);
     if is_provisional {
         source.omitted.clear();
@@ -319,7 +323,9 @@ async fn vote<'a>(
         [] if has_vote(root, own) && !voters.is_empty() => return won_by(Vec::new()),
         [] => return won_by(vec![(&fleet.me, own_origin)]),
         [(_, largest), ..] if tally.lacks_mounts() && (source.batch.is_some() || largest.len() > 1) => {
-            "too few workers: too many machines see nothing there; is it mounted on them?".into()
+            "too few workers: too many machines see nothing there; is it mounted on them? Drain those that are not \
+             meant to have it"
+                .into()
         }
         [(_, lone)] if lone.len() == 1 => {
             return Ok(Vote { winners: Vec::new(), is_provisional: source.batch.is_some() && tally.has_waiting() });

@@ -1,9 +1,9 @@
 //! Counts what the machines see of an input, and says when that is enough. It calls no one and reads no clock.
 //!
-//! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines, but
-//! for those that have said that they see nothing. One that is slow or down counts against it. On shared storage there
-//! is only one view to be had, so those that are down can be left out. But a fleet may have two shared stores. So that
-//! takes a store which most machines have been seen to share. Exactly half are never enough by their number alone.
+//! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines. One
+//! that is slow or down, or sees nothing, counts against it. On shared storage there is only one view to be had, so those
+//! that are down or see nothing can be left out. But a fleet may have two shared stores. So that takes a store which most
+//! machines have been seen to share. Exactly half are never enough by their number alone.
 
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
 use serde::{Deserialize, Serialize};
@@ -85,18 +85,19 @@ impl<View: PartialEq, T> Tally<View, T> {
 
     /// How many votes the `largest` group must have.
     fn needed(&self, largest: &[(T, Origin)], others_are_down: bool) -> usize {
-        let is_elsewhere = |store| largest.iter().all(|(_, origin)| origin.store != Some(store));
+        let is_on = |store| largest.iter().any(|(_, origin)| origin.store == Some(store));
         let needed = match (self.trusted, self.only_origin().filter(|_| others_are_down)) {
             (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
             (Trusted::Files(known), Some(origin)) if known == Some(origin) => DURABLE_COPIES,
             (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
-            // Those that see nothing may only have lost the mount of the store that most were seen to share.
+            (Trusted::Bucket, _) => self.machines / 2 + 1,
             (Trusted::Store(Some(store)) | Trusted::Files(Some(Origin { store: Some(store), .. })), _)
-                if is_elsewhere(store) =>
+                if is_on(store) =>
             {
-                self.all_machines / 2 + 1
+                self.machines / 2 + 1
             }
-            _ => self.machines / 2 + 1,
+            // Those that see nothing may only lack the mount of another store, with which they would outvote this one.
+            _ => self.all_machines / 2 + 1,
         };
         needed.max(DURABLE_COPIES)
     }
@@ -151,8 +152,7 @@ mod tests {
     fn copies_need_most_of_all_machines_whoever_is_down() {
         for others_are_down in [false, true] {
             for (machines, votes) in [(5, "AA"), (5, "aab"), (4, "AABC"), (4, "AA-"), (20, "AAAAAAAAAA"), (3, "A--")] {
-                let has_majority = votes == "AA-";
-                assert_eq!(is_decided(machines, votes, others_are_down), has_majority, "{votes} of {machines}");
+                assert!(!is_decided(machines, votes, others_are_down), "{votes} of {machines}");
             }
             assert!(is_decided(5, "AABBB", others_are_down) && is_decided(1, "A", others_are_down));
         }
@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn an_unknown_store_does_not_win_while_those_that_are_down_could_outvote_it() {
         assert!(!is_decided(5, "bb", true) && !is_decided(300, &"b".repeat(149), true) && is_decided(5, "bbb", true));
-        assert!(!is_decided(5, "bb-", true) && is_decided(5, "bb--", true));
+        assert!(!is_decided(5, "bb-", true) && !is_decided(5, "bb---", true) && is_decided(5, "bbb--", true));
     }
 
     #[test]
