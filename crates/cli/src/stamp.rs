@@ -8,7 +8,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, bail};
 
 /// Goes up with any change to what a worker or the catalog keeps on disk.
-const DISK_FORMAT: &str = "7";
+const DISK_FORMAT: &str = "8";
 
 /// For every node.
 pub fn check_format(dir: &Path) -> Result<()> {

@@ -9,7 +9,7 @@
 //! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
 //! | `preparation`, `work_stealing`, `streams` | who reads which split, before the loop and in it |
-//! | `loop_end`, `batch_log`, `saver`, `replay` | opening versions, recording their batches, saving them, and computing lost ones again |
+//! | `loop_end`, `batch_log`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable` | machines that keep failing, cannot read, or cannot spill |
 //! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
@@ -29,6 +29,7 @@ mod lease;
 mod loop_end;
 mod obstacles;
 mod offer;
+mod old_batches;
 mod pauses;
 mod preparation;
 mod probation;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_catalog::Unavailable;
 use baton_cluster::Entry;
+use baton_inputs::Asking;
 use baton_protocol::{
     bounds::MAX_RUN_WORKERS,
     copies::Member,
@@ -156,7 +157,12 @@ async fn holds(service: &CoordinatorService, record: &RunRecord, condition: &Con
         (Condition::Input, _) => true,
         (Condition::Room(shortfall), Ok(submission)) => has_more_room(service, record, &submission, shortfall).await,
         (&Condition::Batch { input, version }, Ok(submission)) => {
-            streams::has_arrived(service, record, &submission, input, version).await
+            // A replay needs no vote.
+            let asking = if version <= record.saved_version() { Asking::Never } else { Asking::OnceSeenHere };
+            streams::has_arrived(service, record, &submission, input, version, asking).await
+        }
+        (&Condition::Vote { input, version }, Ok(submission)) => {
+            streams::has_arrived(service, record, &submission, input, version, Asking::Once).await
         }
     }
 }

@@ -14,6 +14,8 @@ use baton_protocol::{
 };
 use baton_store::{Missing, Store};
 
+use crate::old_batches::Unconfirmed;
+
 /// Why an epoch is a replay, and what it must come to.
 pub(crate) struct Replay {
     pub saved: Saved,
@@ -22,20 +24,33 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// Ends the replay in `record`. It has `made` this checkpoint, and come to this `ending`.
-    pub fn end(&self, record: &mut RunRecord, made: Option<Saved>, ending: Option<&Ending>) {
+    pub fn end(
+        &self,
+        record: &mut RunRecord,
+        made: Option<Saved>,
+        ending: Option<&Ending>,
+        unconfirmed: Option<&Unconfirmed>,
+    ) {
         let outcome = |saved: &Saved| (saved.head.version, saved.history);
         let same = made.filter(|made| outcome(made) == outcome(&self.saved));
         let error = match ending {
             Some(Ending::Failed(failure)) => failure.summary(),
             _ => "they came out differently, so an input has changed",
         };
-        match same {
-            Some(saved) => {
+        match (same, unconfirmed) {
+            (Some(saved), _) => {
                 record.commit(saved);
                 record.missing = None;
                 record.coordinator.take_if(|_| record.held || record.phase.has_ended());
             }
-            None => self.give_up(record, Condition::Copy, error),
+            (None, Some(Unconfirmed { vote, obstacle })) => {
+                self.give_up(
+                    record,
+                    vote.clone(),
+                    &format!("{obstacle}; from one machine's copy they came out differently"),
+                );
+            }
+            (None, None) => self.give_up(record, Condition::Copy, error),
         }
     }
 

@@ -29,6 +29,7 @@ use crate::{
     CoordinatorService,
     batch_log::BatchLog,
     lease::Lease,
+    old_batches::OldBatches,
     splits::{MAX_SPLIT_BYTES, MOST_SPLITS},
     unreadable,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Batches {
     early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
     pub log: Arc<BatchLog>,
+    pub old: OldBatches,
     /// The batch that the next version waits for, if other machines have been asked and do not see it either.
     pub absent: Mutex<Option<AbsentBatch>>,
 }
@@ -92,7 +94,7 @@ pub(crate) async fn await_batches(
     let mut awaited = streams.clone();
     let folder = |&input: &usize| submission.inputs[input].scope.path.replace("{iteration}", &version.to_string());
     let early = known.early.lock().remove(&version);
-    let mut is_proposed = false;
+    let (is_replay, mut is_proposed) = (version <= lease.record().saved_version(), false);
     if version == 1 {
         awaited.iter().for_each(|&input| batches[input] = submission.inputs[input].files.clone());
         awaited.retain(|&input| submission.inputs[input].scope.is_provisional && lease.record().saved_version() == 0);
@@ -106,7 +108,12 @@ pub(crate) async fn await_batches(
         let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
         let (root, worker_group) = (executor.data_root(), &executor.start.worker_group);
         let scopes = Vec::from_iter(awaited.iter().map(|&input| scope_of(submission, input, version)));
-        let pinning = pin_batches(root, worker_group, &scopes, version, asking);
+        let pinning = async {
+            match is_replay {
+                true => known.old.pin(root, worker_group, (&awaited, &scopes), version).await,
+                false => pin_batches(root, worker_group, &scopes, version, asking).await,
+            }
+        };
         let listed = explain_if_slow(pinning, folder(&awaited[0]), reason).await;
         if asking == Asking::Always {
             ask_at = Instant::now() + ASKING_GAP;
@@ -171,11 +178,12 @@ pub(crate) async fn has_arrived(
     submission: &Submission,
     input: usize,
     version: Version,
+    asking: Asking,
 ) -> bool {
     let turn = Turn::brief(&record.facts.owner, &record.run.id);
     let root = DataRoot { inputs: &service.inputs, name: &submission.definition.data, turn };
     let scope = std::slice::from_ref(&submission.inputs[input].scope);
-    let pinned = pin_batches(root, &service.fleet.known(), scope, version, Asking::OnceSeenHere).await;
+    let pinned = pin_batches(root, &service.fleet.known(), scope, version, asking).await;
     pinned.iter().all(|batch| batch.as_ref().map_or_else(|error| !error.is_local(), Option::is_some))
 }
 
@@ -194,11 +202,21 @@ async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, re
 
 /// Now that `opened` is open, begins to pin the batches of the next few versions, side by side. So a version need not
 /// wait for its own pins, or for those of the versions before it.
-pub(crate) fn pin_ahead(executor: &Arc<Executor>, submission: &Submission, known: &Batches, opened: Version) {
+pub(crate) fn pin_ahead(
+    executor: &Arc<Executor>,
+    submission: &Submission,
+    known: &Batches,
+    opened: Version,
+    saved: Version,
+) {
     let graph = &executor.plan.graph;
     let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
     // A request to a bucket would hold a thread that an open version may want.
     if streams.is_empty() || baton_connectors::is_bucket(&submission.definition.data) {
+        return;
+    }
+    // A replay that does without votes must not wait for these.
+    if known.old.unconfirmed().is_some() {
         return;
     }
     for version in opened + 1..=graph.iterations.min(opened + graph.in_flight.min(MOST_VERSIONS_AHEAD)) {
@@ -213,10 +231,11 @@ pub(crate) fn pin_ahead(executor: &Arc<Executor>, submission: &Submission, known
             && !executor.has_grid();
         let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
         let (coordinator, streams, log) = (executor.clone(), streams.clone(), known.log.clone());
+        let asking = if version <= saved { Asking::Once } else { Asking::OnceSeenHere };
         executor.spawn(async move {
             let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
             let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
-            let found = pin_batches(root, worker_group, &scopes, version, Asking::OnceSeenHere).await;
+            let found = pin_batches(root, worker_group, &scopes, version, asking).await;
             for (input, batch) in streams.into_iter().zip(found) {
                 let Ok(Some(files)) = batch else { return };
                 batches[input] = files;

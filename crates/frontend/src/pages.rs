@@ -133,24 +133,29 @@ impl Worker {
         } else if search_began.elapsed() < SEARCH_TIME {
             return Ok(());
         }
-        let name = &self.parts.fleet.me.name;
-        Err(Refusal::Unavailable(format!(
-            "{name} reaches no copy of these versions; if no other worker does, they are computed again"
-        )))
+        Err(Refusal::Unavailable(self.no_copy()))
     }
 
     /// Has the run's coordinator look for the file, and compute the saved versions again if it finds none either.
-    /// Gives the reason, if that has been tried in vain.
+    /// Gives the reason, if that has been tried in vain, or is held up.
     async fn report_missing(&self, run: &RunKey, file: FileName) -> Result<Option<String>, Refusal> {
         // The search may have taken seconds, and a coordinator writes more often than that.
         let entry = self.parts.registry.get(&run.id).await.map_err(unavailable)?;
         let Some(record) = entry.live().filter(|record| record.run == *run) else { return Ok(None) };
         if record.missing.is_none() {
-            let noted = RunRecord { missing: Some(file), ..record.clone() };
+            let mut noted = record.clone();
+            noted.note_missing(file);
             self.parts.registry.swap(&entry, noted).await.map_err(unavailable)?;
             consider(&self.parts.coordinator, &run.id);
         }
-        Ok(record.replay_obstacle())
+        Ok(record
+            .replay_obstacle()
+            .or_else(|| Some(format!("{}. For now: {}", self.no_copy(), record.replay_delay()?))))
+    }
+
+    fn no_copy(&self) -> String {
+        let name = &self.parts.fleet.me.name;
+        format!("{name} reaches no copy of these versions; if no other worker does, they are computed again")
     }
 
     /// The workers that wrote the files of these versions' sinks, as far as they seem to be up.

@@ -84,7 +84,7 @@ async fn pin_undisputed(
         }
     }
     let fleet = root.inputs.fleet.known();
-    let voters = voters(root, &[worker_group, &fleet]);
+    let voters = if asking == Asking::Never { Vec::new() } else { voters(root, &[worker_group, &fleet]) };
     if !seen.is_empty() && !voters.is_empty() {
         let paths = Vec::from_iter(seen.iter().map(|(stream, _)| paths[*stream].clone()));
         let listings = seen.iter().map(|(_, files)| Ok(Some(files.clone()))).collect();

@@ -110,13 +110,17 @@ pub(crate) enum View {
     Refused(InputError),
 }
 
-/// Whether to ask others about a batch that this worker does not see yet.
+/// Whether to ask others about a batch, and above all about one that this worker does not see yet.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asking {
     /// Ask them in any case, as this worker's mount may be missing or stale.
     Always,
     /// Ask them only once this worker sees the batch.
     OnceSeenHere,
+    /// Ask them in any case, but do not wait for the batch to reach more of them. It is an old one.
+    Once,
+    /// Go by this worker's view. The caller has another way to tell whether that is right.
+    Never,
 }
 
 pub(crate) type Listing = Result<Option<Vec<File>>, InputError>;
@@ -184,12 +188,19 @@ pub(crate) async fn pin_batch(
     let is_bucket = baton_connectors::is_folder(root.name) == Ok(false);
     loop {
         let (own, fleet) = (list(root, &source).await, root.inputs.fleet.known());
-        let asks = !is_bucket && (asking == Asking::Always || own != Ok(None));
+        let asks = match asking {
+            Asking::Always | Asking::Once => !is_bucket,
+            Asking::OnceSeenHere => !is_bucket && own != Ok(None),
+            Asking::Never => false,
+        };
         let voters = if asks { voters(root, &[worker_group, &fleet]) } else { Vec::new() };
         let may_arrive = asks && own == Ok(None);
         let pinning = async {
             let vote = vote(root, &source, &own, &voters, Trusted::Store(*store)).await?;
-            if vote.is_provisional {
+            if asking == Asking::Once && (vote.is_provisional || vote.winners.is_empty()) {
+                let folder = path.replace("{iteration}", &version.to_string());
+                return Err(InputError::unsettled(&folder, "too few workers: too few machines see this batch"));
+            } else if vote.is_provisional {
                 sleep(RETRY_GAP).await;
                 return Ok(Some(Pinned::Batch(None)));
             }

@@ -150,6 +150,7 @@ mod tests {
             may_be_slow: false,
             missing: Some(file),
             replay_error: Some(full()),
+            replay_reason: Some(full()),
             all_rule_columns: false,
             all_tie_breakers: false,
             must_not_fetch: false,

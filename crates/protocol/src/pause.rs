@@ -33,6 +33,13 @@ pub enum Condition {
     Halted,
     /// A copy of what was saved, as that has come out differently when it was computed again.
     Copy,
+    /// Enough machines to compare an old batch. A replay has read it without them, and has come out differently.
+    Vote {
+        /// The stream's position among the inputs.
+        input: usize,
+        /// The version that reads it.
+        version: Version,
+    },
 }
 
 impl Condition {
@@ -109,7 +116,7 @@ impl RunRecord {
                 !lack.full_disks.is_empty() || lack.crowded.is_some() || lack.may_be_relieved_by(members, &self.workers)
             }
             Some(Condition::Halted) => false,
-            Some(Condition::Batch { .. } | Condition::Input | Condition::Copy) | None => true,
+            Some(Condition::Batch { .. } | Condition::Vote { .. } | Condition::Input | Condition::Copy) | None => true,
         }
     }
 
@@ -125,6 +132,11 @@ impl RunRecord {
     /// Why readers wait for saved versions that are out of reach, if computing those again has failed.
     pub fn replay_obstacle(&self) -> Option<String> {
         self.replay_error.as_ref().map(|error| lost_versions(None, error))
+    }
+
+    /// What holds up a replay that has not been given up, if the run's status cannot say so.
+    pub fn replay_delay(&self) -> Option<&str> {
+        self.quarantine().or(self.replay_reason.as_deref().filter(|_| self.is_stopped() && self.missing.is_some()))
     }
 
     /// What the run asks the scheduler for. Once it has lacked room that the scheduler withheld or gave to others, the

@@ -114,6 +114,9 @@ pub struct RunRecord {
     pub missing: Option<FileName>,
     /// Why they could not be computed again. The run waits for a copy of the file, or until its `pause` ends.
     pub replay_error: Option<Reason>,
+    /// What their replay waits for, if the run is stopped. Its `reason` then says why it is stopped.
+    #[serde(default)]
+    pub replay_reason: Option<Reason>,
     /// A rule has named a column that the plan left out.
     pub all_rule_columns: bool,
     /// A tie in a window has needed a column that the plan left out.
@@ -213,6 +216,7 @@ impl RunRecord {
             may_be_slow: false,
             missing: None,
             replay_error: None,
+            replay_reason: None,
             all_rule_columns: false,
             all_tie_breakers: false,
             must_not_fetch: false,
@@ -277,10 +281,21 @@ impl RunRecord {
         self.report(self.retry_status.phase(), self.retry_status.reason());
     }
 
-    /// Says how an unfinished run is doing.
+    /// Says how an unfinished run is doing, or the replay of one that is stopped.
     pub fn report(&mut self, phase: Phase, reason: Option<String>) {
         if !self.is_stopped() {
             (self.phase, self.reason) = (phase, reason.map(Reason::from));
+        } else if self.missing.is_some() && self.replay_error.is_none() {
+            self.replay_reason = reason.map(Reason::from);
+        }
+    }
+
+    /// A reader has found no copy of this file.
+    pub fn note_missing(&mut self, file: FileName) {
+        (self.missing, self.replay_reason) = (Some(file), None);
+        if self.is_stopped() {
+            // What once kept it from saving says nothing of a replay.
+            self.retry_status = RetryStatus::default();
         }
     }
 
