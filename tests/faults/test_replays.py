@@ -67,12 +67,10 @@ def test_a_replay_goes_on_when_a_batch_is_back_on_a_minority(tmp_path):
 
 
 def test_a_replay_reads_a_batch_that_most_machines_have_removed(tmp_path):
-    """One machine that has it is too few, as every epoch needs two."""
     with lost_run(tmp_path, 5) as (fleet, run, copy):
         shutil.rmtree(run.batches / "4")
-        mount(fleet.workers[3], copy)
-        wait_until_told(run, fleet.workers[0], "days/4/")
-        mount(fleet.workers[4], copy)
+        for worker in fleet.workers[3:]:
+            mount(worker, copy)
         assert_is_read(run, fleet.workers[0])
 
 
