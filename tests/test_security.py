@@ -270,7 +270,7 @@ def test_every_port_between_nodes_takes_only_the_fleets_machines(secured, strang
             (secured, member, 0, get("/version"), None),
             (secured, member, 1, get("/version"), None),
             (secured, member, 2, get("/member"), None),
-            (embedded, embedded.nodes("catalog")[0]["address"], 0, b"POST /catalog/v1 HTTP/1.1" + read, None),
+            (embedded, embedded.nodes("catalog")[0]["address"], 0, b"POST /catalog/v2 HTTP/1.1" + read, None),
         ]:
             own = cluster.authority / "machines/127.0.0.1"
             assert is_heard(address, offset, greeting, cluster.ca, own, protocol)

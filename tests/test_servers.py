@@ -20,7 +20,7 @@ FLOODS = {
     "half a small head": b"GET / HTTP/1.1\r\nX: " + b"x" * 30_000,
     "half a large head": b"GET / HTTP/1.1\r\nX: " + b"x" * 400_000,
     "half a submission": HALF_A_BODY % b"/v1/runs",
-    "half a write to the catalog": HALF_A_BODY % b"/catalog/v1",
+    "half a write to the catalog": HALF_A_BODY % b"/catalog/v2",
     "answers never read": b"GET /openapi.yaml HTTP/1.1\r\n\r\n" * 3,
     "half a peer's hello": b"\xb7baton",
 }
@@ -76,7 +76,7 @@ def test_a_web_page_neither_writes_nor_reads_the_embedded_catalog(tmp_path):
         address = cluster.nodes("catalog")[0]["address"]
 
         def ask(body, **headers):
-            return request(address, "POST", "/catalog/v1", body=body, headers=headers)
+            return request(address, "POST", "/catalog/v2", body=body, headers=headers)
 
         list_all, write = b"\1\0", b"\2\5proof\0\1x"
         rebound = f"rebound.example:{address.split(':')[1]}"

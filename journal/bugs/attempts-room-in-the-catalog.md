@@ -62,5 +62,6 @@ We read `leftovers.rs`, `room.rs` and `pieces/` again. They assume three things.
   [Both broke](N-catalog-a-submission-was-taken-to-be-safe-too-soon.md).
 - *A notice stays while its removals can land.* By reading, this holds for every order of a removal, a write and a delete, and for a death at any step.
   A catalog that goes back in time can lose the notice of a frozen worker. That worker would have to be frozen just between its last read and its first removal, as
-  a call that is under way times out. It could then take pieces from the catalog, though not the spare copies. We have not reproduced that.
+  a call that is under way times out. It could then take pieces from the catalog, though not the spare copies.
+  That was later [reproduced and fixed](N-catalog-a-frozen-worker-removed-a-later-runs-pieces.md).
 - *A notice fits in one value.* It does: 60,000 names have 960,003 bytes.

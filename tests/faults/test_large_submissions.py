@@ -5,6 +5,8 @@ import errno
 import itertools
 import os
 import random
+import subprocess
+from functools import partial
 
 import pyarrow
 import pyarrow.parquet
@@ -13,7 +15,7 @@ import pytest
 from harness import wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, preloaded, start
 from .test_large_fleet import call_etcd, write_entries
 from .test_mounts import flag_of, make_spoilable, spoil
 
@@ -125,6 +127,40 @@ def test_pieces_that_a_frozen_worker_is_about_to_remove_are_renewed_though_none_
         write_entries(fleet, {f"piece-removals/{1:032x}": notice})
         start(fleet.workers)
         wait_for("new revisions", lambda: not doomed.items() & entries(fleet, b"pieces").items())
+
+
+def test_a_worker_that_was_frozen_while_the_catalog_went_back_removes_no_piece_of_a_later_run(cache, tmp_path):
+    with Fleet(tmp_path, 4, members=1) as fleet:
+        first = finish_a_run(fleet, data := make_input(tmp_path / "data"), 0)
+        (digest,), (member,), remover = entries(fleet, b"piece-lists"), fleet.members, fleet.workers[-1]
+        kill([member, remover])
+        member.back_up()
+        # It posts its notice, reads the pieces and then the lists, and is frozen before its first removal.
+        steps = f"piece-removals/{digest} pieces/ piece-lists/ pieces/ "
+        remover.variables = preloaded(cache, "freeze_at") | {"FREEZE_AT": steps}
+        start([member, remover])
+        wait_for("the recovery", lambda: len(fleet.ask_each("status")) == 4)
+        # Unlike a command, this waits for the frozen worker's own answer.
+        request = ["curl", "--silent", "--noproxy", "*", "-X", "DELETE", f"http://{remover.address}/v1/runs/{first}"]
+        deletion = subprocess.Popen(request)
+        is_frozen = partial(os.waitid, os.P_PID, remover.process.pid, os.WSTOPPED | os.WNOHANG)
+        # A busy host may make it refuse.
+        wait_for("it to freeze", lambda: is_frozen() or deletion.poll() is not None)
+        member.kill()
+        member.restore()
+        member.start()
+        wait_for("the next recovery", lambda: fleet.command("status", check=False).returncode == 0)
+        second = finish_a_run(fleet, data, 1)
+        remover.wake()
+        deletion.wait()
+
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.wipe()
+        remover.variables = {}
+        start(fleet.workers)
+        out = tmp_path / "out"
+        wait_for("its rows", lambda: fleet.command("results", second, "--out", out, check=False).returncode == 0)
 
 
 def test_a_submission_is_put_back_once_its_spare_copy_can_be_read_again(cache, tmp_path):

@@ -73,8 +73,8 @@ impl<C: Catalog + 'static> Catalog for Checked<C> {
         self.client.remove(key).await.inspect_err(|error| self.log(key, error))
     }
 
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
-        self.client.remove_at(key, revision).await.inspect_err(|error| self.log(key, error))
+    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
+        self.client.remove_if(key, expected).await.inspect_err(|error| self.log(key, error))
     }
 
     fn era(&self) -> Era {

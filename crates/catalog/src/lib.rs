@@ -79,8 +79,12 @@ pub trait Catalog: Send + Sync {
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable>;
     /// Removes `key`, whatever its revision.
     async fn remove(&self, key: &str) -> Result<(), Unavailable>;
+    /// Removes `key` if each of the `expected` keys is at its revision.
+    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable>;
     /// Removes `key` if it is at this revision.
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable>;
+    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
+        self.remove_if(key, &[(key, revision)]).await
+    }
     /// Which incarnation of the catalog gave the latest answer. If it is the same before and after a read, or a swap
     /// that wrote, that incarnation gave the answer.
     fn era(&self) -> Era;

@@ -46,16 +46,14 @@ pub(crate) async fn remove_unnamed<F: Future<Output = Result<BTreeSet<Digest>, U
     let submission = |key: &str| key.rsplit('/').next()?.parse::<Digest>().ok();
     let unnamed = &BTreeSet::from_iter(found.iter().filter_map(|(key, _)| submission(key))) - &live().await?;
     let doomed = Vec::from_iter(unnamed.into_iter().take(pieces::MOST_IN_A_NOTICE));
-    if !pieces::post_notice(catalog, notice, &doomed).await? {
-        return Ok(());
-    }
+    let Some(notice) = pieces::Notice::post(catalog, notice, &doomed).await? else { return Ok(()) };
     let doomed = &BTreeSet::from_iter(doomed) - &live().await?;
     for (key, revision) in found {
         if submission(&key).is_some_and(|digest| doomed.contains(&digest)) {
-            catalog.remove_at(&key, revision).await?;
+            notice.remove(&key, revision).await?;
         }
     }
-    pieces::withdraw_notice(catalog, notice).await
+    notice.withdraw().await
 }
 
 /// Makes sure that no removal which has missed the record of this submission can take it from now on.

@@ -15,7 +15,7 @@ use crate::{
     http::{self, Address, Http},
 };
 
-const PATH: &str = "/catalog/v1";
+const PATH: &str = "/catalog/v2";
 
 /// Answered with the incarnation, and what the method of `Catalog` of the same name gives.
 #[derive(Serialize, Deserialize)]
@@ -24,7 +24,7 @@ enum Request {
     List { prefix: String },
     Swap { key: String, expected: Option<Revision>, value: Bytes },
     Remove { key: String },
-    RemoveAt { key: String, revision: Revision },
+    RemoveIf { key: String, expected: Vec<(String, Revision)> },
 }
 
 pub(crate) struct Client {
@@ -73,8 +73,9 @@ impl Catalog for Client {
         self.ask(Request::Remove { key: key.into() }).await
     }
 
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
-        self.ask(Request::RemoveAt { key: key.into(), revision }).await
+    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
+        let expected = expected.iter().map(|&(key, revision)| (key.into(), revision)).collect();
+        self.ask(Request::RemoveIf { key: key.into(), expected }).await
     }
 
     fn era(&self) -> Era {

@@ -107,8 +107,12 @@ impl Batch<'_> {
                 }
                 postcard::to_stdvec(&revision)?
             }
-            Request::RemoveAt { key, revision } if self.revisions.get(key) != Some(revision) => Vec::new(),
-            Request::Remove { key } | Request::RemoveAt { key, .. } => {
+            Request::RemoveIf { expected, .. }
+                if expected.iter().any(|(key, at)| self.revisions.get(key) != Some(at)) =>
+            {
+                Vec::new()
+            }
+            Request::Remove { key } | Request::RemoveIf { key, .. } => {
                 self.rows.remove(key.as_str())?;
                 self.undo.push((key.clone(), set(self.revisions, key, None)));
                 Vec::new()

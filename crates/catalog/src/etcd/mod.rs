@@ -179,8 +179,9 @@ impl Catalog for Client {
         self.send_once(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", &transaction)).await.map(drop)
     }
 
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
-        let transaction = json!({ "compare": is_at(key, Some(revision)), "success": removal(key) });
+    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
+        let conditions = Vec::from_iter(expected.iter().flat_map(|&(key, revision)| is_at(key, Some(revision))));
+        let transaction = json!({ "compare": conditions, "success": removal(key) });
         self.send_once(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", &transaction)).await.map(drop)
     }
 
@@ -196,10 +197,12 @@ fn range(family: &str, prefix: &str) -> Value {
 }
 
 /// The conditions that `key` is at this revision, or is absent.
-fn is_at(key: &str, revision: Option<Revision>) -> Value {
+fn is_at(key: &str, revision: Option<Revision>) -> Vec<Value> {
     let keys @ [_, key] = &[VALUES, REVISIONS].map(|family| [family, key].concat());
     match revision {
-        Some(revision) => json!([{ "key": encode(key), "target": "VALUE", "value": encode(seal(key, revision, &[])) }]),
+        Some(revision) => {
+            vec![json!({ "key": encode(key), "target": "VALUE", "value": encode(seal(key, revision, &[])) })]
+        }
         // Both, as a version has no checksum, and one bad bit can make it 0.
         None => keys.iter().map(|key| json!({ "key": encode(key), "target": "VERSION", "version": 0 })).collect(),
     }

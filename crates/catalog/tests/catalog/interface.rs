@@ -62,7 +62,17 @@ async fn swaps_need_the_right_revision(catalog: &dyn Catalog) {
         catalog.remove_at("key", revision).await.unwrap();
         assert_eq!(catalog.get("key").await.unwrap().is_some(), stays);
     }
-    swap(None, "once more").await.unwrap();
+    let fourth = swap(None, "once more").await.unwrap();
+
+    let other = catalog.swap("other", None, Bytes::new()).await.unwrap().unwrap();
+    for (of_key, of_other, stays) in [(fourth, third, true), (third, other, true), (fourth, other, false)] {
+        catalog.remove_if("key", &[("key", of_key), ("other", of_other)]).await.unwrap();
+        assert_eq!(catalog.get("key").await.unwrap().is_some(), stays);
+    }
+    catalog.remove("other").await.unwrap();
+    let fifth = swap(None, "once more").await.unwrap();
+    catalog.remove_if("key", &[("key", fifth), ("other", other)]).await.unwrap();
+    assert!(catalog.get("key").await.unwrap().is_some());
 }
 
 async fn lists_are_by_prefix_and_in_order(catalog: &dyn Catalog) {

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_catalog::{Catalog, Entry, Unavailable};
+use baton_catalog::{Catalog, Entry, Revision, Unavailable};
 use baton_protocol::{Digest, codec};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -83,26 +83,44 @@ pub(crate) async fn remove_unlisted(catalog: &dyn Catalog, notice: Digest) -> Re
 async fn remove_pieces(catalog: &dyn Catalog, notice: Digest, candidates: BTreeSet<Digest>) -> Result<(), Unavailable> {
     let unneeded = &candidates - &named_under(catalog, LISTS).await?;
     let unneeded = Vec::from_iter(unneeded.into_iter().take(MOST_IN_A_NOTICE));
-    if !post_notice(catalog, notice, &unneeded).await? {
-        return Ok(());
-    }
+    let Some(notice) = Notice::post(catalog, notice, &unneeded).await? else { return Ok(()) };
     let find = async |name| Ok(catalog.get(&piece_key(name)).await?.map(|piece| (name, piece.revision)));
     let found = all(unneeded.into_iter().map(find).collect()).await?;
     // Only the lists that are read after the notice and the revisions count.
     let needed = named_under(catalog, LISTS).await?;
-    let remove = async |(name, revision)| catalog.remove_at(&piece_key(name), revision).await;
+    let remove = async |(name, revision)| notice.remove(&piece_key(name), revision).await;
     all(found.into_iter().flatten().filter(|(name, _)| !needed.contains(name)).map(remove).collect()).await?;
-    withdraw_notice(catalog, notice).await
+    notice.withdraw().await
 }
 
-/// Says that these may be removed. Gives `false` if there are none, or if another has posted this notice.
-pub(crate) async fn post_notice(catalog: &dyn Catalog, notice: Digest, names: &[Digest]) -> Result<bool, Unavailable> {
-    Ok(!names.is_empty() && catalog.swap(&format!("{REMOVALS}{notice}"), None, codec::encode(&names)).await?.is_some())
+/// Says that some names may be removed.
+pub(crate) struct Notice<'a> {
+    catalog: &'a dyn Catalog,
+    key: String,
+    revision: Revision,
 }
 
-/// Only once no removal that it has announced can land any more.
-pub(crate) async fn withdraw_notice(catalog: &dyn Catalog, notice: Digest) -> Result<(), Unavailable> {
-    catalog.remove(&format!("{REMOVALS}{notice}")).await
+impl<'a> Notice<'a> {
+    /// Gives `None` if there are no names, or if another has posted a notice with this number.
+    pub async fn post(catalog: &'a dyn Catalog, number: Digest, names: &[Digest]) -> Result<Option<Self>, Unavailable> {
+        if names.is_empty() {
+            return Ok(None);
+        }
+        let key = format!("{REMOVALS}{number}");
+        let revision = catalog.swap(&key, None, codec::encode(&names)).await?;
+        Ok(revision.map(|revision| Self { catalog, key, revision }))
+    }
+
+    /// Removes `key` if it is at this revision, and the catalog still has the notice. One that has gone back in time may have
+    /// lost it, and then no writer knows that it must renew what it needs.
+    pub async fn remove(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
+        self.catalog.remove_if(key, &[(key, revision), (&self.key, self.revision)]).await
+    }
+
+    /// No removal that it has announced can land after this.
+    pub async fn withdraw(&self) -> Result<(), Unavailable> {
+        self.catalog.remove_at(&self.key, self.revision).await
+    }
 }
 
 /// All that the notices name.

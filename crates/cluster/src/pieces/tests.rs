@@ -52,8 +52,13 @@ impl Catalog for Mortal<'_> {
         self.call(|entries| drop(entries.remove(key))).await
     }
 
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
-        self.call(|entries| entries.retain(|_, it| (&*it.key, it.revision) != (key, revision))).await
+    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
+        self.call(|entries| {
+            if expected.iter().all(|&(key, revision)| entries.get(key).is_some_and(|it| it.revision == revision)) {
+                entries.remove(key);
+            }
+        })
+        .await
     }
 
     fn era(&self) -> Era {

@@ -144,10 +144,14 @@ impl Catalog for Process {
         self.call(move |world| drop(world.catalog.lock().entries.remove(&key))).await
     }
 
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
+    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
         let key = key.to_owned();
+        let expected = Vec::from_iter(expected.iter().map(|&(key, revision)| (key.to_owned(), revision)));
         let remove = move |world: &World| {
-            world.catalog.lock().entries.retain(|_, entry| (&entry.key, entry.revision) != (&key, revision));
+            let entries = &mut world.catalog.lock().entries;
+            if expected.iter().all(|(key, revision)| entries.get(key).is_some_and(|it| it.revision == *revision)) {
+                entries.remove(&key);
+            }
         };
         self.call(remove).await
     }
