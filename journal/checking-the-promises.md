@@ -5,7 +5,60 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit 66be8e8, the last that was checked
+## Commit 149804f
+
+Each scene ran once, to its end, beside builds and tests. The host had up to five times as many runnable threads as cores. **No scene's record
+showed lost data or a wrong answer. One aimed history did lose a run's rows:**
+[a worker that was frozen while the catalog went back removed pieces of a later run](bugs/N-catalog-a-frozen-worker-removed-a-later-runs-pieces.md) (P18). That is fixed since.
+
+The first five scenes had 150 s of faults. The seventeen staged histories, with the seed 280606, showed no breach.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 280101 | 10 | 79 | 10,624 | no breach |
+| `tiny` | 280202 | 12 | 60 | 10,379 | no breach |
+| `fetching` | 280303 | 13 | 65 | 10,931 | the checker failed it for P45 |
+| `secured` | 280404 | 10 | 56 | 8,891 | no breach |
+| `wide` | 280505 | 7 | 28 | 9,229 | the checker failed it for P44 and P45 |
+
+- **P45, 47 statuses in `fetching`.** They said that a worker `is left out, as its disk does not answer`. The handbook lists that reason, and it was true:
+  both workers of the stalled machine were named, and no other. The copy of the checker now knows it. It accepts it only for disks that were stalled, on purpose
+  or with the host's, and for 10 s after that. Judged again, the record passes. With other names or no stall put into it, it fails.
+- **P44 and P45, one status each in `wide`.** The fsyncs of all machines but one had been failing for 18 s when a queued run got its turn. It said
+  `looking for workers`, and then `running`. Its first save failed, and it paused with the true reason 0.4 s after its epoch had begun. The checker allows 10 s
+  for that, but counts them from the fault. This was judged by hand to be no breach, and the checker was left as it is. Meanwhile the runs in the queue spoke only of the
+  memory that they lacked: they name disks that stall, but not those that are full.
+
+The scenes of `faults.ordeal`. No follower's wait needed to be excused.
+
+| scene | seed | faults | runs | operations recorded | a follower's longest wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `secured` | 280801 | 17 | 65 | 9,140 | 1.38 s | no breach |
+| `spilling` | 280802 | 9 | 63 | 10,373 | 0.88 s | no breach |
+| `s3` | 280803 | 12 | 105 | 19,527 | 1.22 s | no breach |
+| `wide` | 280804 | 14 | 33 | 9,092 | 3.04 s | no breach |
+| `replanning` | 280805 | 7 | 70 | 7,666 | 0.82 s | no breach |
+| `slow` | 280806 | 9 | 12 | 3,912 | 0.01 s | no breach |
+
+**The last change to the check of followers' waits** (52ce2f6f) was read, and is at least as strict as what it replaced. Of 20,000 random histories, it charged
+the follower with more in 268, and with less in none. It never excused over 0.3 s more than the workers had been down, which is what a probe took there.
+
+The added histories had a stream and one or two analysts as their load.
+
+| history | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| a coordinator is frozen while the catalog comes back old or empty, also in a drain, and before a disk is lost | 280701 | 7 | 58 | 9,486 | no breach |
+| power cuts that drop what workers have not synced, also with one disk or the whole catalog emptied | 280702 | 12 | 30 | 6,637 | no breach |
+| a hung disk, random bytes, a rotting member, a drain, a cut for large packets, and a dead machine at a restart of the catalog and at a power cut | 280703 | 9 | 23 | 8,815 | **P43**; the checker also failed it for P24 |
+
+- **P43.** After [a power cut from which one machine did not return](bugs/N-catalog-a-power-cut-waits-for-a-dead-machine.md), nothing was saved until it had,
+  for 47 s beyond the cut. That bug was open.
+- **P24.** The cut for large packets stopped saving for 21 s, where the checker allows 20. As at 66be8e8, that is the 20 s of P69, and a takeover.
+
+**Not covered.** Moved clocks, a failover of PostgreSQL, five members of etcd, bad mounts and the hostile workflows were in no scene. The scripts that
+had first shown the bugs were not run again, nor were the added histories for full disks, stalled logs, sandboxes, fallbacks and `why`. No write of etcd's was dropped.
+
+## Commit 66be8e8
 
 Each scene ran once, to its end, beside builds and tests. The host had up to 20 times as many runnable threads as cores. **No record showed
 lost data or a wrong answer.** There is one new bug, since fixed: [with `in_flight` above 256 a run got too far ahead](bugs/N-protocol-a-large-in-flight-runs-further-ahead.md).
