@@ -5,25 +5,20 @@
 mod errors;
 mod exactness;
 mod hosts;
+mod logins;
 mod patience;
 mod rows;
 mod session;
 mod types;
 mod url;
 
-use std::time::Duration;
-
 use async_trait::async_trait;
-use futures::{StreamExt, stream::FuturesOrdered};
-use tokio::{task::JoinSet, time::timeout};
+use tokio::task::JoinSet;
 use tokio_postgres::Config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use self::{errors::promptly, session::PostgresSession};
 use crate::sink::{Kind, Result, Session, Sink};
-
-/// After this long the next host is tried too, so that hosts that hang are waited for side by side. Their order still decides.
-const HEAD_START: Duration = Duration::from_millis(500);
 
 pub const KIND: Kind = Kind {
     schemes: &["postgres://", "postgresql://"],
@@ -50,15 +45,7 @@ impl Sink for Postgres {
 impl Postgres {
     /// With the first host that takes writes. If none does, the failure is that of the last.
     async fn open(&self) -> Result<PostgresSession> {
-        let (mut untried, mut logins) = (self.hosts.iter(), FuturesOrdered::new());
-        loop {
-            logins.extend(untried.next().map(|host| self.open_at(host)));
-            if let Ok(Some(login)) = timeout(HEAD_START, logins.next()).await
-                && (login.is_ok() || logins.len() + untried.len() == 0)
-            {
-                return login;
-            }
-        }
+        logins::first_in_order(self.hosts.iter().map(|host| self.open_at(host)).collect()).await
     }
 
     async fn open_at(&self, host: &Config) -> Result<PostgresSession> {
