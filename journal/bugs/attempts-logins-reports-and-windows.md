@@ -5,7 +5,7 @@ No row was lost or doubled.
 | what was assumed | cases | outcome |
 | --- | --- | --- |
 | a run that the report lacks has nothing delivered | 1 | [Not beyond 16,000 runs](N-delivery-the-oldest-of-16000-runs-showed-nothing-delivered.md). |
-| the runs can always be listed | 2 | [Not if that takes over 5 s](N-catalog-all-runs-must-be-listed-within-five-seconds.md); open. |
+| the runs can always be listed | 2 | [Not if that takes over 5 s](N-catalog-all-runs-must-be-listed-within-five-seconds.md); since fixed. |
 | 5 s for each host leave time for a client's question | 3 | [Not behind four hung hosts](N-delivery-hung-hosts-were-waited-for-in-turn.md). |
 | a scheduler waits for no run that will not call | 6 | It held beside a run that was going, paused, cancelled or deleted: a new run took at most 0.3 s. |
 

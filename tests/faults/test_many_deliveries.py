@@ -87,7 +87,6 @@ def slow_path(address, bytes_a_second):
             one.close()
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-all-runs-must-be-listed-within-five-seconds")
 def test_delivery_goes_on_though_the_runs_take_long_to_list(tmp_path):
     (workflow := tmp_path / "workflow.yaml").write_text(WORKFLOW)
     with Postgres() as database:

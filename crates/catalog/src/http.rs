@@ -7,15 +7,20 @@ use axum::{Extension, Router, extract::Request, middleware};
 use baton_host::{PortLimits, Slot};
 use baton_http::{Server, Sites};
 use baton_security::Credentials;
-use tokio::net::TcpListener;
+use reqwest::{RequestBuilder, StatusCode};
+use tokio::{net::TcpListener, time::timeout};
 
 use crate::Options;
 
 /// Every worker keeps a few connections, and a large submission is written as several values at once.
 const LIMITS: PortLimits = PortLimits { signed_in: 8192, unfinished_bytes: 32 << 20 };
 
-/// No call to a catalog lasts longer. It leaves room for an election and a slow disk.
+/// No call to a catalog lasts longer, but for a large read that is on its way. It leaves room for an election and a slow disk.
 pub(crate) const CALL_WITHIN: Duration = Duration::from_secs(5);
+/// Not even such a read lasts longer, or a server that trickles could hold it for ever.
+pub(crate) const READ_WITHIN: Duration = Duration::from_secs(300);
+/// An answer makes progress each time that so much more of it has arrived.
+const PROGRESS_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Address {
@@ -62,8 +67,40 @@ impl Http {
     }
 }
 
+/// A request has got no whole answer.
+pub(crate) struct Unanswered {
+    pub cause: String,
+    /// Whether the server may have got the request.
+    pub was_sent: bool,
+}
+
+impl From<reqwest::Error> for Unanswered {
+    fn from(error: reqwest::Error) -> Self {
+        Self { cause: explain(&error), was_sent: !error.is_connect() }
+    }
+}
+
+/// Sends a request, and reads its answer. All of that may take as long as `limit`, if the server is never silent for `silence`.
+pub(crate) async fn exchange(
+    request: RequestBuilder,
+    limit: Duration,
+    silence: Duration,
+    on_progress: impl Fn(),
+) -> Result<(StatusCode, Vec<u8>), Unanswered> {
+    let silent = |_| Unanswered { cause: "operation timed out".into(), was_sent: true };
+    let mut response = timeout(silence, request.timeout(limit).send()).await.map_err(silent)??;
+    let mut body = Vec::new();
+    while let Some(chunk) = timeout(silence, response.chunk()).await.map_err(silent)?? {
+        if body.len() % PROGRESS_BYTES + chunk.len() >= PROGRESS_BYTES {
+            on_progress();
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok((response.status(), body))
+}
+
 /// The root cause, which is the only part of an HTTP error that tells an operator anything.
-pub(crate) fn explain(error: &reqwest::Error) -> String {
+fn explain(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
     baton_security::explain(error).or_else(|| causes.last().map(ToString::to_string)).unwrap_or_default()
 }

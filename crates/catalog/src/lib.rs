@@ -59,7 +59,8 @@ impl Unavailable {
     }
 }
 
-/// Every call ends within a few seconds, and is linearizable unless it says otherwise.
+/// Every call is linearizable unless it says otherwise. It ends within a few seconds, except that a large read may take
+/// minutes while it makes progress.
 #[async_trait]
 pub trait Catalog: Send + Sync {
     /// The entry at `key`.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use self::server::serve;
 use crate::{
     Catalog, Entry, Era, Revision, Unavailable,
-    http::{self, Address, Http},
+    http::{self, Address, CALL_WITHIN, Http, READ_WITHIN},
 };
 
 const PATH: &str = "/catalog/v2";
@@ -41,11 +41,11 @@ impl Client {
     async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Unavailable> {
         let unavailable = |cause: &str| Unavailable::no_quorum(format!("{}: {cause:.200}", self.address));
         let body = postcard::to_stdvec(&request).expect("a request is plain data");
-        let exchange = async {
-            let response = self.http.client.post(self.http.url(&self.address, PATH)).body(body).send().await?;
-            Ok((response.status(), response.bytes().await?))
-        };
-        let (status, body) = exchange.await.map_err(|error| unavailable(&http::explain(&error)))?;
+        let limit =
+            if matches!(request, Request::Get { .. } | Request::List { .. }) { READ_WITHIN } else { CALL_WITHIN };
+        let post = self.http.client.post(self.http.url(&self.address, PATH)).body(body);
+        let (status, body) =
+            http::exchange(post, limit, CALL_WITHIN, || ()).await.map_err(|it| unavailable(&it.cause))?;
         if !status.is_success() {
             return Err(unavailable(&format!("{status} {}", String::from_utf8_lossy(&body))));
         }

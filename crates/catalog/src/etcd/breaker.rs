@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
-use super::{gateway::Gateway, incarnation::read_stamp};
+use super::{gateway::Gateway, incarnation::read_stamp, patience::Patience};
 
 /// The mean time from the start of one probe of a member to the start of the next, if the first has failed by then.
 const PROBE_EVERY: Duration = Duration::from_millis(400);
@@ -61,7 +61,7 @@ async fn probe(gateways: Vec<Gateway>, first: usize, last_failure: Arc<Mutex<Opt
             if at > Instant::now() {
                 sleep_until(at).await;
             }
-            (index, Instant::now(), gateway.read_stamped(transaction).await)
+            (index, Instant::now(), gateway.read_stamped(transaction, &Patience::fixed()).await)
         }
     };
     let mut probes: FuturesUnordered<_> =

@@ -10,12 +10,15 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Client, Swap, answers, full,
+    Client, Swap, answers,
+    failover::Answer,
+    full,
     gateway::{Failure, Gateway, encode, number},
     incarnation::{ObservedStamp, read_stamp},
+    patience::Patience,
     record::{REVISIONS, VALUES},
 };
-use crate::{Entry, Revision, Unavailable, http::CALL_WITHIN};
+use crate::{Entry, Revision, Unavailable};
 
 /// With fewer addresses than these, a client cannot do without one of them, and so believes any.
 const CONFIRMING_MEMBERS: usize = 3;
@@ -31,41 +34,75 @@ pub(super) struct Claim<'a> {
 
 impl Client {
     /// `range` gives the keys that are meant within a family. A member whose answer is damaged is passed over.
-    pub(super) async fn read(&self, range: impl Fn(&str) -> Value) -> Result<Vec<Entry>, Unavailable> {
-        let deadline = Instant::now() + CALL_WITHIN;
+    pub(super) async fn read(
+        &self,
+        patience: Patience,
+        range: impl Fn(&str) -> Value,
+    ) -> Result<Vec<Entry>, Unavailable> {
         let [values, revisions] = &[VALUES, REVISIONS].map(|family| json!({ "request_range": range(family) }));
         if self.members.len() < CONFIRMING_MEMBERS {
             let transaction = &json!({ "success": [values, revisions, read_stamp()] });
-            let read = self.members.ask(deadline, |member| read_checked(member, transaction, answers::entries));
+            let read = self
+                .members
+                .ask(patience.clone(), |member| read_checked(member, transaction, &patience, answers::entries));
             let (entries, seen) = read.await?.value.ok_or_else(full)?;
             self.note(&seen);
             return Ok(entries);
         }
         loop {
-            let transaction = &json!({ "success": [revisions, read_stamp()] });
-            let check = |answer: &Value| answers::revisions(answer, 0);
-            let first = self.members.ask(deadline, |member| read_checked(member, transaction, check)).await?;
-            let (from, (claimed, then)) = (first.from, first.value.ok_or_else(full)?);
-            drop(first.others);
+            let (from, claimed, then) = self.read_revisions(&patience, revisions).await?;
+            // After so long, etcd may have forgotten that moment. Both members are then asked at once, about a new one.
+            let is_stale = Instant::now() > patience.first_deadline;
+            let moment = match is_stale {
+                true => from.revision().await.map_err(|failure| Unavailable::no_quorum(failure.reason))?,
+                false => then.writes,
+            };
+            let earlier = &as_of(revisions, moment);
+            let claim = async {
+                let (by, claimed, then) =
+                    if is_stale { self.read_revisions(&patience, earlier).await? } else { (from, claimed, then) };
+                Ok(std::ptr::eq(by, from).then_some((claimed, then.incarnation)))
+            };
 
-            let transaction = &json!({ "success": [values, revisions, as_of(revisions, then.writes), read_stamp()] });
+            let transaction = &json!({ "success": [values, revisions, earlier, read_stamp()] });
             let check = |answer: &Value| answers::entries(answer).zip(answers::revisions(answer, 2));
-            let ask = |member| unless_out_of_step(read_checked(member, transaction, check));
-            let second = self.members.ask_another(from, deadline, ask).await?;
+            let ask = async |member| {
+                let read = read_checked(member, transaction, &patience, check);
+                // A late copy may find the moment forgotten, while the answer to an earlier one is on its way.
+                if Instant::now() > patience.first_deadline {
+                    read.await.map(Some)
+                } else {
+                    unless_out_of_step(read).await
+                }
+            };
+            let (claim, second) = tokio::try_join!(claim, self.members.ask_another(from, patience.clone(), ask))?;
             // Whichever of the two is sound, the second had every write that was done when this read began.
             if let Some(((entries, had), seen)) = second.value.map(|it| it.ok_or_else(full)).transpose()?
-                && (had, seen.incarnation) == (claimed, then.incarnation)
+                && Some((had, seen.incarnation)) == claim
             {
                 self.note(&seen);
                 return Ok(entries);
             }
             self.members.take_next_pair(second.from);
-            if Instant::now() + PAUSE_AFTER_DISSENT > deadline {
+            if Instant::now() + PAUSE_AFTER_DISSENT > patience.first_deadline {
                 return Err(dissent(from, second.from));
             }
             drop(second.others);
             sleep(PAUSE_AFTER_DISSENT).await;
         }
+    }
+
+    /// What any one member gives for an `operation` that reads revisions.
+    async fn read_revisions(
+        &self,
+        patience: &Patience,
+        operation: &Value,
+    ) -> Result<(&Gateway, Vec<Entry>, Seen), Unavailable> {
+        let transaction = &json!({ "success": [operation, read_stamp()] });
+        let ask = |member| read_checked(member, transaction, patience, |answer| answers::revisions(answer, 0));
+        let Answer { value, from, .. } = self.members.ask(patience.clone(), ask).await?;
+        let (revisions, seen) = value.ok_or_else(full)?;
+        Ok((self.members.find(from), revisions, seen))
     }
 
     /// Whether the swap has been carried out. `before` is what this client had seen when it was sent.
@@ -119,9 +156,10 @@ pub(super) fn writes(answer: &Value) -> u64 {
 async fn read_checked<T>(
     member: &Gateway,
     transaction: &Value,
+    patience: &Patience,
     check: impl Fn(&Value) -> Option<T>,
 ) -> Result<Option<(T, Seen)>, Failure> {
-    let Some((answer, incarnation)) = member.read_stamped(transaction).await? else { return Ok(None) };
+    let Some((answer, incarnation)) = member.read_stamped(transaction, patience).await? else { return Ok(None) };
     Ok(Some((check(&answer).ok_or_else(|| member.damaged(false))?, Seen { incarnation, writes: writes(&answer) })))
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A paused or cut-off member looks just like a slow one. So a request is not given up after a short wait: the next
 //! member is asked as well, and the first answer wins. Only what is safe to do twice may be sent this way.
+//! A large read is an exception, as its copies would slow each other down: see [`Patience`].
 //!
 //! A call that has asked every member in vain opens the [`Breaker`], and no call sends more until that has closed.
 
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use super::{
     breaker::Breaker,
     gateway::{Failure, Gateway},
+    patience::Patience,
 };
 use crate::Unavailable;
 
@@ -56,20 +58,20 @@ impl Members {
 
     pub async fn ask<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
         &'a self,
-        deadline: Instant,
+        patience: impl Into<Patience>,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        self.ask_all_but(None, &self.preferred, deadline, attempt).await
+        self.ask_all_but(None, &self.preferred, patience.into(), attempt).await
     }
 
     /// The same, but any other member than `first` must answer.
     pub async fn ask_another<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
         &'a self,
         first: &Gateway,
-        deadline: Instant,
+        patience: impl Into<Patience>,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        self.ask_all_but(self.index_of(first), &self.second, deadline, attempt).await
+        self.ask_all_but(self.index_of(first), &self.second, patience.into(), attempt).await
     }
 
     /// After `second` has contradicted another member. Either may be wrong, so the pairs take turns until two agree.
@@ -80,6 +82,11 @@ impl Members {
         self.second.store(third.unwrap_or(first), Ordering::Relaxed);
     }
 
+    /// The same member, borrowed for longer than the call that it has answered.
+    pub fn find(&self, member: &Gateway) -> &Gateway {
+        &self.gateways[self.index_of(member).expect("it is one of these")]
+    }
+
     fn index_of(&self, member: &Gateway) -> Option<usize> {
         self.gateways.iter().position(|gateway| std::ptr::eq(gateway, member))
     }
@@ -88,18 +95,20 @@ impl Members {
         &'a self,
         left_out: Option<usize>,
         preferred: &AtomicUsize,
-        deadline: Instant,
+        patience: Patience,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
         let (count, mut first) = (self.len() - usize::from(left_out.is_some()), 0);
         let mut attempts = FuturesUnordered::new();
         let (mut begun, mut any_lost, mut next_at) = (0, false, Instant::now());
+        let (began, mut held_until) = (next_at, next_at);
         let mut reason = String::from("no member answered in time");
         loop {
             let is_due = async {
                 // A timer would round the first attempt's wait up to a millisecond.
-                if next_at > Instant::now() {
-                    sleep_until(next_at).await;
+                let due_at = || next_at.max(held_until.min(patience.holds_back_until()));
+                while due_at() > Instant::now() {
+                    sleep_until(due_at()).await;
                 }
                 if begun > 0 && begun % count == 0 {
                     self.breaker.open(&self.gateways, self.preferred.load(Ordering::Relaxed));
@@ -118,8 +127,15 @@ impl Members {
                     }
                     // The others would say the same, and one that is down must not have the last word.
                     Err(failure) if failure.is_full() => return Err(Unavailable::no_quorum(failure.reason)),
+                    // A read that has broken off so late is not begun anew, as that could go on for minutes.
+                    Err(failure) if failure.in_doubt && Instant::now() > patience.first_deadline => {
+                        any_lost = true;
+                        if attempts.is_empty() {
+                            return Err(patience.give_up(failure.reason));
+                        }
+                    }
                     Err(Failure { reason: latest, in_doubt }) => {
-                        any_lost |= in_doubt;
+                        (any_lost, held_until) = (any_lost | in_doubt, began);
                         if begun >= count && attempts.is_empty() && !any_lost {
                             return Err(Unavailable::no_quorum(latest));
                         }
@@ -130,10 +146,13 @@ impl Members {
                         }
                     }
                 },
-                () = sleep_until(deadline) => {
+                () = sleep_until(patience.deadline()) => {
+                    if patience.deadline() > Instant::now() {
+                        continue;
+                    }
                     // A call that has only waited knows no reason of its own.
                     let of_probes = self.breaker.last_failure().filter(|_| begun == 0);
-                    return Err(Unavailable::no_quorum(of_probes.unwrap_or(reason)));
+                    return Err(patience.give_up(of_probes.unwrap_or(reason)));
                 }
                 () = is_due => {
                     if begun % count == 0 {
@@ -141,8 +160,10 @@ impl Members {
                     }
                     let mut turns = (first..).map(|index| index % self.len()).filter(|&index| Some(index) != left_out);
                     let index = turns.nth(begun % count).expect("it goes round for ever");
-                    let outcome = attempt(&self.gateways[index]);
-                    attempts.push(async move { (index, outcome.await) });
+                    let (member, watcher) = (&self.gateways[index], patience.clone());
+                    let outcome = attempt(member);
+                    attempts.push(async move { (index, watcher.watch(member, &self.breaker, outcome).await) });
+                    held_until = Instant::now() + patience.holds_back_for(began);
                     begun += 1;
                     // Each further copy that a member is still working on slows down those before it.
                     let earlier_copies = ((attempts.len() - 1) / count).min(4);

@@ -1,18 +1,24 @@
 //! One etcd member's JSON gateway, which needs neither gRPC nor `protoc`.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use reqwest::header;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
-use super::record::NAMESPACE;
+use super::{patience::Patience, record::NAMESPACE};
 use crate::http::{self, Address, Http};
 
 /// The `Host` of every request. No browser can send it, as only an IPv6 address may stand in brackets in a URL.
 pub(crate) const HOST: &str = "[baton]";
 /// What etcd says to a write once it has reached its quota.
 pub(super) const FULL: &str = "database space exceeded";
+/// etcd sends nothing of a list until it has all of it.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(crate) struct Gateway {
@@ -46,16 +52,21 @@ impl Gateway {
     /// Calls a method such as `kv/range`. In the answer, fields that are zero, false or empty are left out, and
     /// 64-bit numbers are strings.
     pub async fn call(&self, method: &str, request: &Value) -> Result<Value, Failure> {
-        let exchange = async {
-            let url = self.http.url(&self.address, &format!("/v3/{method}"));
-            let response = self.http.client.post(url).header(header::HOST, HOST).json(request).send().await?;
-            Ok((response.status(), response.json::<Value>().await?))
-        };
+        self.call_with(&Patience::fixed(), method, request).await
+    }
+
+    /// The same, for as long as `patience` allows, which is told of its progress.
+    pub(super) async fn call_with(&self, patience: &Patience, method: &str, request: &Value) -> Result<Value, Failure> {
         let failure = |cause: &str, in_doubt| Failure { reason: format!("{}: {cause}", self.address), in_doubt };
-        match exchange.await {
-            Ok((status, answer)) if status.is_success() && answer["header"].is_object() => Ok(answer),
-            Ok((_, answer)) => Err(failure(answer["error"].as_str().unwrap_or("this is not etcd"), true)),
-            Err(error) => Err(failure(&http::explain(&error), !error.is_connect())),
+        let url = self.http.url(&self.address, &format!("/v3/{method}"));
+        let post = self.http.client.post(url).header(header::HOST, HOST).json(request);
+        let sent_at = Instant::now();
+        let exchange = http::exchange(post, patience.limit, LONGEST_SILENCE, || patience.note_sign(sent_at));
+        let (status, body) = exchange.await.map_err(|it| failure(&it.cause, it.was_sent))?;
+        match serde_json::from_slice::<Value>(&body) {
+            Ok(answer) if status.is_success() && answer["header"].is_object() => Ok(answer),
+            Ok(answer) => Err(failure(answer["error"].as_str().unwrap_or("this is not etcd"), true)),
+            Err(error) => Err(failure(&error.to_string(), true)),
         }
     }
 

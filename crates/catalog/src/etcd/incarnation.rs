@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::{
     gateway::{Failure, Gateway, decode, encode, items, number},
+    patience::Patience,
     record::{STAMP, seal, unseal},
 };
 use crate::launcher::unwritten_stamp;
@@ -96,10 +97,14 @@ impl Gateway {
 
     /// Repeats a transaction that only reads, until its answer comes with a current stamp. Gives the incarnation too.
     /// Gives nothing if etcd is full, and the member's launcher does not vouch for the stamp.
-    pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<Option<(Value, u64)>, Failure> {
+    pub(super) async fn read_stamped(
+        &self,
+        transaction: &Value,
+        patience: &Patience,
+    ) -> Result<Option<(Value, u64)>, Failure> {
         let mut pause = FIRST_POLL;
         loop {
-            let answer = self.call("kv/txn", transaction).await?;
+            let answer = self.call_with(patience, "kv/txn", transaction).await?;
             let seen = ObservedStamp::of(&answer);
             if let Some(stamp) = seen.current() {
                 self.was_full.store(false, Relaxed);

@@ -6,6 +6,7 @@ mod confirm;
 mod failover;
 pub(crate) mod gateway;
 pub(crate) mod incarnation;
+mod patience;
 pub(crate) mod record;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::{
     failover::Members,
     gateway::{FULL, Failure, Gateway, encode, number, prefix_end},
     incarnation::{ObservedStamp, read_stamp},
+    patience::{ListTimes, Patience},
     record::{REVISIONS, VALUES, seal},
 };
 use crate::{
@@ -37,6 +39,7 @@ pub(crate) struct Client {
     era: Mutex<Era>,
     /// The newest that an answer has shown.
     seen: Mutex<Seen>,
+    list_times: ListTimes,
 }
 
 /// A transaction that writes `revision` if the key is at `expected`.
@@ -59,7 +62,8 @@ impl Swap {
 impl Client {
     pub fn new(http: &Http, addresses: &[Address]) -> Client {
         let gateways = addresses.iter().map(|address| Gateway::new(http.clone(), address.clone()));
-        Client { members: Members::new(gateways.collect()), era: Mutex::default(), seen: Mutex::default() }
+        let (era, seen, list_times) = Default::default();
+        Client { members: Members::new(gateways.collect()), era, seen, list_times }
     }
 
     fn note(&self, seen: &Seen) {
@@ -126,18 +130,22 @@ fn note_if_full(error: Unavailable) -> Unavailable {
 #[async_trait]
 impl Catalog for Client {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
-        Ok(self.read(|family| json!({ "key": encode([family, key].concat()) })).await?.pop())
+        Ok(self.read(Patience::for_read(), |family| json!({ "key": encode([family, key].concat()) })).await?.pop())
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
-        self.read(|family| range(family, prefix)).await
+        let read = |patience| self.read(patience, |family| range(family, prefix));
+        self.list_times.time(range(VALUES, prefix), read).await
     }
 
     async fn revisions(&self, prefix: &str) -> Result<Vec<(String, Revision)>, Unavailable> {
-        let transaction = json!({ "success": [{ "request_range": range(REVISIONS, prefix) }] });
-        let answer =
-            self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", &transaction)).await?;
-        let entries = answers::revisions(&answer.value, 0).unwrap_or_default();
+        let transaction = &json!({ "success": [{ "request_range": range(REVISIONS, prefix) }] });
+        let read = |patience: Patience| async move {
+            let answer =
+                self.members.ask(patience.clone(), |member| member.call_with(&patience, "kv/txn", transaction));
+            answer.await.map(|answer| answers::revisions(&answer.value, 0).unwrap_or_default())
+        };
+        let entries = self.list_times.time(range(REVISIONS, prefix), read).await?;
         Ok(entries.into_iter().map(|entry| (entry.key, entry.revision)).collect())
     }
 

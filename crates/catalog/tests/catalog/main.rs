@@ -12,3 +12,4 @@ mod load;
 mod outage;
 mod partition;
 mod restore;
+mod slow;
