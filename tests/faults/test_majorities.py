@@ -162,7 +162,7 @@ def test_half_of_the_machines_do_not_fail_a_run_by_their_stale_store(tmp_path):
         run.finish()
 
 
-@pytest.mark.parametrize("stray", ["NOT_MOUNTED", "00_NOT_MOUNTED"])
+@pytest.mark.parametrize("stray", ["NOT_MOUNTED", "00_NOT_MOUNTED", "1", "2"])
 @pytest.mark.parametrize("day", [1, 2])
 def test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream(day, stray, tmp_path):
     """Only two machines still have the data, and its batches do not wait for the others.

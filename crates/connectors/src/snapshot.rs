@@ -13,7 +13,7 @@ use crate::{
     format, is_bucket, parallel,
     root::inside,
     source::{self, Fingerprints, Survey},
-    store::{Coverage, folder::on_one_helper},
+    store::{Coverage, Found, folder::on_one_helper},
 };
 
 /// In the path of a stream, this stands for the number of a batch.
@@ -118,9 +118,9 @@ pub fn has_stream(root: &str, path: &str) -> bool {
     let has_name = || {
         let (folder, source) = (stream_folder(path)?, source::open(root).ok()?);
         let (store, pattern) = (source.store()?, path.split('/').find(|part| part.contains(ITERATION))?);
-        let names = store.some_names_at(&folder, store.locations(&folder).ok()?.first()?).ok()?;
-        // A mount point may hold a stray file.
-        Some(names.iter().any(|name| is_batch_name(name, pattern)))
+        let Found::Folder(entries) = store.find(&folder).ok()? else { return None };
+        // A mount point may hold a stray file, of any name.
+        Some(entries.iter().any(|entry| entry.is_folder && is_batch_name(&entry.name, pattern)))
     };
     // A folder from which no batch is removed grows long, and need not be listed.
     batch_stamp(root, path, 1).is_some() || has_name() == Some(true)

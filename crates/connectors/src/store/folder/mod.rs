@@ -69,7 +69,7 @@ impl Store for Folder {
     fn exists(&self, path: &str) -> Result<bool> {
         mount::call(&self.0, path, 0, |root, path| match confine::with(root.join(path), fs::metadata) {
             Ok(_) => Ok(true),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
             Err(error) => Err(InputError::io(path, error)),
         })
     }
