@@ -12,16 +12,23 @@ With up to 26 times as many, and the host's disk stalling, seven cases in `tests
 `test_a_run_waits_for_replicas…`, `test_a_partial_copy_is_not_believed…`, `test_a_follower_leaves_workers…`, `test_c_a_kill_with_200_markers…` and the test above.
 All passed minutes later. Their causes were not traced. Faults that came before the founding may explain some.
 
+The Rust test `interface::etcd_keeps_the_interface` once timed out at a load of over 300, and its message was not kept. It was then run over 20 times at a load of 100,
+on one core or at the lowest priority, and failed once: a list of six values of 1 MiB was not answered within 5 s. No race was found. That is
+[the limit on a large read](N-catalog-all-runs-must-be-listed-within-five-seconds.md).
+
 **Cause.** Before the submission was answered, etcd had sent the ten workers 166 MB, where the list has about 1 MB. That took it 10 s of processor time.
-Each task of a starting worker reads the list for itself (`Fleet::refresh`), and a read that takes over 200 ms is sent again (`etcd/failover.rs`).
-The share of each was not measured.
+Each task of a starting worker read the list for itself (`Fleet::refresh`), and a read that takes over 200 ms is sent again (`etcd/failover.rs`).
 
-**Test.** `test_a_worker_that_starts_does_not_read_a_long_list_many_times`, which is expected to fail.
+**Fix, in part.** Tasks that have found the same revision of the roster now share one read, which any of them drives (`cluster/src/shared_reads.rs`).
+A worker goes by the roster from its first read. If the list proves short, each task still reads it for itself. A read that changes nothing no longer makes the
+worker forget the roster. In the simulator a starting worker now reads the list five times, not nine.
 
-**Attempts.** None. Tasks could share one read, but each must still get a list that is no older than its call, and none may wait out another's timeout.
-Two designs were read through, and neither was built:
+**What is left.** A check-in and a round of the reconciler read the list whatever the roster says, and a slow read is still sent again.
 
-- A lock around the read can deadlock. A recovery calls `refresh` while its other calls are not being polled, and one of those might hold the lock.
-- Tasks that have found the same revision of the roster could share one future, which any of them drives. That asks no more than the cache in `refresh` does.
-  But a worker that knows of six members or fewer does not read the roster, and the workers of the test above start so. Their first read would have to take the
-  longer way too, which changes the start of every worker, and the history of every seed of the simulator.
+**Test.** The simulator's story `long_list`, and the tests in `shared_reads.rs`. For what is left, `test_a_worker_that_starts_does_not_read_a_long_list_many_times`,
+which is expected to fail.
+
+**Cost.** In a small fleet, a worker's first look at the list takes three calls to the catalog, not one. A task that has joined a read which fails waits for a second.
+
+**Attempts that failed.** A lock around the read was not built, as it can deadlock. A recovery calls `refresh` while its other calls are not being polled, and one of
+those might hold the lock.

@@ -25,6 +25,7 @@ use crate::{
     Reply, Request, RollCall, check_in,
     partial_partitions::PartialPartitions,
     rpc::{self, Rpc},
+    shared_reads::SharedReads,
 };
 
 const PREFIX: &str = "members/";
@@ -51,6 +52,9 @@ pub struct Fleet {
     members: Mutex<Arc<[Member]>>,
     /// What [`ROSTER`] was at, before they were read.
     roster: Mutex<Option<Revision>>,
+    /// Until then, the members that are known say nothing of the list's length.
+    has_read_list: AtomicBool,
+    list_reads: SharedReads<List>,
     /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
@@ -64,6 +68,19 @@ pub struct Fleet {
     is_draining: AtomicBool,
     /// Whether it has drained, and the catalog has listed it as gone.
     has_retired: AtomicBool,
+}
+
+/// What one read of the catalog's list has found.
+#[derive(Clone)]
+struct List {
+    members: Arc<[Member]>,
+    /// Whether this process was listed before the read. Until then, a request to drain is one that its predecessor was given.
+    was_listed: bool,
+}
+
+async fn listed(catalog: &dyn Catalog) -> Result<Vec<Member>, Unavailable> {
+    let entries = catalog.list(PREFIX).await?;
+    Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
 }
 
 /// On how many machines these workers are.
@@ -80,6 +97,8 @@ impl Fleet {
             catalog,
             last_roll_call: Mutex::default(),
             roster: Mutex::default(),
+            has_read_list: false.into(),
+            list_reads: SharedReads::new(),
             lives: Mutex::default(),
             suspects: Mutex::default(),
             stalled_disks: Mutex::default(),
@@ -98,38 +117,51 @@ impl Fleet {
         self.members.lock().clone()
     }
 
-    /// The members as they are now. A short list is simply read, as that takes one call and not two.
+    /// The members as they are now. A list that has proved short is simply read, as that takes one call and not two.
     pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
-        if self.known().len() <= SHORT_LIST {
+        let is_short = || self.has_read_list.load(Relaxed) && self.known().len() <= SHORT_LIST;
+        if is_short() {
             return self.read_all().await;
         }
-        let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
-        if roster.is_some() && roster == *self.roster.lock() {
-            return Ok(self.known());
+        let Some(roster) = self.catalog.get(ROSTER).await?.map(|entry| entry.revision) else {
+            return self.read_all().await;
+        };
+        if *self.roster.lock() != Some(roster) {
+            let read = self.list_reads.after(roster, || self.read_list()).await?;
+            if *self.roster.lock() != Some(roster) {
+                self.note_list(&read, Some(roster));
+            }
         }
-        let members = self.read_all().await?;
-        *self.roster.lock() = roster;
-        Ok(members)
+        // The roster lags behind a change, and a small fleet can afford not to go by it.
+        if is_short() { self.read_all().await } else { Ok(self.known()) }
     }
 
     /// Reads every member's entry, whether or not the list has changed.
     pub async fn read_all(&self) -> Result<Arc<[Member]>, Unavailable> {
-        // Until this process is listed, a request to drain is one that its predecessor was given.
-        let was_listed = self.is_listed();
-        let listed = self.listed().await?;
-        let members = self.merge(|known| known.iter().cloned().chain(listed).collect());
-        // A slow answer may have undone a newer one.
-        *self.roster.lock() = None;
-        if was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
+        Ok(self.note_list(&self.read_list().await?, None))
+    }
+
+    fn read_list(&self) -> impl Future<Output = Result<List, Unavailable>> + use<> {
+        let (catalog, was_listed) = (self.catalog.clone(), self.is_listed());
+        async move { Ok(List { members: listed(&*catalog).await?.into(), was_listed }) }
+    }
+
+    /// `roster` is what that was at before the list was read, if it is known.
+    fn note_list(&self, list: &List, roster: Option<Revision>) -> Arc<[Member]> {
+        let (mut noted, before) = (self.roster.lock(), self.known());
+        let members = self.merge(|known| [known, &list.members].concat());
+        if list.was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
             self.is_draining.store(true, Relaxed);
         }
-        Ok(members)
+        self.has_read_list.store(true, Relaxed);
+        // A slow answer may have undone a newer one.
+        *noted = roster.or(noted.filter(|_| members == before));
+        members
     }
 
     /// Only those that the catalog has.
     pub(crate) async fn listed(&self) -> Result<Vec<Member>, Unavailable> {
-        let entries = self.catalog.list(PREFIX).await?;
-        Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
+        listed(&*self.catalog).await
     }
 
     /// Gives the catalog the members that this worker knows of and it lacks.

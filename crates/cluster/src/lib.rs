@@ -53,6 +53,7 @@ mod roll_call;
 mod room;
 pub mod rpc;
 pub mod run_errors;
+mod shared_reads;
 mod sound_disks;
 mod spares;
 mod standings;
