@@ -15,7 +15,10 @@ run that has not begun is given up after 2 s. In a trial by hand, the workers we
 middle of planning.
 
 **Test.** `tests/hostile/test_slow_planning.py` cancels such a run, and allows two workers 8 s of processor time after
-that. They took 51 s without the fix, and 0.6 s with it. Either half of the fix would pass it alone, as all planning now
-takes a second or two. `tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` checks the run's rows.
+that. They took 51 s without the fix, and 0.6 s with it. All planning now takes a second or two, so that test would pass if a cancel
+stopped none. Three others show that it does, and no host's speed bears on them. In the simulator's story `cancelled_planning`, no
+job may begin over 3 s after the cancel. `a_job_that_has_begun_ends_at_a_checkpoint_once_nobody_waits_for_it` (`crates/host`) and
+`each_part_of_planning_ends_early_if_nobody_waits_for_it` (`crates/submission`) are for the job that is under way.
+`tests/hostile/cases/compiling/long_chain_of_scalar_subqueries.yaml` checks the run's rows.
 
 **Cost.** A workflow that takes over 2 s to compile or to plan may have 2 s of that done twice.

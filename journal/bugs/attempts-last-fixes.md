@@ -31,5 +31,5 @@ Two of those three workflows had a false alarm before their loop. The one whose 
 | a status that withholds an order must say `paused` (a2e88027) | Stricter than just before, but not as strict as at first. The first form demanded the final phase and version 2 of that status too. A lower version, and `paused` after a cancel, now pass for that moment. They belong to [an open bug](N-catalog-a-backup-of-a-cluster-of-one-machine.md). |
 | a text that becomes a time must give an error (3aa42db9) | No: the old test demanded the answer with all digits, and the engine still does not give it. Against a silent cut it is stricter: 14 cases that must pass, for 3 that might fail. |
 | `…_if_it_had_reached_a_higher_epoch` (e73019e1) | Stricter in what it demands: on every worker, before the delete, with the rows of the recovered run, and no longer expected to fail. It waits for the removal, where it allowed 5 s. |
-| `test_planning_ends_with_a_cancel` (08ae5b45) | Its demands are the same, but it does not show what its name says. All planning takes less than the 8 s that it allows, so it would pass if a cancel stopped none. [That was already so before](N-runtime-planning-outlives-cancel.md). |
+| `test_planning_ends_with_a_cancel` (08ae5b45) | Its demands are the same, but it does not show what its name says. All planning takes less than the 8 s that it allows, so it would pass if a cancel stopped none. That was already so before. It has since been renamed, and [three other tests](N-runtime-planning-outlives-cancel.md) show that. |
 | the helpers of ba503684 | Yes. That commit only adds one. Its parent, fc2c786a, lets `write_entries` take bytes and splits `spoilable_fleet`, with the same effect for their callers. |

@@ -18,7 +18,8 @@ def write_long_chain(folder, claims):
     return case.write(folder, claims)
 
 
-def test_planning_ends_with_a_cancel(claims, tmp_path):
+def test_a_long_chain_costs_little_after_a_cancel(claims, tmp_path):
+    """All of its planning takes less than this allows. That a cancel stops it is for the story `cancelled_planning`."""
     workflow, data = write_long_chain(tmp_path, claims)
     cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS)
     with cluster, Watch(cluster, MACHINE_BYTES) as watch:

@@ -55,6 +55,19 @@ fn a_coordinator_that_compares_plans_keeps_its_run_until_that_is_cancelled() {
 }
 
 #[test]
+fn planning_ends_with_a_cancel() {
+    check("cancelled_planning", 30, ("runs that were cancelled on slow processors", 30));
+}
+
+#[test]
+fn the_tasks_of_a_worker_that_starts_share_their_reads_of_the_members() {
+    let summary = sweep(first_seed_of("long_list")..first_seed_of("long_list") + 20, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    // Without sharing there are nine for each.
+    assert!(summary.counts["reads of the members by a worker that starts"] <= 20 * 6, "{summary}");
+}
+
+#[test]
 fn a_question_to_a_frozen_worker_holds_up_no_batch() {
     check("frozen_voter", 10, ("batches that were pinned beside a frozen worker", 10));
 }

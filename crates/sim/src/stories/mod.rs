@@ -7,6 +7,7 @@ mod absent_replicas;
 mod bad_disk;
 mod bad_mounts;
 mod blank_workers;
+mod cancelled_planning;
 mod congestion;
 mod cut_off_worker;
 mod drained_coordinator;
@@ -32,6 +33,7 @@ mod leaving_witness;
 mod lone_reader;
 mod lone_submission;
 mod long_dead;
+mod long_list;
 mod new_scheduler;
 mod old_files;
 mod old_records;
@@ -154,6 +156,8 @@ const STORIES: &[(&str, Story)] = &[
     ("awaited_member", |cluster, seed| old_files::until_a_member_is_forgotten(cluster, seed).boxed()),
     ("stale_drain_report", |cluster, seed| restarted_drain::during_the_report(cluster, seed).boxed()),
     ("second_drain", |cluster, seed| restarted_drain::and_drained_again(cluster, seed).boxed()),
+    ("cancelled_planning", |cluster, seed| cancelled_planning::story(cluster, seed).boxed()),
+    ("long_list", |cluster, seed| long_list::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

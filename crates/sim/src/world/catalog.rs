@@ -8,7 +8,7 @@ use baton_protocol::recovery::{Term, TermNumber};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
-use super::{CATALOG, Moment, Owner, Process, World};
+use super::{CATALOG, Moment, NodeId, Owner, Process, World};
 
 /// How long a client waits for an answer.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,6 +21,8 @@ pub type Entries = BTreeMap<String, Entry>;
 pub struct Server {
     pub health: CatalogHealth,
     pub entries: Entries,
+    /// How often each node has asked for the list of members.
+    pub member_reads: BTreeMap<NodeId, u64>,
     restarts: u64,
 }
 
@@ -114,6 +116,9 @@ impl Catalog for Process {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
+        if prefix == "members/" {
+            *self.world.catalog.lock().member_reads.entry(self.id.node).or_default() += 1;
+        }
         let prefix = prefix.to_owned();
         let list = move |world: &World| {
             world.catalog.lock().entries.values().filter(|entry| entry.key.starts_with(&prefix)).cloned().collect()

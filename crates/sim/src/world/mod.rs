@@ -43,6 +43,8 @@ pub struct World {
     /// The machines that see another folder in place of the data root.
     pub mounts: Mutex<BTreeMap<MachineId, String>>,
     pub runaway: Mutex<Option<Runaway>>,
+    /// How many jobs the compute threads of all processes have been given, but for those that wait for idle time.
+    pub jobs: Mutex<u64>,
     pub catalog: Mutex<catalog::Server>,
     pub auditor: Mutex<Auditor>,
     /// How often each thing worth counting has happened, to show what the seeds cover.
@@ -108,6 +110,7 @@ impl World {
             drives,
             mounts: Mutex::default(),
             runaway: Mutex::default(),
+            jobs: Mutex::default(),
             catalog,
             auditor,
             counts,

@@ -64,12 +64,13 @@ impl Runtime for Process {
     }
 
     // Jobs end in any order, as they may on several threads.
-    fn compute(&self, _: Turn, job: Box<dyn FnOnce() + Send>) {
+    fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>) {
         let (world, job_time) = (self.world.clone(), self.job_time.clone());
         if let Some(runaway) = world.runaway.lock().as_mut().filter(|runaway| runaway.run == current_tag()) {
             runaway.on = Some(self.id.node);
             return;
         }
+        *world.jobs.lock() += u64::from(turn != Turn::brief("", ""));
         let slowness = world.wires.lock().slow_processors.get(&self.machine).copied().unwrap_or(0);
         self.world.spawn(Owner::Process(self.id), async move {
             let began = world.now();
