@@ -79,6 +79,15 @@ fn huge_sql_is_a_mistake_and_not_a_crash() {
 }
 
 #[test]
+fn a_hundred_levels_of_parentheses_are_taken() {
+    let (open, close) = ("(".repeat(100), ")".repeat(100));
+    step(&format!("SELECT {open}id{close} AS id FROM claims")).unwrap();
+    step(&format!("SELECT id FROM claims WHERE {open}id > 0{close}")).unwrap();
+    step(&format!("SELECT id FROM {}claims{}", "(SELECT id FROM ".repeat(100), ") AS t".repeat(100))).unwrap();
+    step(&format!("SELECT {}1{close} AS id", "(SELECT ".repeat(100))).unwrap();
+}
+
+#[test]
 fn no_prefix_of_a_workflow_panics() {
     let workflow = "state:\n  r: {start: \"SELECT 1 AS rule_id, 'é' AS predicate, 2 AS weight\"}\nsteps:\n  s: >\n    \
         SELECT rule_score(r), (SELECT max(id) FROM claims b WHERE b.id < a.id) FROM claims a\nsinks: {s: {from: s}}";

@@ -21,6 +21,8 @@ use crate::sql_error::{Place, SqlError};
 const MAX_SQL_BYTES: usize = 1 << 20;
 /// Of parentheses and subqueries. Chains such as `a + b + c` are bounded by the [`Survey`].
 const MAX_NESTING: usize = 100;
+/// The parser counts two levels for a subquery, and a few for the statement around it.
+const MAX_RECURSION: usize = 2 * MAX_NESTING + 4;
 
 /// A query whose syntax has been checked.
 #[derive(Clone, Debug)]
@@ -94,7 +96,8 @@ fn parse<T>(
         return Err(vec![SqlError::too_large()]);
     }
     refuse_misleading_tokens(sql, &tokens).map_err(|error| vec![error])?;
-    let mut parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    let mut parser =
+        Parser::new(&GenericDialect).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser).map_err(syntax)?;
     while parser.consume_token(&Token::SemiColon) {}
     match parser.peek_token() {
