@@ -43,7 +43,7 @@ pub struct World {
     /// The machines that see another folder in place of the data root.
     pub mounts: Mutex<BTreeMap<MachineId, String>>,
     pub runaway: Mutex<Option<Runaway>>,
-    /// How many jobs the compute threads of all processes have been given, but for those that wait for idle time.
+    /// How many jobs have been begun for runs on several workers. Those of a submission or of the cache are not among them.
     pub jobs: Mutex<u64>,
     pub catalog: Mutex<catalog::Server>,
     pub auditor: Mutex<Auditor>,

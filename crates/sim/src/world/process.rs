@@ -70,7 +70,7 @@ impl Runtime for Process {
             runaway.on = Some(self.id.node);
             return;
         }
-        *world.jobs.lock() += u64::from(turn != Turn::brief("", ""));
+        *world.jobs.lock() += u64::from(turn.workers > 1);
         let slowness = world.wires.lock().slow_processors.get(&self.machine).copied().unwrap_or(0);
         self.world.spawn(Owner::Process(self.id), async move {
             let began = world.now();
