@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import re
 import zoneinfo
 
 import pyarrow as pa
@@ -208,6 +209,7 @@ def test_times_of_day_are_compared_in_any_units(cluster, tmp_path):
 
 # The text `late` is half a millisecond after `ms`.
 TIME_AND_TEXTS = {"ms": pa.array([1], pa.time32("ms")), "same": ["00:00:00.001"], "late": ["00:00:00.0015"]}
+NUMBERS_FOR_TIMES = {"hhmm": ["1430"], "seconds": pa.array([1_700_000_000], pa.int32())}
 
 
 def test_a_text_keeps_its_digits_wherever_it_is_compared_with_a_time(cluster, tmp_path):
@@ -262,6 +264,57 @@ def test_a_text_becomes_a_time_if_it_fits_or_a_cast_is_written(cluster, tmp_path
         "arrow_cast(late, 'Time32(ms)') = ms AND arrow_cast('00:00:00.0015', 'Time32(ms)') = ms",
     ]
     assert_all_true(cluster, tmp_path, TIME_AND_TEXTS, conditions)
+
+
+@pytest.mark.parametrize(
+    ("expression", "cause"),
+    [
+        ("greatest(ms, ' ' || late)", "has more digits"),
+        ("greatest(ms, '00:00:00.0015 ')", "has more digits"),
+        ("CAST(hhmm AS TIME)", "'1430' is no time of day"),
+        ("CAST([hhmm] AS TIME[])", "'1430' is no time of day"),
+        ("ms > '0900'", "'0900' is no time of day"),
+        ("greatest(ms, '0900')", "'0900' is no time of day"),
+        ("to_timestamp('2024-11-03 ' || hhmm, '%Y-%m-%d %M%S')", "only a part of a time"),
+        ("to_timestamp_seconds('2024-11-03 09:30', '%Y-%m-%d %I:%M')", "only a part of a time"),
+        ("to_unixtime('2024-11-03 13', '%Y-%m-%d', '%Y-%m-%d %H')", "only a part of a time"),
+        ("CAST(seconds AS TIMESTAMP)", "cannot be cast to a TIMESTAMP"),
+        ("CAST(seconds / 1.0 AS TIMESTAMPTZ)", "cannot be cast to a TIMESTAMP"),
+        ("TRY_CAST(1700000000 AS TIMESTAMP)", "cannot be cast to a TIMESTAMP"),
+        ("nullif(day, 19000101)", "a number cannot be compared with a DATE"),
+        ("lag(day, 1, 0) OVER ()", "a number cannot be compared with a DATE"),
+    ],
+)
+def test_no_date_or_time_is_made_up(cluster, tmp_path, expression, cause):
+    pq.write_table(pa.table(TIME_AND_TEXTS | EVENING | NUMBERS_FOR_TIMES), tmp_path / "t.parquet")
+    assert cause in refusal(cluster, tmp_path, **copy_of("t.parquet", f"SELECT {expression} AS v FROM t"))
+
+
+def test_a_number_becomes_a_time_if_the_query_says_how(cluster, tmp_path):
+    conditions = [
+        "to_time(hhmm, '%H%M') = TIME '14:30:00' AND to_time('9.05', '%H%M', '%H.%M') = TIME '09:05:00'",
+        "TRY_CAST(hhmm AS TIME) IS NULL AND TRY_CAST('-3' AS TIME) IS NULL",
+        "to_timestamp(seconds) = TIMESTAMP '2023-11-14 22:13:20'",
+        "CAST(CAST(seconds AS BIGINT) AS TIMESTAMP) = to_timestamp(seconds)",
+        "to_timestamp('2024-11-03 ' || hhmm, '%F %H%M', '%F %M%S') = TIMESTAMP '2024-11-03 14:30:00'",
+        "to_timestamp('2024-11-03 09:30 PM', '%F %I:%M %p') = TIMESTAMP '2024-11-03 21:30:00'",
+        "to_timestamp('03/11/2024', '%d/%m/%Y') = TIMESTAMP '2024-11-03'",
+    ]
+    assert_all_true(cluster, tmp_path, NUMBERS_FOR_TIMES, conditions)
+
+
+def test_a_null_inside_a_list_or_a_struct_is_last_in_every_order(cluster, tmp_path):
+    tests = [
+        "<n> <= (SELECT max(<n>) FROM t) AND <n> >= (SELECT min(<n>) FROM t)",
+        "(<n> >= ALL (SELECT <n> FROM t)) = (n IS NULL)",
+        "(<n> > ANY (SELECT <n> FROM t)) = (n IS DISTINCT FROM 1)",
+        "(<n> < <2>) = (n IS NOT DISTINCT FROM 1)",
+        "greatest(<n>, NULL, <1>) = <n> AND least(<n>, <1>) = <1>",
+    ]
+    shapes = [r"[\1]", r"{a: \1}", r"[{a: 0, b: \1}]"]
+    conditions = [re.sub(r"<(\w)>", shape, test) for test in tests for shape in shapes]
+    conditions += ["(CASE WHEN n = 1 THEN [n] END < [2]) IS NULL = (n IS DISTINCT FROM 1)"]
+    assert_all_true(cluster, tmp_path, {"n": [1, 2, None]}, conditions)
 
 
 def test_a_map_with_structs_finds_an_equal_key_of_another_type(cluster, tmp_path):

@@ -16,7 +16,7 @@ use baton_expr::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ColumnarValue;
 
-use super::{conform, groups::in_groups, lists};
+use super::{compare, conform, groups::in_groups, lists};
 
 /// A `DOUBLE` has no digit further than this from its point.
 const MOST_PLACES: i64 = 400;
@@ -47,6 +47,7 @@ pub(super) fn apply(
         {
             return Ok(beginnings?.into());
         }
+        ("greatest", all) if data_type.is_nested() => return Ok(compare::greatest(all, data_type, rows)?.into()),
         ("map", [keys, values]) => check_lengths(&keys.to_array(rows)?, &values.to_array(rows)?)?,
         _ => {}
     }

@@ -15,6 +15,7 @@ mod maps;
 mod math;
 mod overflow;
 mod sandboxed;
+mod times;
 mod zones;
 
 use std::sync::{Arc, LazyLock};
@@ -155,6 +156,13 @@ impl Call<'_> {
             {
                 conform(overflow::within_a_day(&array()?, *unit, is_try)?, self.data_type)?
             }
+            Function::Cast | Function::TryCast
+                if let (DataType::Utf8, DataType::Time32(_) | DataType::Time64(_)) =
+                    (arguments[0].data_type(), self.data_type) =>
+            {
+                let options = compute::CastOptions { safe: is_try, ..Default::default() };
+                compute::cast_with_options(&times::without_numbers(&array()?, is_try)?, self.data_type, &options)?
+            }
             Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
             Function::TryCast => compute::cast(&array()?, self.data_type)?,
             Function::Not => Arc::new(compute::not(conform(array()?, &DataType::Boolean)?.as_boolean())?),
@@ -201,6 +209,9 @@ fn binary(operator: Operator, mut arguments: Vec<ColumnarValue>, rows: usize) ->
     if matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom) {
         arguments = arguments.into_iter().map(compare::comparable_value).collect::<Result<_, _>>()?;
     }
+    if matches!(operator, Lt | LtEq | Gt | GtEq) && arguments.iter().all(|it| it.data_type().is_nested()) {
+        return Ok(ColumnarValue::Array(Arc::new(compare::in_order(&arguments[0], operator, &arguments[1], rows)?)));
+    }
     if matches!(operator, BitwiseShiftLeft | BitwiseShiftRight) {
         let (values, counts) = (arguments[0].to_array(rows)?, arguments[1].to_array(rows)?);
         overflow::check_shift(&values, &counts, operator == BitwiseShiftLeft)?;
@@ -245,6 +256,7 @@ fn scalar_function(
     corrections::apply(function.name(), args, data_type, rows, |args, rows| {
         growth::check_result(function.name(), &args, rows)?;
         overflow::check_arguments(function.name(), &args, rows)?;
+        times::check_formats(function.name(), &args, rows)?;
         let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
         let result = function.invoke_with_args(ScalarFunctionArgs {
             arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),

@@ -46,7 +46,8 @@ pub(super) fn cast_leaves(
 ) -> Result<ArrayRef, EvalError> {
     let wanted = partly_cast(values.data_type(), to, is_try, |from, to| {
         let has_zone = |it| matches!(it, &DataType::Timestamp(_, Some(_)));
-        let makes_a_time = from.is_integer() && matches!(to, DataType::Time32(_) | DataType::Time64(_));
+        let makes_a_time =
+            (from.is_integer() || *from == DataType::Utf8) && matches!(to, DataType::Time32(_) | DataType::Time64(_));
         !from.is_null() && !from.is_nested() && !to.is_nested() && (has_zone(from) || has_zone(to) || makes_a_time)
     });
     let cast_leaf = |leaf: &ArrayRef, to: &DataType| {

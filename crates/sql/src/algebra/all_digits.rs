@@ -53,7 +53,7 @@ impl AllDigits {
     fn check(&self, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         convert_leaves(values, &self.times, &|texts, time| {
             let tick = nanoseconds_per_tick(time);
-            let is_finer = |text: &&str| string_to_time_nanoseconds(text).is_ok_and(|it| it % tick != 0);
+            let is_finer = |text: &&str| string_to_time_nanoseconds(text.trim_ascii()).is_ok_and(|it| it % tick != 0);
             match texts.as_string::<i32>().iter().flatten().find(is_finer) {
                 Some(text) => Err(ArrowError::CastError(format!(
                     "'{text}' has more digits than {time} holds; cast the time that it meets to TIME"

@@ -8,8 +8,8 @@ use std::{
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
 use baton_types::{
-    correct_cast_to_zone, first_instants, floats_to_decimals, is_date_to_instant, is_float_to_decimal,
-    may_overflow_a_float, to_narrow_floats, unlisted_offsets,
+    correct_cast_to_zone, first_instants, floats_to_decimals, is_count_of_ticks, is_date_to_instant,
+    is_float_to_decimal, may_overflow_a_float, to_narrow_floats, unlisted_offsets,
 };
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
@@ -119,7 +119,7 @@ pub fn cutting_cast(value: Expr, data_type: &DataType) -> Expr {
     // Arrow panics on a timestamp whose local time is beyond its calendar. As text, the engine has its own answer.
     // And it would take any number for a time of day.
     if let ExprKind::Literal(known) = &value.kind
-        && !(value.data_type.is_integer() && is_of_times(data_type))
+        && !(is_whole_number(known) && is_of_times(data_type))
         && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
         && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| cast_constant(known, data_type)))
         && (matches!(data_type, DataType::Timestamp(_, Some(_))) || !is_past_its_zones_list(known))
@@ -127,6 +127,11 @@ pub fn cutting_cast(value: Expr, data_type: &DataType) -> Expr {
         return Expr::literal(converted);
     }
     Expr { kind: ExprKind::Cast(Box::new(value)), data_type: data_type.clone() }
+}
+
+/// Whether it is an integer, or the text of one.
+pub fn is_whole_number(known: &ScalarValue) -> bool {
+    known.data_type().is_integer() || known.try_as_str().flatten().is_some_and(is_count_of_ticks)
 }
 
 /// Whether it is a time of day, or a list of them.

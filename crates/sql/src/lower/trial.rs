@@ -30,7 +30,12 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
     // `to_date` and its kin are declared to take any types. They need no constants, so their types can be tried alone.
     let takes_any =
         function.name().starts_with("to_") && function.signature().type_signature == TypeSignature::VariadicAny;
-    let of_types = takes_any.then(|| error_with(&|_| None)).flatten();
+    // Only the formats of `to_time` must be constants, so each is tried as an empty one.
+    let format = |it: &Expr| {
+        let is_format = function.name() == "to_time" && it.data_type.is_string() && !std::ptr::eq(it, &arguments[0]);
+        is_format.then(|| ScalarValue::from(""))
+    };
+    let of_types = takes_any.then(|| error_with(&format)).flatten();
     let of_values = || {
         // A call of constants has a value, which may be an error.
         arguments.iter().any(|it| is_column(it) || constant_of(it).is_none()).then_some(())?;

@@ -6,7 +6,10 @@ use baton_types::in_plan;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, WindowFunctionDefinition, expr::NullTreatment};
 
-use super::{Lowered, Lowering, Result, Site, aggregate::unaliased, frame::fitted_frame, interval::comparable};
+use super::{
+    Lowered, Lowering, Result, Site, aggregate::unaliased, frame::fitted_frame, interval::comparable,
+    operation::check_cast,
+};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     sql_error::SqlError,
@@ -116,6 +119,9 @@ fn window_function(
         ("ntile", [groups]) => WindowFunction::Ntile(whole(groups, 1)? as u64),
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
+            if let (Some(default), DataType::Date32) = (rest.get(1), data_type) {
+                check_cast(&default.data_type, data_type)?;
+            }
             let default = rest.get(1).map_or_else(|| null(data_type), typed);
             let offset = if name == "lag" { -rows } else { rows };
             WindowFunction::Shift { value: typed(value), offset, default, ignores_nulls }

@@ -80,7 +80,7 @@ impl Binder {
 /// Restates the comparisons that coercion would get wrong, or refuse.
 fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     expr.transform_up(|part| {
-        let part = shield_constants(part).transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
+        let part = shield_constants(part, schema).transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
         part.transform_data(|part| clocks::split(part, schema))
     })
 }

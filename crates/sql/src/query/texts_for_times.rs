@@ -10,24 +10,29 @@ use arrow::{
     datatypes::{DataType, TimeUnit},
 };
 use baton_types::map_leaves;
-use datafusion_common::{Result, tree_node::Transformed};
+use datafusion_common::{DFSchema, Result, tree_node::Transformed};
 use datafusion_expr::{
-    Case, Cast, Expr, LogicalPlan, Projection, Subquery, cast,
+    Case, Cast, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast,
     expr::{InSubquery, SetComparison, in_subquery_tuple_values},
 };
 
 use super::time_units::is_comparison;
+use crate::algebra::expr::is_whole_number;
 
-/// Coercion would cut a function's constant text at once, and leave no cast to be found. It leaves a cast of one alone.
-pub fn shield_constants(mut expr: Expr) -> Transformed<Expr> {
+/// Coercion would cut a function's constant text at once, or make a date or a time of a number, and leave no cast to be
+/// found. It leaves a cast of a constant alone.
+pub fn shield_constants(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
     let mut has_changed = false;
     // The names of fields must stay constants.
     if let Expr::ScalarFunction(call) = &mut expr
         && !matches!(call.name(), "named_struct" | "get_field")
     {
+        let meets_a_time = matches!(call.name(), "nullif" | "least" | "greatest" | "nvl2")
+            && call.args.iter().any(|argument| argument.get_type(schema).is_ok_and(|it| it.is_temporal()));
         for argument in &mut call.args {
             if let Expr::Literal(known, _) = argument
-                && known.try_as_str().flatten().is_some_and(has_part_of_a_second)
+                && (known.try_as_str().flatten().is_some_and(has_part_of_a_second)
+                    || meets_a_time && is_whole_number(known))
             {
                 let own = known.data_type();
                 *argument = cast(std::mem::take(argument), own);
@@ -39,7 +44,7 @@ pub fn shield_constants(mut expr: Expr) -> Transformed<Expr> {
 }
 
 fn has_part_of_a_second(text: &str) -> bool {
-    string_to_time_nanoseconds(text).is_ok_and(|nanoseconds| nanoseconds % 1_000_000_000 != 0)
+    string_to_time_nanoseconds(text.trim_ascii()).is_ok_and(|nanoseconds| nanoseconds % 1_000_000_000 != 0)
 }
 
 /// `test` has been coerced. Its type stays as it is.

@@ -11,9 +11,9 @@
 use std::{collections::HashMap, convert::Infallible};
 
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
-use baton_types::map_leaves;
+use baton_types::{map_leaves, partly_cast};
 use datafusion_common::{
-    Column, Result, ScalarValue, internal_err,
+    Column, Result, ScalarValue, internal_err, plan_err,
     tree_node::{Transformed, TreeNode, TreeNodeContainer, TreeNodeRecursion},
 };
 use datafusion_expr::{
@@ -177,9 +177,10 @@ fn is_unasked(field: &FieldRef) -> bool {
     }
 }
 
-/// A number that is cast to a timestamp counts nanoseconds.
-fn is_count(data_type: &DataType) -> bool {
-    if let DataType::List(item) = data_type { is_count(item.data_type()) } else { data_type.is_numeric() }
+/// Whether the cast makes a timestamp of a number, at any depth. That would count nanoseconds. A `CAST` of a `BIGINT`
+/// never comes here, since DataFusion's planner has made seconds of it.
+fn reads_a_count(from: &DataType, to: &DataType) -> bool {
+    partly_cast(from, to, false, |from, to| from.is_numeric() && matches!(to, DataType::Timestamp(..))) != *from
 }
 
 fn has_nanoseconds(data_type: &DataType) -> bool {
@@ -231,7 +232,7 @@ fn needs_nanoseconds(value: &Expr) -> bool {
     fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0')
 }
 
-/// A cast to a timestamp in microseconds, or in nanoseconds if its argument may count them. The timestamps may be inside
+/// A cast to a timestamp in microseconds, or in nanoseconds if its argument has them. The timestamps may be inside
 /// a list or a struct.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ToTimestamp {
@@ -268,9 +269,13 @@ impl ScalarUDFImpl for ToTimestamp {
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        let is_fine = has_nanoseconds(&arguments[0]) || is_count(&arguments[0]);
+        if reads_a_count(&arguments[0], &self.wanted) {
+            return plan_err!(
+                "this number cannot be cast to a TIMESTAMP; `to_timestamp` reads it as seconds since 1970"
+            );
+        }
         let wanted = if self.keeps_zone { with_zones(&self.wanted, &arguments[0]) } else { self.wanted.clone() };
-        Ok(if is_fine { wanted } else { in_microseconds(&wanted) })
+        Ok(if has_nanoseconds(&arguments[0]) { wanted } else { in_microseconds(&wanted) })
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
