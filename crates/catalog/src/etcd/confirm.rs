@@ -59,9 +59,12 @@ impl Client {
             };
             let earlier = &as_of(revisions, moment);
             let claim = async {
-                let (by, claimed, then) =
-                    if is_stale { self.read_revisions(&patience, earlier).await? } else { (from, claimed, then) };
-                Ok(std::ptr::eq(by, from).then_some((claimed, then.incarnation)))
+                if !is_stale {
+                    return Ok(Some((claimed, then.incarnation)));
+                }
+                let (claimed, now) = self.read_revisions_again(from, &patience, earlier).await?;
+                // The moment means nothing in another incarnation.
+                Ok((now.incarnation == then.incarnation).then_some((claimed, then.incarnation)))
             };
 
             let transaction = &json!({ "success": [values, revisions, earlier, read_stamp()] });
@@ -103,6 +106,18 @@ impl Client {
         let Answer { value, from, .. } = self.members.ask(patience.clone(), ask).await?;
         let (revisions, seen) = value.ok_or_else(full)?;
         Ok((self.members.find(from), revisions, seen))
+    }
+
+    /// The same from one `member`, which has been slow. Any other might be the one that is to confirm it.
+    async fn read_revisions_again(
+        &self,
+        member: &Gateway,
+        patience: &Patience,
+        operation: &Value,
+    ) -> Result<(Vec<Entry>, Seen), Unavailable> {
+        let transaction = &json!({ "success": [operation, read_stamp()] });
+        let ask = |member| read_checked(member, transaction, patience, |answer| answers::revisions(answer, 0));
+        self.members.ask_only(member, patience.for_slow_request(), ask).await?.value.ok_or_else(full)
     }
 
     /// Whether the swap has been carried out. `before` is what this client had seen when it was sent.

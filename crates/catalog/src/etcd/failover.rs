@@ -61,7 +61,7 @@ impl Members {
         patience: impl Into<Patience>,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        self.ask_all_but(None, &self.preferred, patience.into(), attempt).await
+        self.ask_among((0..self.len()).collect(), &self.preferred, patience.into(), attempt).await
     }
 
     /// The same, but any other member than `first` must answer.
@@ -71,7 +71,18 @@ impl Members {
         patience: impl Into<Patience>,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        self.ask_all_but(self.index_of(first), &self.second, patience.into(), attempt).await
+        let others = (0..self.len()).filter(|&index| Some(index) != self.index_of(first));
+        self.ask_among(others.collect(), &self.second, patience.into(), attempt).await
+    }
+
+    /// The same, but only `member` may answer.
+    pub async fn ask_only<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
+        &'a self,
+        member: &Gateway,
+        patience: Patience,
+        attempt: impl Fn(&'a Gateway) -> F,
+    ) -> Result<Answer<'a, T>, Unavailable> {
+        self.ask_among(self.index_of(member).into_iter().collect(), &AtomicUsize::default(), patience, attempt).await
     }
 
     /// After `second` has contradicted another member. Either may be wrong, so the pairs take turns until two agree.
@@ -91,14 +102,14 @@ impl Members {
         self.gateways.iter().position(|gateway| std::ptr::eq(gateway, member))
     }
 
-    async fn ask_all_but<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
+    async fn ask_among<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
         &'a self,
-        left_out: Option<usize>,
+        asked: Vec<usize>,
         preferred: &AtomicUsize,
         patience: Patience,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        let (count, mut first) = (self.len() - usize::from(left_out.is_some()), 0);
+        let (count, mut first) = (asked.len(), 0);
         let mut attempts = FuturesUnordered::new();
         let (mut begun, mut any_lost, mut next_at) = (0, false, Instant::now());
         let (began, mut held_until) = (next_at, next_at);
@@ -158,7 +169,7 @@ impl Members {
                     if begun % count == 0 {
                         first = preferred.load(Ordering::Relaxed);
                     }
-                    let mut turns = (first..).map(|index| index % self.len()).filter(|&index| Some(index) != left_out);
+                    let mut turns = (first..).map(|index| index % self.len()).filter(|index| asked.contains(index));
                     let index = turns.nth(begun % count).expect("it goes round for ever");
                     let (member, watcher) = (&self.gateways[index], patience.clone());
                     let outcome = attempt(member);

@@ -59,6 +59,11 @@ impl Patience {
         Self { limit: READ_WITHIN, ..Self::fixed() }
     }
 
+    /// For a request that is known to take long, so that no copies are sent while there are signs.
+    pub fn for_slow_request(&self) -> Self {
+        Self { usual: self.usual.max(CALL_WITHIN), ..self.clone() }
+    }
+
     pub fn deadline(&self) -> Instant {
         let latest = self.first_deadline + (self.limit - CALL_WITHIN);
         self.last_sign.lock().map_or(self.first_deadline, |at| latest.min(at + CALL_WITHIN))

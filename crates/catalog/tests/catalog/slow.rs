@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -28,6 +28,8 @@ const SMALL_BYTES: usize = 4000;
 enum Pace {
     /// It is held up for so many seconds, as by a member that works on it.
     Late(u64),
+    /// The same, but the member that gave the first such answer takes 2 s more for its later ones.
+    Uneven(u64),
     BytesASecond(u32),
 }
 
@@ -35,6 +37,7 @@ enum Pace {
 async fn slow_path(member: String, pace: Pace, large: Arc<AtomicUsize>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
+    let was_first = Arc::<AtomicBool>::default();
     tokio::spawn(async move {
         loop {
             let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
@@ -42,16 +45,20 @@ async fn slow_path(member: String, pace: Pace, large: Arc<AtomicUsize>) -> Strin
                 continue;
             };
             tokio::spawn(async move { copy(&mut from_client, &mut requests).await });
-            let large = large.clone();
+            let (large, was_first) = (large.clone(), was_first.clone());
             tokio::spawn(async move {
                 let (mut buffer, mut carried) = ([0; 1000], 0);
                 while let Ok(length @ 1..) = answers.read(&mut buffer).await {
                     let before = if buffer.starts_with(b"HTTP/") { 0 } else { carried };
                     carried = before + length;
                     let turns_large = (before..carried).contains(&SMALL_BYTES);
-                    large.fetch_add(turns_large.into(), Relaxed);
+                    let is_first = large.fetch_add(turns_large.into(), Relaxed) == 0;
                     match pace {
                         Pace::Late(seconds) if turns_large => sleep(Duration::from_secs(seconds)).await,
+                        Pace::Uneven(seconds) if turns_large => {
+                            let more = if was_first.fetch_or(is_first, Relaxed) { 2 } else { 0 };
+                            sleep(Duration::from_secs(seconds + more)).await;
+                        }
                         Pace::BytesASecond(rate) if carried > SMALL_BYTES => {
                             sleep(Duration::from_secs(length as u64) / rate).await;
                         }
@@ -110,6 +117,15 @@ async fn it_is_confirmed_though_etcd_forgets_its_history_meanwhile() {
         list = until("the list is read", async || client.list("runs/").await.ok()) => assert_eq!(list.len(), ENTRIES),
         () = forget() => {}
     }
+}
+
+#[tokio::test]
+async fn members_do_not_disagree_because_one_overtakes_another() {
+    let cluster = Cluster::etcd(3).await;
+    fill(&cluster, ENTRIES, 1).await;
+    let (client, _) = slow_client(&cluster, 3, Pace::Uneven(6)).await;
+    let list = async || client.list("runs/").await.inspect_err(|it| assert!(!it.0.contains("disagree"), "{it}")).ok();
+    assert_eq!(until("the list is read", list).await.len(), ENTRIES);
 }
 
 #[tokio::test]
