@@ -221,6 +221,19 @@ def test_a_hung_host_does_not_multiply_the_sessions_on_a_database_with_several_a
             wait_for("the rows", all_delivered)
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-slow-logins-overlap")
+def test_nor_does_an_address_that_hangs_at_the_end_of_a_login(database, tmp_path):
+    def all_delivered():
+        assert len(database.query("SELECT FROM pg_stat_activity WHERE application_name LIKE 'baton%'")) <= 5 + 1
+        return all(len(database.query("SELECT FROM queue WHERE _run = %s", run)) for run in runs)
+
+    with narrow_path(database.port, lambda chunk: b"transaction_read_only" in chunk) as port:
+        url = database.url.replace("@localhost", f"@127.0.0.1:{port},localhost")
+        with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=url) as cluster:
+            runs = [send(cluster, tmp_path, "queue", "SELECT 7 AS id") for _ in range(6)]
+            wait_for("the rows", all_delivered)
+
+
 def test_a_run_is_not_deleted_on_the_word_of_a_database_that_can_no_longer_be_asked(database, cluster, tmp_path):
     database.back_up()
     run = fed_run(cluster, tmp_path)

@@ -11,8 +11,8 @@ all before it have failed, and later hosts are tried meanwhile. So each session 
 **Fix.** A login that succeeds ends all that come after it in the order, and no further host is tried (`delivery/src/postgres/logins.rs`).
 
 **Test.** `tests/test_postgres.py::test_a_hung_host_does_not_multiply_the_sessions_on_a_database_with_several_addresses`. It counts the sessions
-that are 2 s old, as a busy database lists a closed one a little longer. The test in `logins.rs` counts them at every moment, on a simulated clock, for 4,096 lists of hosts.
+that are 2 s old, as a busy database lists a closed one a little longer. The test in `logins.rs` counts the logins that have succeeded at every moment, on a simulated clock, for 4,096 lists of hosts.
 
-**Cost.** None. A login that takes over half a second still overlaps with the next host's, until one of the two has succeeded and the earlier one has ended.
+**Cost.** None. A login that takes over half a second [still overlaps](N-delivery-slow-logins-overlap.md) with the next host's, until one of the two has succeeded and the earlier one has ended.
 
 **Attempts that failed.** None.

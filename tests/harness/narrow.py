@@ -8,14 +8,14 @@ LARGEST_BYTES = 1300
 
 
 @contextlib.contextmanager
-def narrow_path(port):
-    """Gives a port that leads to `port`. Nothing more gets there on a connection after its first large write."""
+def narrow_path(port, is_lost=lambda chunk: len(chunk) > LARGEST_BYTES):
+    """Gives a port that leads to `port`. Nothing more gets there on a connection after its first write that is lost."""
     sockets = [listener := socket.create_server(("127.0.0.1", 0))]
 
-    def carry(source, sink, most):
+    def carry(source, sink, may_lose):
         with contextlib.suppress(OSError):
             while chunk := source.recv(1 << 16):
-                if len(chunk) > most:
+                if may_lose and is_lost(chunk):
                     return
                 sink.sendall(chunk)
             sink.shutdown(socket.SHUT_WR)
@@ -25,7 +25,7 @@ def narrow_path(port):
             while True:
                 near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
                 sockets.extend([near, far])
-                for way in [(near, far, LARGEST_BYTES), (far, near, 1 << 16)]:
+                for way in [(near, far, True), (far, near, False)]:
                     threading.Thread(target=carry, args=way, daemon=True).start()
 
     threading.Thread(target=accept, daemon=True).start()
