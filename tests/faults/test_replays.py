@@ -3,21 +3,44 @@
 import shutil
 from contextlib import contextmanager
 
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
 import oracle
-from harness import wait_for
+from harness import Case, wait_for
 from harness.client import Client
 from harness.feed import FedRun
 
 from .fleet import kill, start
-from .test_inputs import CASE, ROOT, mount, mounted_fleet
-from .test_pauses import lose_saved_files
+from .test_inputs import CASE, DAYS, ROOT, mount, mounted_fleet
+from .test_pauses import lose_saved_files, set_memory
+
+# With millions of cents in a row, the first would take days, and the second gigabytes.
+DISTANCES = """
+inputs: {today: "days/{iteration}/"}
+loop: {iterations: 8}
+steps:
+  apart: SELECT sum(levenshtein(repeat('a', cents), repeat('b', cents))) AS letters FROM today
+sinks: {apart: {from: apart}}
+"""
+GROUPS = """
+inputs: {today: "days/{iteration}/"}
+loop: {iterations: 8}
+steps:
+  pairs: SELECT cents, unnest(range(cents)) AS v FROM today
+  counts: SELECT (cents * 7919 + v * 1000000007 + $iteration) * 977 AS k, count(*) AS n FROM pairs GROUP BY 1
+  summary: SELECT count(*) AS groups, max(n) AS most FROM counts
+sinks: {summary: {from: summary}}
+"""
 
 
 @contextmanager
-def lost_run(tmp_path, machines):
+def lost_run(tmp_path, machines, case=CASE, width=None):
     """The data has also a copy, which no machine has voted on."""
     with mounted_fleet(tmp_path, machines) as fleet:
-        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        fleet.width = width or machines
+        run = FedRun(fleet, tmp_path / "run", case=case, root=ROOT)
         run.feed(run.last)
         fleet.wait_for_phase(run.id, "finished")
         copy = shutil.copytree(run.data, tmp_path / "copy")
@@ -26,6 +49,13 @@ def lost_run(tmp_path, machines):
         fleet.wait_for_workers()
         wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
         yield fleet, run, copy
+
+
+def set_cents(batch, first):
+    for file in batch.glob("*.parquet"):
+        rows = pq.read_table(file)
+        place = rows.schema.get_field_index("cents")
+        pq.write_table(rows.set_column(place, "cents", pa.array(range(first, first + len(rows)))), file)
 
 
 def read(run, worker, seconds):
@@ -85,6 +115,34 @@ def test_a_replay_from_a_stale_copy_is_not_believed_and_waits_for_the_vote(tmp_p
         wait_until_told(run, fleet.workers[0], "came out differently")
         start(fleet.workers[2:])
         assert_is_read(run, fleet.workers[0])
+
+
+@pytest.mark.parametrize("workflow, words", [(DISTANCES, "halted"), (GROUPS, "too little room")], ids=["time", "room"])
+def test_a_replay_that_a_stale_copy_has_stopped_goes_on_after_the_vote(tmp_path, workflow, words):
+    """The run wants only two workers, so those that return bring it no more room."""
+    with lost_run(tmp_path, 5, Case("costly", workflow, {"days/{iteration}/": DAYS}), width=2) as (fleet, run, copy):
+        kill(fleet.workers)
+        set_memory(fleet.workers, "512MiB")
+        set_cents(copy / "days/4", 5_000_000)
+        for worker in fleet.workers[:2]:
+            mount(worker, copy)
+        start(fleet.workers[:2])
+        wait_until_told(run, fleet.workers[0], words)
+        start(fleet.workers[2:])
+        assert_is_read(run, fleet.workers[0])
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-replay-tries-only-one-copy")
+def test_a_replay_finds_the_right_copy_beside_a_stale_coordinator(tmp_path):
+    with lost_run(tmp_path, 5) as (fleet, run, copy):
+        kill(fleet.workers[3:])
+        set_cents(copy / "days/4", 1000)
+        mount(fleet.workers[0], copy)
+        for worker in fleet.workers[1:3]:
+            mount(worker, shutil.copytree(run.data, tmp_path / f"copy-of-{worker.name}"))
+        done = read(run, fleet.workers[0], 20)
+        assert done.returncode == 0, done.output
+        oracle.compare(run.want, run.folder / "got")
 
 
 def test_readers_are_told_that_a_replay_waits_for_a_second_machine(tmp_path):

@@ -9,7 +9,7 @@ use baton_scheduler::Reservation;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::CoordinatorService;
+use crate::{CoordinatorService, old_batches::OldBatches};
 
 /// The record is written this often even if nothing is saved. That shows the coordinator alive, and shows it a pause or
 /// a cancel.
@@ -33,6 +33,7 @@ pub(crate) struct Lease {
     counted_to: Mutex<Instant>,
     /// Those of the batches that this epoch has opened. They go with every write, so before any version or error.
     pub real_places: Mutex<RealPlaces>,
+    pub old_batches: OldBatches,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
     entry: tokio::sync::Mutex<Entry>,
 }
@@ -51,6 +52,7 @@ impl Lease {
             record: Mutex::new(record),
             counted_to: Mutex::new(Instant::now()),
             real_places: Mutex::default(),
+            old_batches: OldBatches::default(),
             entry: entry.into(),
         }
     }

@@ -250,7 +250,7 @@ impl LoopEnd {
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         executor.open_version(open, share_out_batches(executor, version, &batches)).await?;
         if !last {
-            pin_ahead(executor, submission, &self.batches, version, lease.record().saved_version());
+            pin_ahead(executor, lease, submission, &self.batches, version);
         }
         Ok(())
     }

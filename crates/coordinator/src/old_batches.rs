@@ -16,7 +16,7 @@ pub(crate) struct OldBatches {
     first_unconfirmed: Mutex<Option<Unconfirmed>>,
 }
 
-/// A batch that was read as the coordinator sees it. If the replay comes out differently, that copy may be to blame.
+/// A batch that was read as the coordinator sees it. If the replay fails, that copy may be to blame.
 #[derive(Clone)]
 pub(crate) struct Unconfirmed {
     /// It holds once the vote can be decided.

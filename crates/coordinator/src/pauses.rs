@@ -24,6 +24,7 @@ use crate::{
     CoordinatorService, consider,
     coordinate::{step_down, step_down_alone},
     lease::Lease,
+    old_batches::Unconfirmed,
     replay::checkpoint_of,
     streams,
     worker_group::{self, Blocklist, ONE_MACHINE},
@@ -81,6 +82,11 @@ pub(crate) async fn lack_room(
         full_disks,
         crowded,
     };
+    // Such a lack ends by itself, at the latest when the machines that the vote needs are back.
+    let is_passing = worker_group.len() < shortfall.wanted_workers
+        || !shortfall.full_disks.is_empty()
+        || shortfall.crowded.is_some();
+    let unconfirmed = lease.old_batches.unconfirmed().filter(|_| !is_passing);
     let change = |record: &mut RunRecord| {
         record.lean_width = None;
         if was_misjudged {
@@ -88,7 +94,8 @@ pub(crate) async fn lack_room(
             record.needed_bytes = Some(shortfall.table_bytes);
             record.go_back_to_queue();
         } else if record.missing.is_some() {
-            record.give_up_replay(Condition::Room(shortfall.clone()), &format!("too little room: {cause}"));
+            let (room, error) = (Condition::Room(shortfall.clone()), format!("too little room: {cause}"));
+            give_up_replay(record, room, &error, unconfirmed.as_ref());
         } else {
             record.pause_until(Condition::Room(shortfall.clone()), shortfall.describe(cause));
         }
@@ -100,11 +107,23 @@ pub(crate) async fn lack_room(
 
 /// Ends an epoch whose evaluation has crashed or has taken too long.
 pub(crate) async fn halt(lease: &Lease, cause: &str) {
+    let unconfirmed = lease.old_batches.unconfirmed();
     let change = |record: &mut RunRecord| match record.missing {
-        Some(_) => record.give_up_replay(Condition::Halted, &format!("halted: {cause}")),
+        Some(_) => give_up_replay(record, Condition::Halted, &format!("halted: {cause}"), unconfirmed.as_ref()),
         None => record.pause_until(Condition::Halted, format!("halted: {cause}. `baton resume` tries again")),
     };
     let _ = lease.write(change).await;
+}
+
+/// An `unconfirmed` batch may be a stale copy, and the `error` may be that copy's alone. So it is then the
+/// vote that the replay waits for, and not the `condition`.
+fn give_up_replay(record: &mut RunRecord, condition: Condition, error: &str, unconfirmed: Option<&Unconfirmed>) {
+    match unconfirmed {
+        Some(Unconfirmed { vote, obstacle }) => {
+            record.give_up_replay(vote.clone(), &format!("{obstacle}; with one machine's copy: {error}"));
+        }
+        None => record.give_up_replay(condition, error),
+    }
 }
 
 /// Lifts the pause if its condition holds, and has held since `holds_since` for as long as it must. Gives whether the record

@@ -84,7 +84,7 @@ impl<'a> Saver<'a> {
             let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
             if let Some(replay) = self.replay {
                 if ending.is_some() || self.head.version == replay.saved.head.version {
-                    let unconfirmed = self.loop_end.batches.old.unconfirmed();
+                    let unconfirmed = self.lease.old_batches.unconfirmed();
                     let end = |record: &mut RunRecord| replay.end(record, saved, ending.as_ref(), unconfirmed.as_ref());
                     return self.record(saved, end).await.map(drop);
                 }

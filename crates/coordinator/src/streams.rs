@@ -29,7 +29,6 @@ use crate::{
     CoordinatorService,
     batch_log::BatchLog,
     lease::Lease,
-    old_batches::OldBatches,
     splits::{MAX_SPLIT_BYTES, MOST_SPLITS},
     unreadable,
 };
@@ -52,7 +51,6 @@ pub(crate) struct Batches {
     early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
     pub log: Arc<BatchLog>,
-    pub old: OldBatches,
     /// The batch that the next version waits for, if other machines have been asked and do not see it either.
     pub absent: Mutex<Option<AbsentBatch>>,
 }
@@ -110,7 +108,7 @@ pub(crate) async fn await_batches(
         let scopes = Vec::from_iter(awaited.iter().map(|&input| scope_of(submission, input, version)));
         let pinning = async {
             match is_replay {
-                true => known.old.pin(root, worker_group, (&awaited, &scopes), version).await,
+                true => lease.old_batches.pin(root, worker_group, (&awaited, &scopes), version).await,
                 false => pin_batches(root, worker_group, &scopes, version, asking).await,
             }
         };
@@ -204,10 +202,10 @@ async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, re
 /// wait for its own pins, or for those of the versions before it.
 pub(crate) fn pin_ahead(
     executor: &Arc<Executor>,
+    lease: &Lease,
     submission: &Submission,
     known: &Batches,
     opened: Version,
-    saved: Version,
 ) {
     let graph = &executor.plan.graph;
     let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
@@ -216,9 +214,10 @@ pub(crate) fn pin_ahead(
         return;
     }
     // A replay that does without votes must not wait for these.
-    if known.old.unconfirmed().is_some() {
+    if lease.old_batches.unconfirmed().is_some() {
         return;
     }
+    let saved = lease.record().saved_version();
     for version in opened + 1..=graph.iterations.min(opened + graph.in_flight.min(MOST_VERSIONS_AHEAD)) {
         let (pinned, pinning) = oneshot::channel();
         match known.early.lock().entry(version) {
