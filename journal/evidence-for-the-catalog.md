@@ -85,8 +85,9 @@ went back, and the dead machine returned, the recovery would not know whom to wa
 it loses a new name with its process, and so for a newcomer it is the dead machine of the last paragraph. A worker that cannot even read
 its disk when it starts has nothing to tell.
 
-**Old files must wait for a member that was lost before it checked in.** It may have [a record that names them](#files-wait-for-every-member).
-Their holders name it in the list of workers, until it returns or is forgotten.
+**Old files must wait for a member that an old or empty catalog has not heard.** It may have [a record that names them](#files-wait-for-every-member).
+Their holders name it in the list of workers, until it returns or is forgotten. They also wait for one that was heard and then lost before it
+checked in. That has not been shown to be necessary, and is [an open bug](bugs/N-catalog-a-lost-machine-keeps-old-files.md).
 
 **A cluster of one machine must believe itself.** So a backup from that time
 [hides the machines that have joined since](bugs/N-catalog-a-backup-of-a-cluster-of-one-machine.md).

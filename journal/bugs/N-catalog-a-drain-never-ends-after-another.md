@@ -4,7 +4,7 @@
 
 **How it showed.** In the simulator's seed 821505 at 339eb4c. `w4` was drained, restarted with a damaged disk, and was taken away as drained 0.3 s later.
 `w1` was draining and had restarted too. Its drain had not ended five minutes after the last fault. All runs had ended, and no row was lost.
-In seed 825781 a drain did not end either. That had [another cause](N-catalog-a-lost-machine-keeps-old-files.md).
+In seed 825781 a drain did not end either. That has [another cause](N-catalog-a-lost-machine-keeps-old-files.md), which is open.
 
 **Cause.** The list of workers asks them all, and waits for the slowest. Meanwhile `w4`, which had said that it was drained, started again and
 became a witness. The list still called it drained. It was taken away before it had checked in, so `w1` kept its

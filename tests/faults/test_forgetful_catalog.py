@@ -586,6 +586,40 @@ def test_old_files_wait_for_a_member_that_only_another_knows_of_until_it_is_forg
         assert not garbage.exists()
 
 
+@pytest.mark.parametrize("end", ["is forgotten", "returns"])
+def test_the_list_of_workers_says_for_whom_a_deleted_runs_files_wait_until_it(end, tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        *holders, absent = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        absent.kill()
+        run.advance(3)
+        fleet.command("cancel", run.id)
+        kill(fleet.members)
+        fleet.members[0].wipe()
+        start(fleet.members)
+        wait_for("an answer", lambda: ask(fleet, holders, "status", run.id).returncode == 0)
+        fleet.command("delete", run.id)
+
+        def reasons():
+            listed = map(json.loads, ask(fleet, holders, "status", "--workers").stdout.splitlines())
+            return [worker["reason"] for worker in listed if worker["up"]]
+
+        notice = (
+            f"it keeps old files until the catalog has heard from {absent.name}. "
+            "Start them, or run `baton forget WORKER` for each that is gone for good"
+        )
+        wait_for("the notices", lambda: reasons() == [notice, notice])
+        assert all(files_of(worker, run.id) for worker in holders)
+        if end == "returns":
+            absent.start()
+        else:
+            fleet.command("forget", absent.name)
+        up = [worker for worker in fleet.workers if worker.process]
+        wait_for("the files to go", lambda: not any(files_of(worker, run.id) for worker in up))
+        wait_for("the notices to go", lambda: reasons() == [None] * len(up))
+
+
 def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
         holder, dead, _ = fleet.workers

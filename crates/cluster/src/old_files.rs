@@ -31,7 +31,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each member lengthens the time between one worker's reads of the notes by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(100);
-/// Members that are alive check in sooner, so no operator is asked to forget them.
+/// Members that are alive and well check in sooner.
 const LONG_WAIT: Duration = Duration::from_secs(10);
 
 /// See the module.

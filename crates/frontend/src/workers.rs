@@ -68,7 +68,8 @@ impl Worker {
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
                     Ok(Reply::Alive { awaited: Some(names), .. }) => Some(format!(
-                        "it keeps old files until the catalog has heard from {names}. Start them, or run `baton forget WORKER`"
+                        "it keeps old files until the catalog has heard from {names}. \
+                         Start them, or run `baton forget WORKER` for each that is gone for good"
                     )),
                     Ok(Reply::No) => Some("it cannot read its records from its disk".into()),
                     reply => reply.err().map(|error| error.to_string()),

@@ -98,8 +98,8 @@ pub async fn restore_majority(cluster: Arc<Cluster>) {
     }
 }
 
-/// A worker that was lost before it checked in may have had a record that names the others' old files. So it is declared gone,
-/// once the list of workers asks for that.
+/// Declares a worker gone that was lost before it checked in, once the list of workers asks for that. Only the story of that
+/// request does so. The wait is not always necessary, so random seeds must show it.
 pub async fn free_old_files(cluster: Arc<Cluster>) {
     let world = &cluster.world;
     loop {

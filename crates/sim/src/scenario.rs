@@ -165,8 +165,6 @@ pub async fn stormy_story(cluster: Arc<Cluster>, seed: u64, is_catalog_failing: 
     }
     remedy.into_iter().for_each(|remedy| remedy(&cluster));
     *cluster.lasting_fault.lock() = None;
-    // Not sooner, as that might hide a run that waits without cause.
-    world.spawn(Owner::Outside, operator::free_old_files(cluster.clone()));
     aftermath(&office, is_catalog_failing).await;
 }
 

@@ -158,6 +158,7 @@ const STORIES: &[(&str, Story)] = &[
     ("second_drain", |cluster, seed| restarted_drain::and_drained_again(cluster, seed).boxed()),
     ("cancelled_planning", |cluster, seed| cancelled_planning::story(cluster, seed).boxed()),
     ("long_list", |cluster, seed| long_list::story(cluster, seed).boxed()),
+    ("heard_member", |cluster, seed| old_files::after_a_member_was_heard(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -136,6 +136,29 @@ pub async fn until_a_member_is_forgotten(cluster: Arc<Cluster>, seed: u64) {
     }
 }
 
+/// After a power cut all are heard, and the catalog has lost nothing. Then a worker is lost before it has checked in. A deleted
+/// run's files should go, and a drain should end, without an operator. They do not, which is a known issue.
+pub async fn after_a_member_was_heard(cluster: Arc<Cluster>, seed: u64) {
+    let (world, has_drain) = (&cluster.world, seed.is_multiple_of(2));
+    start_machines(&cluster, 3 + usize::from(has_drain)).await;
+    let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+    cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
+    world.catalog.lock().restart();
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    while world.catalog.lock().recovered_term().is_none() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.lose(2);
+    sleep(2 * AT_REST).await;
+    if has_drain {
+        drain(&cluster, 1);
+    } else {
+        in_time(&cluster, "the delete", run.delete()).await;
+    }
+    settle(&cluster).await;
+}
+
 /// A run returns under a recovered id, with a witness that has the files of its last version but an earlier record. The other
 /// witness brings the last record, and dies.
 pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {

@@ -1,0 +1,20 @@
+"""Seeds of the simulator that show an open bug."""
+
+import subprocess
+
+import pytest
+
+from harness import ROOT
+
+SIMULATE = ROOT / "target/release/examples/simulate"
+# The first seed of that story.
+HEARD_MEMBER = 3_077_000_000
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-lost-machine-keeps-old-files")
+@pytest.mark.parametrize("seed", [HEARD_MEMBER, HEARD_MEMBER + 1], ids=["drain", "delete"])
+def test_nothing_waits_for_a_lost_member_that_the_recovery_has_heard(seed):
+    if not SIMULATE.exists():
+        pytest.skip("`cargo test --release` builds the simulator")
+    done = subprocess.run([SIMULATE, str(seed)], capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stdout
