@@ -9,15 +9,13 @@ submission over their store. With the mounts in place, the three outvote them. T
 
 **Fix.** The rule is turned round (`inputs/src/tally.rs`). A machine that sees nothing counts against every view, as one that is down does.
 It is left out only in favour of a store that most machines have been seen to share. So to know less never lets more win.
+[A later fix](N-inputs-an-old-store-while-most-are-up.md) has removed that exception too, as they may have left that store.
 
 That knowledge is now in the catalog, and no longer in each worker's memory (`inputs/src/sightings.rs`). It is written before the submission is accepted,
 and holds whoever asks, also after all workers have restarted. It takes at most 256 entries of eight inputs each. What an earlier incarnation of the catalog
 was told does not count, as a restored one may name a store that most machines have since left. A stream's store is still part of its submission.
 
-It is still [assumed](../../docs/guarantees.md#inputs) that the store which most machines shared at the last such submission is the fleet's. For a stream's
-batches that is the run's own submission.
-
-**Test.** In `tests/faults/test_majorities.py`: `test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount` and the four after it.
+**Test.** In `tests/faults/test_majorities.py`: `test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount` and the three after it.
 Three older tests set their scene with a submission that half of the machines or more had never seen, which is this bug. The two on stray files, which are
 now one, have all machines see the stream first. `test_a_store_is_not_taken_for_the_fleets_because_most_machines_lacked_their_mount_at_submission` now demands
 the refusal. Two lines in the tests of `tally.rs` demanded the old rule.

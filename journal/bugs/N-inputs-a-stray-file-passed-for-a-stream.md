@@ -10,6 +10,8 @@ path such as `days/{iteration}/`, any name in `days` counted as a batch.
 
 **Fix.** A name counts only if it has a digit where the path has `{iteration}` (`has_stream` in `connectors/src/snapshot.rs`).
 
+Since [a later fix](N-inputs-an-old-store-while-most-are-up.md) two of four wait for a third mount, but say so.
+
 **Test.** `tests/faults/test_majorities.py::test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream`.
 
 **Cost.** None.

@@ -10,6 +10,8 @@ complete, and did not go on.
 
 **Fix.** A name counts only if all of it is what the path gives for some iteration.
 
+Since [a later fix](N-inputs-an-old-store-while-most-are-up.md) two of four wait for a third mount, but say so.
+
 **Test.** `tests/faults/test_majorities.py::test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream`, with `00_NOT_MOUNTED`.
 
 **Cost.** None.

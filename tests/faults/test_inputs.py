@@ -84,7 +84,7 @@ def bad_copy(kind, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("kind", "count"), [("empty", 3), ("missing", 1), ("partial", 1), ("stale", 1), ("looping", 1)]
+    ("kind", "count"), [("empty", 3), ("empty", 2), ("missing", 1), ("partial", 1), ("stale", 1), ("looping", 1)]
 )
 def test_workers_that_restart_with_a_bad_mount_cost_only_time(kind, count, tmp_path):
     with mounted_fleet(tmp_path, 5) as fleet:
@@ -92,10 +92,17 @@ def test_workers_that_restart_with_a_bad_mount_cost_only_time(kind, count, tmp_p
         coordinator = fleet.worker(run.advance(3)["coordinator"])
         kill(fleet.workers)
         copy = bad_copy(kind, tmp_path)
-        for worker in sorted(fleet.workers, key=lambda worker: worker is not coordinator)[:count]:
+        lacking = sorted(fleet.workers, key=lambda worker: worker is not coordinator)[:count]
+        for worker in lacking:
             mount(worker, copy)
         start(fleet.workers)
         fleet.wait_for_workers()
+        if count == 3:
+            # The three may have moved to another store, so the two must not decide. One more mount is enough.
+            run.feed(4)
+            status = fleet.wait_for_status(run.id, "the reason", lambda it: "mounted on them" in (it["reason"] or ""))
+            assert status["saved_version"] == 3
+            mount(lacking[-1], run.data)
         run.finish()
         Client(coordinator.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
         oracle.compare(run.want, tmp_path / "again")

@@ -13,7 +13,7 @@ from harness.feed import FedRun
 
 from .fleet import Fleet, kill, start
 from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, refusal, totals, wait_for_refusal, write_count
-from .test_mounts import spoil, spoilable_fleet
+from .test_mounts import flag_of, spoil, spoilable_fleet
 
 
 def write_stream(tmp_path):
@@ -165,28 +165,25 @@ def test_half_of_the_machines_do_not_fail_a_run_by_their_stale_store(tmp_path):
 @pytest.mark.parametrize("stray", ["NOT_MOUNTED", "00_NOT_MOUNTED", "1", "2"])
 @pytest.mark.parametrize("day", [1, 2])
 def test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream(day, stray, tmp_path):
-    """Only two machines still have the data, and its batches do not wait for the others.
-
-    The first batch is not the one that most have seen, and for the second one of the two has a copy. Otherwise two
-    would be enough whatever the others say.
-    """
-    workflow, data, copy = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "copy"
-    for store, batch in [(data, 1), (copy, 1), (copy, 2)]:
-        write_batch(store, batch)
+    """Two of four machines have the data. The others are said to lack their mount, and not to wait for the batch."""
+    workflow, data = write_stream(tmp_path), tmp_path / "run/data"
+    write_batch(data, 1)
     with mounted_fleet(tmp_path, 4) as fleet:
-        taker = Client(fleet.workers[0].address, 4)
-        run = taker.submit(workflow, ROOT)
+        run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
         fleet.wait_for_version(run, 1)
         (tmp_path / "empty/days").mkdir()
         (tmp_path / "empty/days" / stray).touch()
         mount_all(fleet.workers[2:], tmp_path / "empty")
         if day == 1:
             (data / "days/1/more.csv").write_text("n\n1\n")
-            run = taker.submit(workflow, ROOT)
-            fleet.wait_for_version(run, 1)
+            wait_for("the reason", lambda: "is it mounted" in refusal(fleet.workers[0], workflow))
+            mount(fleet.workers[2], data)
+            run = Client(fleet.workers[0].address, 4).submit(workflow, ROOT)
+            write_batch(data, 2)
         else:
-            mount(fleet.workers[1], copy)
-        write_batch(data, 2)
+            write_batch(data, 2)
+            wait_for_verdict(fleet, run, "is it mounted")
+            mount(fleet.workers[2], data)
         fleet.wait_for_phase(run, "finished")
 
 
@@ -303,18 +300,64 @@ def test_data_that_only_two_machines_are_meant_to_have_is_taken_once_the_others_
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_two_machines_take_new_files_on_the_store_that_most_have_shared_while_those_lack_their_mount(
-    restarts, tmp_path
-):
-    workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
+def test_any_two_machines_take_the_files_that_most_have_shared_while_those_are_down(restarts, tmp_path):
+    workflow = write_count(tmp_path, "rows/")
     with mounted_fleet(tmp_path, 5) as fleet:
         Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
-        mount_all(fleet.workers[2:], tmp_path / "empty")
         if restarts:
             restart(fleet)
-        shutil.copy(data / "rows/0.parquet", data / "rows/3.parquet")
-        Client(fleet.workers[restarts].address, 2).run(workflow, ROOT, tmp_path / "second")
-    assert totals(tmp_path / "second") == [4]
+        kill(fleet.workers[2:])
+        Client(fleet.workers[1].address, 2).run(workflow, ROOT, tmp_path / "second")
+    assert totals(tmp_path / "second") == [3]
+
+
+DOWN = pytest.param(
+    "are down", marks=pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-an-old-store-while-most-are-down")
+)
+
+
+def afflict(workers, trouble, tmp_path):
+    if trouble == "lack their mount":
+        mount_all(workers, tmp_path / "empty")
+    elif trouble == "are down":
+        kill(workers)
+    for worker in workers if trouble == "cannot look" else []:
+        spoil(worker, errno.EIO)
+
+
+@pytest.mark.parametrize("trouble", ["lack their mount", "cannot look", DOWN])
+def test_a_store_that_most_have_left_does_not_give_an_input_while_those(trouble, cache, tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    with spoilable_fleet(tmp_path, cache, 6, "rows") as fleet:
+        mount_all(fleet.workers, tmp_path / "lagging")
+        Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
+        mount_all(fleet.workers[2:], tmp_path / "run/data")
+        afflict(fleet.workers[2:], trouble, tmp_path)
+        wait_for("the reason", lambda: "too few workers" in refusal(fleet.workers[0], workflow))
+
+
+@pytest.mark.parametrize("trouble", ["lack their mount", "cannot look", "wait for it", DOWN])
+def test_a_store_that_most_have_left_does_not_give_a_batch_while_those(trouble, cache, tmp_path):
+    workflow, old, new = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "new"
+    for store in (old, new):
+        write_batch(store, 1)
+    with spoilable_fleet(tmp_path, cache, 6, "days") as fleet:
+        run = fleet.submit(workflow, ROOT)
+        coordinator = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
+        moved = sorted(fleet.workers, key=lambda worker: worker is not coordinator)[2:]
+        mount_all(moved, new)
+        afflict(moved, trouble, tmp_path)
+        write_batch(old, 2, files=0)
+        # Nothing shows that a vote has been held and has decided nothing.
+        time.sleep(2)
+        wait_for_verdict(fleet, run, "waiting for _SUCCESS" if trouble == "wait for it" else "too few workers")
+        write_batch(new, 2)
+        mount_all(fleet.workers, new)
+        for worker in moved:
+            flag_of(worker).unlink(missing_ok=True)
+        start(moved if trouble == "are down" else [])
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1]
 
 
 def test_a_batch_that_has_reached_one_of_two_copies_is_said_to_be_waited_for(tmp_path):

@@ -308,6 +308,7 @@ async fn vote<'a>(
         match answer {
             Some(Answer::View(view @ (View::Nothing | View::NotYet), origin)) => count(&mut tally, view, voter, origin),
             Some(Answer::View(View::Unknown, _)) => {
+                tally.note_unable();
                 has_unable = true;
                 silent += 1;
             }
@@ -346,9 +347,10 @@ async fn vote<'a>(
         }
         [(_, group)] => {
             let have = if common_origin(group).is_some() { "may have" } else { "have" };
+            let or_unable = if has_unable { ", or cannot read it" } else { "" };
             format!(
                 "too few workers: machines {have} copies of their own there, so most must compare them, and {silent} of {} \
-                 do not answer. Start them, or run `baton forget WORKER` for each that is gone for good",
+                 do not answer{or_unable}. Start them, or run `baton forget WORKER` for each that is gone for good",
                 voters.len() + 1
             )
         }
@@ -361,8 +363,7 @@ fn count<'a>(tally: &mut Tally<View, &'a Member>, view: View, voter: &'a Member,
     match view {
         View::Nothing => tally.abstain(),
         View::NotYet => tally.note_waiting(),
-        // Like a machine that is down, it counts against every view.
-        View::Unknown => {}
+        View::Unknown => tally.note_unable(),
         view => tally.add(view, voter, origin),
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines. One
 //! that is slow or down, or sees nothing, counts against it. On shared storage there is only one view to be had, so those
-//! that are down or see nothing can be left out. But a fleet may have two shared stores. So that takes a store which most
-//! machines have been seen to share. Exactly half are never enough by their number alone.
+//! that are down can be counted for it. But a fleet may have two shared stores. So that takes a store which most machines
+//! have been seen to share. One that is up is never counted for a view that it has not given, as it may have moved to the
+//! other store. Exactly half are never enough by their number alone.
 
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,8 @@ pub(crate) struct Tally<View, T> {
     all_machines: usize,
     /// Those that have the stream, but not yet this batch. They will have a vote once it arrives.
     waiting: usize,
+    /// Those that are up, but could not look.
+    unable: usize,
     trusted: Trusted,
     /// Those that agree. The largest group is first.
     pub groups: Vec<(View, Vec<(T, Origin)>)>,
@@ -56,7 +59,7 @@ pub(crate) struct Tally<View, T> {
 
 impl<View: PartialEq, T> Tally<View, T> {
     pub fn new(machines: usize, trusted: Trusted) -> Self {
-        Self { machines, all_machines: machines, waiting: 0, trusted, groups: Vec::new() }
+        Self { machines, all_machines: machines, waiting: 0, unable: 0, trusted, groups: Vec::new() }
     }
 
     pub fn add(&mut self, view: View, voter: T, origin: Origin) {
@@ -77,34 +80,35 @@ impl<View: PartialEq, T> Tally<View, T> {
         self.waiting += 1;
     }
 
+    /// A machine has answered that it could not look.
+    pub fn note_unable(&mut self) {
+        self.unable += 1;
+    }
+
     /// Whether the largest group has won. `others_are_down` says that no further vote will come.
     pub fn is_decided(&self, others_are_down: bool) -> bool {
         let Some((_, largest)) = self.groups.first() else { return false };
-        self.all_machines == 1 || largest.len() >= self.needed(largest, others_are_down)
+        self.all_machines == 1 || largest.len() >= self.needed(others_are_down)
     }
 
-    /// How many votes the `largest` group must have.
-    fn needed(&self, largest: &[(T, Origin)], others_are_down: bool) -> usize {
-        let is_on = |store| largest.iter().any(|(_, origin)| origin.store == Some(store));
+    /// How many votes the largest group must have.
+    fn needed(&self, others_are_down: bool) -> usize {
+        let most = self.all_machines / 2 + 1;
+        let are_most_with_those_down = self.machines - self.waiting - self.unable >= most;
         let needed = match (self.trusted, self.only_origin().filter(|_| others_are_down)) {
             (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
+            (Trusted::Bucket, None) => self.machines / 2 + 1,
+            _ if !are_most_with_those_down => most,
             (Trusted::Files(known), Some(origin)) if known == Some(origin) => DURABLE_COPIES,
             (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
-            (Trusted::Bucket, _) => self.machines / 2 + 1,
-            (Trusted::Store(Some(store)) | Trusted::Files(Some(Origin { store: Some(store), .. })), _)
-                if is_on(store) =>
-            {
-                self.machines / 2 + 1
-            }
-            // Those that see nothing may only lack the mount of another store, with which they would outvote this one.
-            _ => self.all_machines / 2 + 1,
+            _ => most,
         };
         needed.max(DURABLE_COPIES)
     }
 
     /// Whether so many machines see nothing that all the others together are too few.
     pub fn lacks_mounts(&self) -> bool {
-        self.groups.first().is_some_and(|(_, largest)| self.machines < self.needed(largest, false))
+        !self.groups.is_empty() && self.machines < self.needed(false)
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -116,7 +120,7 @@ impl<View: PartialEq, T> Tally<View, T> {
     pub fn leads(&self) -> bool {
         let Some((_, largest)) = self.groups.first() else { return false };
         let most = DURABLE_COPIES.max((self.machines - self.waiting) / 2 + 1);
-        largest.len() >= most && largest.len() + self.waiting >= self.needed(largest, false)
+        largest.len() >= most && largest.len() + self.waiting >= self.needed(false)
     }
 
     fn only_origin(&self) -> Option<Origin> {
@@ -135,15 +139,20 @@ pub(crate) fn common_origin<T>(votes: &[(T, Origin)]) -> Option<Origin> {
 mod tests {
     use super::*;
 
-    /// A letter is a view. All who give it in lower case see the very same files, and `-` sees nothing.
-    /// Most machines have once been seen to share `a`.
+    /// A letter is a view. All who give it in lower case see the very same files. `-` sees nothing, `.` waits for
+    /// the batch, and `?` cannot look. Most machines have once been seen to share `a`.
     fn is_decided(machines: usize, votes: &str, others_are_down: bool) -> bool {
         let known = Origin { listing: Digest(b'a'.into()), store: None };
         let mut tally = Tally::new(machines, Trusted::Files(Some(known)));
         for (voter, vote) in votes.bytes().enumerate() {
             let listing = Digest(if vote.is_ascii_lowercase() { vote.into() } else { 1000 + voter as u128 });
             let origin = Origin { listing, store: None };
-            if vote == b'-' { tally.abstain() } else { tally.add(vote.to_ascii_lowercase(), voter, origin) }
+            match vote {
+                b'-' => tally.abstain(),
+                b'.' => tally.note_waiting(),
+                b'?' => tally.note_unable(),
+                _ => tally.add(vote.to_ascii_lowercase(), voter, origin),
+            }
         }
         tally.is_decided(others_are_down)
     }
@@ -167,7 +176,16 @@ mod tests {
     #[test]
     fn an_unknown_store_does_not_win_while_those_that_are_down_could_outvote_it() {
         assert!(!is_decided(5, "bb", true) && !is_decided(300, &"b".repeat(149), true) && is_decided(5, "bbb", true));
-        assert!(!is_decided(5, "bb-", true) && !is_decided(5, "bb---", true) && is_decided(5, "bbb--", true));
+        assert!(["bb-", "bb--", "bb---"].iter().all(|votes| !is_decided(5, votes, true)));
+        assert!(is_decided(5, "bbb--", true));
+    }
+
+    #[test]
+    fn a_known_store_does_not_win_while_those_that_are_up_could_outvote_it() {
+        for votes in ["aa---", "aa...", "aa???", "aa-.?", "aa--b"] {
+            assert!(!is_decided(5, votes, true) && !is_decided(4, &votes[..4], true), "{votes}");
+        }
+        assert!(is_decided(5, "aa--", true) && is_decided(5, "aa.?", true) && is_decided(4, "aa-", true));
     }
 
     #[test]
