@@ -13,6 +13,9 @@ down. It also left out every machine that had answered without giving a view.
 machines. A machine that is up counts against every view that it has not given. No promise forbids the wait: by P59 a run may wait and say why.
 [The case of machines that are down](N-inputs-an-old-store-while-most-are-down.md) is open.
 
+The wait at first gave a false reason. The two that saw the batch were left out as unable to read it. The next coordinator lacked its mount, asked only its own
+workers, and said `waiting for _SUCCESS`. One that lacks its mount now asks the whole fleet in turn (`pin_batch` in `inputs/src/pin.rs`).
+
 **Test.** In `tests/faults/test_majorities.py`, the two that begin with `test_a_store_that_most_have_left`. In `tally.rs`,
 `a_known_store_does_not_win_while_those_that_are_up_could_outvote_it`.
 

@@ -347,11 +347,14 @@ def test_a_store_that_most_have_left_does_not_give_a_batch_while_those(trouble, 
         moved = sorted(fleet.workers, key=lambda worker: worker is not coordinator)[2:]
         mount_all(moved, new)
         afflict(moved, trouble, tmp_path)
+        if trouble != "wait for it":
+            write_batch(new, 2)
         write_batch(old, 2, files=0)
         # Nothing shows that a vote has been held and has decided nothing.
         time.sleep(2)
         wait_for_verdict(fleet, run, "waiting for _SUCCESS" if trouble == "wait for it" else "too few workers")
-        write_batch(new, 2)
+        if trouble == "wait for it":
+            write_batch(new, 2)
         mount_all(fleet.workers, new)
         for worker in moved:
             flag_of(worker).unlink(missing_ok=True)

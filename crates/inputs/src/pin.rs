@@ -193,8 +193,11 @@ pub(crate) async fn pin_batch(
             Asking::OnceSeenHere => !is_bucket && own != Ok(None),
             Asking::Never => false,
         };
-        let voters = if asks { voters(root, &[worker_group, &fleet]) } else { Vec::new() };
         let may_arrive = asks && own == Ok(None);
+        // If this worker lacks its mount, so may all of its group. Only others can then show that the batch is there.
+        let lacks_mount = may_arrive && source.lack_in(root, &own).await == View::Nothing;
+        let lists: [&[Member]; 2] = if lacks_mount { [&fleet, worker_group] } else { [worker_group, &fleet] };
+        let voters = if asks { voters(root, &lists) } else { Vec::new() };
         let pinning = async {
             let vote = vote(root, &source, &own, &voters, Trusted::Store(*store)).await?;
             if asking == Asking::Once && (vote.is_provisional || vote.winners.is_empty()) {
