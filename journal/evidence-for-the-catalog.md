@@ -109,6 +109,7 @@ late records, and then leaving a note. It takes the note back when it is heard i
    is on two machines that enrolled earlier, of which one keeps it, and lists it before it checks in, or gives the catalog a standing.
 2. *The catalog has their records.* A note goes back in time with the catalog. If it is from this term, its worker's late records were taken first.
    If it is older, the catalog knew that witness in its present turn, so each recovery since has done without it only soundly, or on an operator's word.
+   A note replaces a blank one by its revision, so that of a frozen worker cannot land in a catalog which has gone back meanwhile.
    A worker with an empty disk leaves its note just before it is listed. If a backup has the note alone, whoever lists that name again removes it first.
    Retirement alone is no substitute for a note, as it copies only what the catalog has. But a worker whose note was read before that copy, in the same term,
    is *relieved*, and needs none again in that turn. Two witnesses have its records, and whoever knows of that standing knows of them.

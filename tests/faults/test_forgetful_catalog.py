@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import shutil
 import time
 
@@ -15,9 +16,9 @@ from harness.feed import FedRun
 from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, preloaded, start
 from .test_full_catalog import etcd
-from .test_large_fleet import call_etcd
+from .test_large_fleet import call_etcd, write_entries
 
 # Longer than any worker has ever waited for witnesses before it went on without them.
 LATE_S = 14
@@ -539,10 +540,7 @@ def start_early(fleet, workers):
     start(workers)
     fleet.wait_for_workers()
 
-    def checked_in():
-        return {base64.b64decode(it["key"]).decode().rpartition("/")[2] for it in enrolled(fleet, "checked-in")}
-
-    wait_for("their notes", lambda: checked_in() >= {it.name for it in workers})
+    wait_for("their notes", lambda: all(note_of(fleet, it) for it in workers))
     time.sleep(5)
 
 
@@ -620,13 +618,56 @@ def test_the_list_of_workers_says_for_whom_a_deleted_runs_files_wait_until_it(en
         wait_for("the notices to go", lambda: reasons() == [None] * len(up))
 
 
+def entry(fleet, key):
+    """Its value without the seal, and etcd's numbers for its first and last write."""
+    found = call_etcd(fleet, "range", {"key": base64.b64encode(f"baton/value/{key}".encode()).decode()}).get("kvs")
+    return found and found[0] | {"value": base64.b64decode(found[0]["value"])[8:-4]}
+
+
+def note_of(fleet, worker):
+    note = entry(fleet, f"checked-in/{worker.name}")
+    return note and worker.name.encode() in note["value"] and note
+
+
+def test_a_worker_that_was_frozen_while_the_catalog_went_back_checks_in_only_after_giving_it_all(cache, tmp_path):
+    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+        first, frozen, unknown = fleet.workers
+        back_up_running([*fleet.members, first])
+        start([frozen, unknown])
+        fleet.wait_for_workers()
+        state = frozen.dir / "records/witness-state"
+        wait_for("the third's name", lambda: any(unknown.name.encode() in it.read_bytes() for it in state.glob("[01]")))
+        wait_for("its first note", lambda: note_of(fleet, frozen))
+        frozen.kill()
+        listing = entry(fleet, f"members/{frozen.name}")["value"]
+        # As a recovery withdraws it. The worker is then frozen just before it writes another.
+        for family in ("value", "revision"):
+            key = f"baton/{family}/checked-in/{frozen.name}"
+            call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
+        frozen.variables = preloaded(cache, "freeze_at") | {"FREEZE_AT": f'["{frozen.name}",{{ '}
+        frozen.start()
+        wait_for("it to freeze", lambda: os.waitid(os.P_PID, frozen.process.pid, os.WSTOPPED | os.WNOHANG))
+
+        kill(fleet.others([frozen]))
+        for node in [*fleet.members, first]:
+            node.restore()
+        start([*fleet.members, first])
+        wait_for("the recovery", lambda: ask(fleet, [first], "status").returncode == 0)
+        # As any worker does that has heard of it.
+        write_entries(fleet, {f"members/{frozen.name}": listing})
+        frozen.wake()
+        note = wait_for("its note", lambda: note_of(fleet, frozen))
+        given = entry(fleet, f"members/{unknown.name}")
+        assert given and int(given["create_revision"]) < int(note["mod_revision"])
+
+
 def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
         holder, dead, _ = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         fleet.command("cancel", run.id)
         wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
-        wait_for("everyone's note", lambda: len(enrolled(fleet, "checked-in")) == 3)
+        wait_for("everyone's note", lambda: all(note_of(fleet, it) for it in fleet.workers))
         kill([holder, dead])
         garbage = plant_garbage(holder, run.id)
         holder.start()
@@ -764,8 +805,8 @@ def ids_of(fleet, uid):
     return None if done.returncode else [run["id"] for run in runs if run["uid"] == uid]
 
 
-def enrolled(fleet, notes="enrolled"):
-    ends = {"key": f"baton/value/{notes}/".encode(), "range_end": f"baton/value/{notes}0".encode()}
+def enrolled(fleet):
+    ends = {"key": b"baton/value/enrolled/", "range_end": b"baton/value/enrolled0"}
     return call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()}).get(
         "kvs", []
     )

@@ -106,9 +106,13 @@ async fn stay_checked_in(registry: &Registry, done_as: &mut Option<(TermNumber, 
         registry.exchange_standings().await?;
         registry.compare_kept(&term).await?;
         registry.witness.late_records.until_empty().await;
-        let revision = found.map(|found| found.revision);
-        if registry.term() != Some(term.number)
-            || registry.catalog.swap(&key(name), revision, note.into()).await?.is_none()
+        // A worker may be frozen before any write, which then lands in a catalog that has gone back in time. So the note
+        // replaces a blank one, and only a catalog that has all of the above can have that.
+        let (catalog, revision) = (&registry.catalog, found.map(|found| found.revision));
+        let blank = catalog.swap(&key(name), revision, self::note("", standing).into()).await?;
+        if blank.is_none()
+            || registry.term() != Some(term.number)
+            || catalog.swap(&key(name), blank, note.into()).await?.is_none()
         {
             return Err(restarted());
         }

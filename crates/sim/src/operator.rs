@@ -126,10 +126,15 @@ pub fn is_awaited(workers: &[WorkerStatus], node: NodeId) -> bool {
 /// Whether the catalog cannot tell that it has all of this member's records. One that has finished a drain is never such.
 fn is_unheard(cluster: &Cluster, node: NodeId) -> bool {
     let standing = standings(cluster).of(&name(node));
-    let note = cluster.world.catalog.lock().entries.get(&format!("checked-in/{}", name(node))).cloned();
-    let note = note.map(|note| serde_json::from_slice::<(String, Standing)>(&note.value).expect("it is a note"));
-    let has_checked_in = note.is_some_and(|(_, noted)| noted.is_in_turn_of(standing));
+    let has_checked_in = checked_in_as(cluster, node).is_some_and(|noted| noted.is_in_turn_of(standing));
     is_listed(cluster, node) && standing.stage < Stage::Relieved && !has_checked_in
+}
+
+/// The standing in its note, unless that is missing or blank.
+pub fn checked_in_as(cluster: &Cluster, node: NodeId) -> Option<Standing> {
+    let note = cluster.world.catalog.lock().entries.get(&format!("checked-in/{}", name(node))).cloned()?;
+    let (signed, standing): (String, Standing) = serde_json::from_slice(&note.value).expect("it is a note");
+    (signed == name(node)).then_some(standing)
 }
 
 /// Whether the catalog has it as a member that is not gone.

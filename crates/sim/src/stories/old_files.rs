@@ -17,7 +17,7 @@ use crate::{
     data,
     faults::start_one_by_one,
     long_after::lose_catalog,
-    operator::{free_old_files, is_awaited, standings},
+    operator::{checked_in_as, free_old_files, is_awaited, standings},
     run::Run,
     scenario::{in_time, settle},
     workflows,
@@ -190,7 +190,7 @@ pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the second submission", other.submit()).await;
 
     let set = |health| world.drives.lock()[stale].health = health;
-    let has_checked_in = |node| world.catalog.lock().entries.contains_key(&format!("checked-in/{}", name(node)));
+    let has_checked_in = |node| checked_in_as(&cluster, node).is_some();
     // So it makes its copies after it has listed its old files.
     set(DriveHealth::Slow(200));
     cluster.start(stale);
