@@ -111,8 +111,8 @@ impl KeptRecords {
     /// Whether either file may have an older record than this. While that is being written to, it is taken not to.
     pub fn has_older(&self, record: &RunRecord) -> bool {
         let Some(lock) = self.files.lock().get(&record.run.id).cloned() else { return false };
-        lock.try_lock()
-            .is_ok_and(|kept| kept.record.is_some() && (!kept.is_in_both || is_news(kept.record.as_ref(), record)))
+        // Even if no write is known to have succeeded: one that has failed or was given up may have left a file.
+        lock.try_lock().is_ok_and(|kept| !kept.is_in_both || is_news(kept.record.as_ref(), record))
     }
 
     /// The ids that it has a record of, or is writing one of.
@@ -127,4 +127,40 @@ impl KeptRecords {
 
 fn path(id: &str, is_second: bool) -> String {
     format!("{FOLDER}/{id}@{}", u8::from(is_second))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, fs, process};
+
+    use baton_host::{Host, listen};
+    use baton_protocol::{Digest, record::Facts};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_first_write_that_has_failed_may_have_left_a_record() {
+        let root = env::temp_dir().join(format!("baton-kept-{}", process::id()));
+        fs::create_dir_all(&root).unwrap();
+        let (host, _) = Host::real(&root, listen("127.0.0.1:0").await.unwrap(), 1, None).unwrap();
+        let kept = KeptRecords::new(host.disk.clone());
+        fs::write(root.join(FOLDER), "in the way").unwrap();
+        let (name, owner, destinations, sources) = Default::default();
+        let facts = Facts {
+            name,
+            owner,
+            iterations: 9,
+            submitted_at_ms: 0,
+            submission: Digest(1),
+            request: Digest(2),
+            destinations,
+            sources,
+        };
+        let mut record = RunRecord::new("run".into(), facts, None);
+        assert!(!kept.has_older(&record));
+        let written = kept.write(record.clone(), false, || Some(record.clone())).await;
+        let _ = fs::remove_dir_all(root);
+        record.delete(1);
+        assert!(written.is_err() && kept.has_older(&record));
+    }
 }
