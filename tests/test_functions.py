@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from test_types import answer, copy_of, refusal
+from test_types import answer, copy_of, refusal, write_workflow
 
 NEW_YORK = "America/New_York"
 
@@ -281,6 +281,14 @@ def test_a_text_becomes_a_time_if_it_fits_or_a_cast_is_written(cluster, tmp_path
         ("CAST(seconds AS TIMESTAMP)", "cannot be cast to a TIMESTAMP"),
         ("CAST(seconds / 1.0 AS TIMESTAMPTZ)", "cannot be cast to a TIMESTAMP"),
         ("TRY_CAST(1700000000 AS TIMESTAMP)", "cannot be cast to a TIMESTAMP"),
+        ("CAST(seconds AS TIMESTAMP(9))", "cannot be cast to a TIMESTAMP"),
+        ("TRY_CAST(1700000000 AS TIMESTAMP(9))", "cannot be cast to a TIMESTAMP"),
+        ("seconds AT TIME ZONE 'UTC'", "cannot be cast to a TIMESTAMP"),
+        ("lag(CAST(day AS TIMESTAMP), 1, 1700000000) OVER ()", "cannot be cast to a TIMESTAMP"),
+        ("to_timestamp('2024-03-01 +05:00', '%F %z')", "no single instant"),
+        ("to_unixtime('2024-03-01 America/New_York', '%F %Z')", "no single instant"),
+        ("to_timestamp('2024-11-03 01:30 America/New_York', '%F %R %Z')", "no single instant"),
+        ("to_timestamp('2024-03-10 02:30 America/New_York', '%F %R %Z')", "no single instant"),
         ("nullif(day, 19000101)", "a number cannot be compared with a DATE"),
         ("lag(day, 1, 0) OVER ()", "a number cannot be compared with a DATE"),
     ],
@@ -299,6 +307,11 @@ def test_a_number_becomes_a_time_if_the_query_says_how(cluster, tmp_path):
         "to_timestamp('2024-11-03 ' || hhmm, '%F %H%M', '%F %M%S') = TIMESTAMP '2024-11-03 14:30:00'",
         "to_timestamp('2024-11-03 09:30 PM', '%F %I:%M %p') = TIMESTAMP '2024-11-03 21:30:00'",
         "to_timestamp('03/11/2024', '%d/%m/%Y') = TIMESTAMP '2024-11-03'",
+        "CAST(1700000000 AS TIMESTAMP(9)) = to_timestamp(seconds)",
+        "CAST(1700000000000 AS TIMESTAMP(3)) = to_timestamp(seconds)",
+        "to_timestamp('2024-11-03 02:30 America/New_York', '%F %R %Z') = TIMESTAMP '2024-11-03 07:30:00'",
+        "to_timestamp('2024-11-03 05:00 +05:00', '%F %R %z') = to_timestamp('2024-11-03 +00:00', '%F %z')",
+        "to_timestamp('2024-11-03 UTC', '%F %Z') = TIMESTAMP '2024-11-03'",
     ]
     assert_all_true(cluster, tmp_path, NUMBERS_FOR_TIMES, conditions)
 
@@ -315,6 +328,19 @@ def test_a_null_inside_a_list_or_a_struct_is_last_in_every_order(cluster, tmp_pa
     conditions = [re.sub(r"<(\w)>", shape, test) for test in tests for shape in shapes]
     conditions += ["(CASE WHEN n = 1 THEN [n] END < [2]) IS NULL = (n IS DISTINCT FROM 1)"]
     assert_all_true(cluster, tmp_path, {"n": [1, 2, None]}, conditions)
+
+
+def test_a_large_key_of_another_type_is_refused_at_submission(cluster, tmp_path):
+    pq.write_table(pa.table({"m": pa.array([[(1, "a")]], pa.map_(pa.int32(), pa.string()))}), tmp_path / "t.parquet")
+    said = refusal(cluster, tmp_path, **copy_of("t.parquet", "SELECT m[1000000] AS v FROM t"))
+    assert "`get_field` cannot take these arguments" in said
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-a-struct-compared-with-a-row-fails-the-run")
+def test_a_struct_is_compared_with_a_row_or_refused_at_submission(cluster, tmp_path):
+    pq.write_table(pa.table({"pair": [{"a": 2, "b": "y"}]}), tmp_path / "t.parquet")
+    workflow = write_workflow(tmp_path, **copy_of("t.parquet", "SELECT pair = (2, 'y') AS v FROM t"))
+    assert "failed: step" not in cluster.run(workflow, tmp_path, tmp_path / "out", check=False).output
 
 
 def test_a_map_with_structs_finds_an_equal_key_of_another_type(cluster, tmp_path):

@@ -15,9 +15,10 @@ Rule sets, streams and large inputs were not tried.
 
 **Left as it is.** These are DataFusion's meanings, which the documents offer.
 
-- A number that is cast to `TIMESTAMP(3)` or `TIMESTAMP(6)` counts that unit. One before `AT TIME ZONE` counts nanoseconds. For `TIMESTAMP(9)` a `BIGINT`
-  counts seconds, and other numbers count nanoseconds.
-- A format with an offset and no time gives the date's midnight, without the offset. `%y` takes 69 for 2069.
+- A number that is cast to `TIMESTAMP(3)` or `TIMESTAMP(6)` counts that unit.
+- `%y` takes 69 for 2069.
 - `$` in the replacement of `regexp_replace` names a group. A text of over nine decimals is cut to nanoseconds.
 - A `FLOAT` is compared with `0.1` as a `DOUBLE`, and `nvl(day, 0)` is a text.
-- `m[k]` fails the run, or is refused, if `k` has another type than the map's keys. `map_extract` takes it.
+- `m[k]` is refused if `k` has another type than the map's keys. `map_extract` takes it.
+
+[A later check](attempts-made-up-times-and-deep-queries.md) fixed what else was listed here.

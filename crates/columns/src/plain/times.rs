@@ -6,7 +6,7 @@ use arrow::{
     datatypes::DataType,
 };
 use baton_expr::EvalError;
-use baton_types::{has_part_of_a_time, is_count_of_ticks};
+use baton_types::{DroppedPart, dropped_part, is_count_of_ticks};
 use datafusion_expr::ColumnarValue;
 
 use super::conform;
@@ -30,10 +30,17 @@ pub(super) fn check_formats(name: &str, arguments: &[ColumnarValue], rows: usize
     let texts = texts.collect::<Result<Vec<_>, EvalError>>()?;
     for (row, text) in texts[0].as_string::<i32>().iter().enumerate() {
         let formats = texts[1..].iter().filter(|it| it.is_valid(row)).map(|it| it.as_string::<i32>().value(row));
-        if let Some(text) = text.filter(|text| has_part_of_a_time(text, formats)) {
-            let hint = "a format with a time needs %M, and %H or both %I and %p";
-            return Err(EvalError::Invalid(format!("`{name}` finds only a part of a time in '{text}'; {hint}")));
-        }
+        let Some(text) = text else { continue };
+        let (found, hint) = match dropped_part(text, formats) {
+            Some(DroppedPart::Time) => {
+                ("only a part of a time", "a format with a time needs %M, and %H or both %I and %p")
+            }
+            Some(DroppedPart::Zone) => {
+                ("no single instant", "a zone needs a time of day that its clocks neither skip nor repeat")
+            }
+            None => continue,
+        };
+        return Err(EvalError::Invalid(format!("`{name}` finds {found} in '{text}'; {hint}")));
     }
     Ok(())
 }

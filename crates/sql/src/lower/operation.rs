@@ -48,6 +48,11 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
     Err(SqlError::new(cause, "check the types of the values, or convert with a function").near("cast"))
 }
 
+/// Arrow would take the number for a count of the timestamp's unit, which the query has not named.
+pub(super) fn number_for_timestamp() -> SqlError {
+    SqlError::new("this number cannot be cast to a TIMESTAMP", "`to_timestamp` reads it as seconds since 1970")
+}
+
 pub(super) fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
     check_cast(&value.data_type, &data_type)?;
     let value = ready_for_cast(value, &data_type);

@@ -14,14 +14,14 @@ use super::{
     Result, Scope, Site,
     aggregate::unaliased,
     interval,
-    operation::{binary, check_cast, in_list, negative, repeatable, try_cast},
+    operation::{binary, check_cast, in_list, negative, number_for_timestamp, repeatable, try_cast},
     row::compare,
     subquery::is_of_subqueries,
     trial::try_call,
 };
 use crate::{
     algebra::{Column, Rel, all_digits::may_drop_digits, expr::*, instants::unwidened},
-    query::{FIRST, RuleSetFunction, ToTimestamp, has_zone},
+    query::{FIRST, RuleSetFunction, ToTimestamp, has_zone, is_written_in_full},
     sql_error::SqlError,
 };
 
@@ -73,6 +73,12 @@ impl Site<'_, '_> {
                 negate(it.negated, all(vec![above, compare(value, Operator::LtEq, self.expr(&it.high)?)?]))
             }
             Case(it) => self.case(it)?,
+            // As for `TIMESTAMP`, DataFusion's planner has already made seconds of a `BIGINT` in a `CAST`.
+            Cast(df::Cast { expr: value, field }) | TryCast(df::TryCast { expr: value, field })
+                if is_written_in_full(field) && value.get_type(&self.scope.schema)?.is_numeric() =>
+            {
+                return Err(number_for_timestamp());
+            }
             Cast(it) => self.cast(&it.expr, it.field.data_type())?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),
@@ -247,6 +253,9 @@ impl Site<'_, '_> {
         if let ("timezone", [zone, value], DataType::Timestamp(unit, _)) = (name, &arguments[..], data_type)
             && let Some(ScalarValue::Utf8(Some(zone))) = constant_of(zone)
         {
+            if value.data_type.is_numeric() {
+                return Err(number_for_timestamp());
+            }
             return Ok(cast(cast(value.clone(), &DataType::Timestamp(*unit, Some(zone.as_str().into()))), data_type));
         }
         Ok(Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() })

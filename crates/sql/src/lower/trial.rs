@@ -47,9 +47,19 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
         (error_with(&made_up)? == cause).then_some(cause)
     };
     let cause = of_types.or_else(|| cannot_search(function.name(), arguments)).or_else(of_values);
+    let cause = cause.or_else(|| has_other_key(function.name(), arguments));
     let (Some(cause), name) = (cause, function.name()) else { return Ok(()) };
     let cause = format!("`{name}` cannot take these arguments: {cause}");
     Err(SqlError::new(cause, "check them against DataFusion's description of the function").near(name))
+}
+
+/// `m[k]` fails for a number of another type than the map's keys, but no trial is given a large number.
+fn has_other_key(name: &str, arguments: &[Expr]) -> Option<String> {
+    let ("get_field", [map, key, ..]) = (name, arguments) else { return None };
+    let DataType::Map(entries, _) = &map.data_type else { return None };
+    let DataType::Struct(pair) = entries.data_type() else { return None };
+    (key.data_type.is_numeric() && key.data_type != *pair[0].data_type())
+        .then(|| "the key has another type than the map's keys; `map_extract` takes it".into())
 }
 
 /// These functions fail only once they have an item to compare, which no trial gives them.

@@ -7,8 +7,11 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, WindowFunctionDefinition, expr::NullTreatment};
 
 use super::{
-    Lowered, Lowering, Result, Site, aggregate::unaliased, frame::fitted_frame, interval::comparable,
-    operation::check_cast,
+    Lowered, Lowering, Result, Site,
+    aggregate::unaliased,
+    frame::fitted_frame,
+    interval::comparable,
+    operation::{check_cast, number_for_timestamp},
 };
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
@@ -119,8 +122,10 @@ fn window_function(
         ("ntile", [groups]) => WindowFunction::Ntile(whole(groups, 1)? as u64),
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
-            if let (Some(default), DataType::Date32) = (rest.get(1), data_type) {
-                check_cast(&default.data_type, data_type)?;
+            match (rest.get(1).map(|default| &default.data_type), data_type) {
+                (Some(default), DataType::Date32) => check_cast(default, data_type)?,
+                (Some(default), DataType::Timestamp(..)) if default.is_numeric() => return Err(number_for_timestamp()),
+                _ => {}
             }
             let default = rest.get(1).map_or_else(|| null(data_type), typed);
             let offset = if name == "lag" { -rows } else { rows };

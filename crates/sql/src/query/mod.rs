@@ -33,6 +33,7 @@ pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
 pub use time_units::ToTimestamp;
+pub use written_types::is_written_in_full;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectName};
 
