@@ -343,6 +343,19 @@ def test_a_struct_is_compared_with_a_row_or_refused_at_submission(cluster, tmp_p
     assert "failed: step" not in cluster.run(workflow, tmp_path, tmp_path / "out", check=False).output
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-some-queries-within-the-limits-are-too-deep")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT " + "(0 + 1 * " * 70 + "n" + ")" * 70 + " AS n FROM t",
+        "WITH a AS (" * 12 + "SELECT n FROM t" + ") SELECT n FROM a" * 12,
+    ],
+    ids=["operators", "with"],
+)
+def test_a_query_within_the_limits_of_nesting_is_taken(cluster, tmp_path, query):
+    assert select(cluster, tmp_path, {"n": [1]}, query).to_pylist() == [{"n": 1}]
+
+
 def test_a_map_with_structs_finds_an_equal_key_of_another_type(cluster, tmp_path):
     columns = {
         "price": pa.array([1, 1, 1], pa.decimal128(5, 2)),
