@@ -8,7 +8,7 @@ by any other machine, it goes on.
 **Cause.** It came with [an earlier fix](N-inputs-the-asker-tipped-the-vote.md). The drained asker lost its vote, but still counted as one of the fleet. So the
 three of five that decided were not most of six, and their store was not noted.
 
-**Fix.** At a submission it is not counted at all (`inputs/src/pin.rs` and `sightings.rs`).
+**Fix.** At a submission it is not counted at all (`inputs/src/pin.rs`).
 
 **Test.** `tests/faults/test_majorities.py::test_a_stream_that_a_drained_machine_has_taken_goes_on_with_two_machines`.
 

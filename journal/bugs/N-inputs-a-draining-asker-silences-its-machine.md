@@ -10,7 +10,7 @@ the machines see different files. So it was at 66be8e8, drain or not.
 The asker never asks another worker of its own machine, so that machine is left out although it stays. Since [the second](N-inputs-a-drained-asker-raised-the-majority.md)
 it is not counted either, so the other machine of two decides alone.
 
-**Fix.** The asker votes for its machine while any worker there neither drains nor is gone (`own_vote` in `inputs/src/sightings.rs`).
+**Fix.** The asker votes for its machine while any worker there neither drains nor is gone (`has_own_vote` in `inputs/src/pin.rs`).
 
 **Test.** `tests/faults/test_majorities.py::test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_drains`.
 

@@ -23,7 +23,7 @@ no longer decide without evidence.
 - The evidence is an earlier vote in which most machines saw the very same files, with the same inodes and times
   (`inputs/src/sightings.rs`). It is of one input, so a mount below the data root is covered. It counts only while those machines
   are most of the fleet. Each machine is told of it, and keeps the latest 256 in memory.
-  [A later fix](N-inputs-a-second-store-while-most-lack-their-mount.md) has moved that to the catalog.
+  [A later fix](N-inputs-a-submission-believed-an-old-store.md) has removed that evidence, so a submission always needs most machines.
 - A stream's run waits for its batches anyway. So two machines may take a submission over streams. Its first iteration waits until most
   machines have confirmed the first batch, and fails if they see another (`coordinator/src/streams.rs`).
 

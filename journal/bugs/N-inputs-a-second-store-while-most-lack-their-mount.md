@@ -11,9 +11,7 @@ submission over their store. With the mounts in place, the three outvote them. T
 It is left out only in favour of a store that most machines have been seen to share. So to know less never lets more win.
 [A later fix](N-inputs-an-old-store-while-most-are-up.md) has removed that exception too, as they may have left that store.
 
-That knowledge is now in the catalog, and no longer in each worker's memory (`inputs/src/sightings.rs`). It is written before the submission is accepted,
-and holds whoever asks, also after all workers have restarted. It takes at most 256 entries of eight inputs each. What an earlier incarnation of the catalog
-was told does not count, as a restored one may name a store that most machines have since left. A stream's store is still part of its submission.
+For a while the catalog kept which store that was. Now [a submission always needs most machines](N-inputs-a-submission-believed-an-old-store.md). A stream's store is part of its submission.
 
 **Test.** In `tests/faults/test_majorities.py`: `test_a_second_store_does_not_give_an_input_while_most_machines_lack_their_mount` and the three after it.
 Three older tests set their scene with a submission that half of the machines or more had never seen, which is this bug. The two on stray files, which are
@@ -25,9 +23,7 @@ the refusal. Two lines in the tests of `tally.rs` demanded the old rule.
 - Data that half of the machines or more have never had is refused, until they have it or are drained. The reason says so. Such data was never offered:
   [every worker must see the inputs](../../docs/operations.md).
 - Where machines have copies of their own, or a stream has no store noted, batches wait while half of the machines or more lack their mount or are down.
-- After the whole catalog has restarted, an input needs most machines for one submission. After a worker has restarted it no longer does.
-- A submission over a folder reads the catalog once more for each input. If the files are new it reads again, and writes. The time has not been measured.
-- One message between workers is gone, and the catalog has a new kind of entry.
+- One message between workers is gone.
 
 **Attempts that failed.** The first fix refused only a store other than the one that the asker remembered. Keeping that in the catalog would have covered restarts,
 but no new input. With no earlier vote, every machine sees just what it would see if the two had the only, true store. So no rule can refuse the one and take the other.

@@ -9,6 +9,7 @@ submission. When the three went down, the two took a submission over the old sto
 an outcome without one for no news. The two kept what they had noted before.
 
 **Fix.** To an asker that knows of no earlier vote, any outcome is news (`inputs/src/sightings.rs`).
+Since [a later fix](N-inputs-a-submission-believed-an-old-store.md), no earlier vote counts for a submission, and that file is gone.
 
 **Test.** `tests/faults/test_majorities.py::test_two_machines_do_not_trust_a_store_that_most_have_been_seen_to_leave`.
 

@@ -3,8 +3,7 @@
 import json
 import subprocess
 
-from harness import baton, wait_for
-from harness.client import Client
+from harness import baton
 
 COMMANDS = ["state", "results", "run", "status"]
 
@@ -20,21 +19,6 @@ steps:
 sinks:
   counted: {from: counted}
 """
-
-
-def prepare_for_a_cut(fleet, worker, draft, data):
-    """Gives a client of `worker`, which will take a run over the inputs of `draft` with only half of the machines.
-
-    Half of them take only files that most have been seen to share. The draft reads `no_such_column`. Its inputs are
-    compared before it is refused for that, so no run has been anywhere when the cut comes.
-    """
-    taker, path = Client(worker.address, fleet.width, fleet.binary), fleet.folder / "draft.yaml"
-    path.write_text(draft)
-    wait_for(
-        "the draft's refusal",
-        lambda: "no_such_column" in taker.command("submit", path, "--data", data, check=False).stderr,
-    )
-    return taker
 
 
 class EndlessRun:

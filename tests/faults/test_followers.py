@@ -10,9 +10,10 @@ import time
 import pytest
 
 from harness import wait_for
+from harness.client import Client
 
 from .fleet import Fleet
-from .followers import ENDLESS, EndlessRun, Follower, prepare_for_a_cut
+from .followers import EndlessRun, Follower
 
 WORKERS = 20
 # A worker refuses a request within this time, even if its client has left.
@@ -32,11 +33,12 @@ def count_refusing(fleet, workers):
     ids=["cut from the replicas", "cut from the catalog too"],
 )
 def test_a_follower_whose_list_begins_with_the_wrong_half(commands, loses_catalog, claims, namespaces, tmp_path):
-    with Fleet(tmp_path, WORKERS, members=1, threads=1, network=namespaces) as fleet:
+    # The first worker and the last count as one machine, so that half of the workers can take a submission.
+    with Fleet(tmp_path, WORKERS, machines=WORKERS - 1, members=1, threads=1, network=namespaces) as fleet:
         fleet.width = 2
         near, far = fleet.workers[: WORKERS // 2], fleet.workers[WORKERS // 2 :]
         everyone, fleet.addresses = fleet.addresses, ",".join(worker.address for worker in near)
-        taker = prepare_for_a_cut(fleet, near[0], ENDLESS.replace("provider_id", "no_such_column"), claims)
+        taker = Client(near[0].address, fleet.width, fleet.binary)
         fleet.cut(far, fleet.others(far) if loses_catalog else near)
         run = EndlessRun(fleet, claims, taker)
         if fleet.worker(fleet.wait_for_version(run.id, 20)["coordinator"]) in far:

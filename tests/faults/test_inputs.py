@@ -394,18 +394,17 @@ def test_two_machines_alone_take_no_submission_over_files_that_only_they_have_se
     assert totals(tmp_path / "got") == [3]
 
 
-def test_two_machines_alone_take_a_submission_over_the_very_files_that_most_have_shared(tmp_path):
+def test_two_machines_alone_take_no_submission_even_over_the_very_files_that_most_have_shared(tmp_path):
     """The second store is mounted below the data root."""
     workflow, data = write_count(tmp_path, "rows/"), tmp_path / "run/data"
     with mounted_fleet(tmp_path, 5) as fleet:
         taker = Client(fleet.workers[0].address, 2)
         taker.run(workflow, ROOT, tmp_path / "first")
         kill(fleet.workers[2:])
-        taker.run(workflow, ROOT, tmp_path / "again")
+        wait_for_refusal(fleet.workers[0], workflow)
         (data / "rows").rename(tmp_path / "unmounted")
         (data / "rows").symlink_to(tmp_path / "lagging/rows")
         wait_for_refusal(fleet.workers[0], workflow)
-    assert totals(tmp_path / "again") == [3]
 
 
 def test_a_first_batch_that_only_two_machines_have_seen_is_not_read_if_most_see_another(tmp_path):

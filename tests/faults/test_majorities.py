@@ -300,13 +300,16 @@ def test_data_that_only_two_machines_are_meant_to_have_is_taken_once_the_others_
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_any_two_machines_take_the_files_that_most_have_shared_while_those_are_down(restarts, tmp_path):
+def test_two_machines_take_the_files_that_most_have_shared_once_a_third_is_back(restarts, tmp_path):
     workflow = write_count(tmp_path, "rows/")
     with mounted_fleet(tmp_path, 5) as fleet:
         Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "first")
         if restarts:
             restart(fleet)
         kill(fleet.workers[2:])
+        wait_for_refusal(fleet.workers[1], workflow)
+        start(fleet.workers[2:3])
+        wait_for("its return", lambda: fleet.command("submit", workflow, "--data", ROOT, check=False).returncode == 0)
         Client(fleet.workers[1].address, 2).run(workflow, ROOT, tmp_path / "second")
     assert totals(tmp_path / "second") == [3]
 
@@ -325,7 +328,7 @@ def afflict(workers, trouble, tmp_path):
         spoil(worker, errno.EIO)
 
 
-@pytest.mark.parametrize("trouble", ["lack their mount", "cannot look", DOWN])
+@pytest.mark.parametrize("trouble", ["lack their mount", "cannot look", "are down"])
 def test_a_store_that_most_have_left_does_not_give_an_input_while_those(trouble, cache, tmp_path):
     workflow = write_count(tmp_path, "rows/")
     with spoilable_fleet(tmp_path, cache, 6, "rows") as fleet:

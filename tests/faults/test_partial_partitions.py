@@ -5,15 +5,15 @@ import subprocess
 import time
 
 from harness import baton, wait_for
+from harness.client import Client
 
 from .fleet import Fleet, preloaded
-from .followers import prepare_for_a_cut
 
 
 def test_a_follower_leaves_workers_that_reach_no_copy(endless, claims, namespaces, tmp_path):
-    with Fleet(tmp_path, 6, network=namespaces) as fleet:
-        draft = endless.read_text().replace("c.chain", "c.no_such_column")
-        taker = prepare_for_a_cut(fleet, fleet.workers[0], draft, claims)
+    # The first worker and the last count as one machine, so that half of the workers can take a submission.
+    with Fleet(tmp_path, 6, machines=5, network=namespaces) as fleet:
+        taker = Client(fleet.workers[0].address, fleet.width, fleet.binary)
         fleet.cut(fleet.workers[:3], fleet.workers[3:])
         run = taker.submit(endless, claims)
         status = fleet.wait_for_version(run, 20)

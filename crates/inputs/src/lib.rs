@@ -7,7 +7,6 @@
 //! | --- | --- |
 //! | `pin` | pinning an input, or a stream's batch, as most machines see it |
 //! | `tally` | how many machines that takes |
-//! | `sightings` | which files most machines have been seen to share, as the catalog keeps it |
 //! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
@@ -18,12 +17,10 @@ mod digests;
 mod inquiry;
 mod outages;
 mod pin;
-mod sightings;
 mod tally;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use baton_catalog::Catalog;
 use baton_cluster::{Fleet, rpc::Rpc};
 use baton_connectors::{File, InputError, Probe};
 use baton_host::{
@@ -49,14 +46,13 @@ pub use crate::{
 pub struct Inputs {
     host: Host,
     fleet: Arc<Fleet>,
-    catalog: Arc<dyn Catalog>,
     outages: Mutex<BTreeSet<String>>,
 }
 
 impl Inputs {
     /// The view of a worker that has just started.
-    pub fn new(host: Host, fleet: Arc<Fleet>, catalog: Arc<dyn Catalog>) -> Arc<Self> {
-        Arc::new(Self { host, fleet, catalog, outages: Mutex::default() })
+    pub fn new(host: Host, fleet: Arc<Fleet>) -> Arc<Self> {
+        Arc::new(Self { host, fleet, outages: Mutex::default() })
     }
 
     /// Answers another worker.

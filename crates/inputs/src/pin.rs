@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Answer, DataRoot, Question, digests, sightings,
+    Answer, DataRoot, Question, digests,
     tally::{Origin, Tally, Trusted, common_origin, first_voters},
 };
 
@@ -149,17 +149,9 @@ pub async fn pin_input(
         false => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
     let voters = voters(root, &[&members]);
-    let (is_compared, unsettled) = (is_folder && !voters.is_empty(), |error| InputError::unsettled(path, error));
-    let sighted =
-        if is_compared { sightings::shared_origin(root, path, &voters).await.map_err(unsettled)? } else { None };
-    let trusted = if is_folder { Trusted::Files(sighted) } else { Trusted::Bucket };
+    let trusted = if is_folder { Trusted::Store(None) } else { Trusted::Bucket };
     let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted).await?;
-    let origin = common_origin(&winners);
-    if is_compared && (sighted.is_none() || sighted != origin) {
-        sightings::note(root, path, &voters, &winners).await.map_err(unsettled)?;
-    }
-    // Winners that share a store are most machines, or have the one that most have been seen to share.
-    let store = origin.and_then(|origin| origin.store);
+    let store = common_origin(&winners).and_then(|origin| origin.store);
     let store = store.filter(|_| path.contains("{iteration}") && !is_provisional);
     if is_provisional {
         source.omitted.clear();
@@ -280,7 +272,7 @@ async fn vote<'a>(
         (voter, root.ask(voter, Question::View(source.clone(), own_origin.listing)).await)
     };
     // The others that drain have no vote, so this one must not break a tie. For a batch all of the worker group have one.
-    let is_voter = source.batch.is_some() || voters.is_empty() || sightings::own_vote(root).is_some();
+    let is_voter = source.batch.is_some() || voters.is_empty() || has_own_vote(root);
     let mut tally = Tally::new(voters.len() + usize::from(is_voter), trusted);
     if is_voter {
         let mine = if has_vote(root, own) { View::Same } else { source.lack_in(root, own).await };
@@ -360,6 +352,13 @@ async fn vote<'a>(
         [(_, one), (_, other), ..] => format!("{} and {} see different files there", one[0].0.name, other[0].0.name),
     };
     Err(InputError::unsettled(&path, cause))
+}
+
+/// This worker votes for its machine. One whose workers all drain has no vote, so it does not raise the majority either.
+fn has_own_vote(root: DataRoot<'_>) -> bool {
+    let (fleet, me) = (&root.inputs.fleet, &root.inputs.fleet.me);
+    let stays_here = |it: &Member| it.machine == me.machine && it.name != me.name && !it.gone && !it.draining;
+    !fleet.is_draining() || fleet.known().iter().any(stays_here)
 }
 
 fn count<'a>(tally: &mut Tally<View, &'a Member>, view: View, voter: &'a Member, origin: Origin) {

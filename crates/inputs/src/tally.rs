@@ -36,9 +36,7 @@ pub(crate) struct Origin {
 pub(crate) enum Trusted {
     /// All machines see a bucket alike.
     Bucket,
-    /// For a submission, the very files that most machines have been seen to share, if they have.
-    Files(Option<Origin>),
-    /// For a batch, that on which the stream's first batch was pinned, if that was shared.
+    /// For a batch, that on which the stream's first batch was pinned, if that was shared. A submission has none.
     Store(Option<Digest>),
 }
 
@@ -99,7 +97,6 @@ impl<View: PartialEq, T> Tally<View, T> {
             (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
             (Trusted::Bucket, None) => self.machines / 2 + 1,
             _ if !are_most_with_those_down => most,
-            (Trusted::Files(known), Some(origin)) if known == Some(origin) => DURABLE_COPIES,
             (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
             _ => most,
         };
@@ -142,11 +139,10 @@ mod tests {
     /// A letter is a view. All who give it in lower case see the very same files. `-` sees nothing, `.` waits for
     /// the batch, and `?` cannot look. Most machines have once been seen to share `a`.
     fn is_decided(machines: usize, votes: &str, others_are_down: bool) -> bool {
-        let known = Origin { listing: Digest(b'a'.into()), store: None };
-        let mut tally = Tally::new(machines, Trusted::Files(Some(known)));
+        let mut tally = Tally::new(machines, Trusted::Store(Some(Digest(b'a'.into()))));
         for (voter, vote) in votes.bytes().enumerate() {
             let listing = Digest(if vote.is_ascii_lowercase() { vote.into() } else { 1000 + voter as u128 });
-            let origin = Origin { listing, store: None };
+            let origin = Origin { listing, store: Some(listing) };
             match vote {
                 b'-' => tally.abstain(),
                 b'.' => tally.note_waiting(),

@@ -91,7 +91,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         config.catalog_bytes,
     );
     let Cluster { fleet, registry, store, .. } = &*cluster;
-    let inputs = Inputs::new(host.clone(), fleet.clone(), catalog.clone());
+    let inputs = Inputs::new(host.clone(), fleet.clone());
     let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));
     let queue = AdmissionQueue::new(tuning.admission, fleet.clone(), registry.clone());
     let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);
