@@ -24,8 +24,8 @@ Three older tests demanded that two machines decide while half or more lack thei
 - `test_workers_that_restart_with_a_bad_mount_cost_only_time`, with three empty mounts of five, now demands a wait with its reason. Then one mount returns, and
   it demands the same answers as before. A new case, with two empty mounts, demands them with no help.
 - `test_a_stray_file_in_a_mount_point_is_not_taken_for_a_stream` demands the reason of a missing mount, and the run's end once one more is there.
-- The test that two machines take new files while the others lack their mount is gone. `test_any_two_machines_take_the_files_that_most_have_shared_while_those_are_down`
-  keeps its check that what was seen outlasts a restart.
+- The test that two machines take new files while the others lack their mount is gone. Another
+  kept its check that what was seen outlasts a restart, until [that shortcut was removed](N-inputs-a-submission-believed-an-old-store.md).
 
 **Cost.** While half of the machines or more are up and lack their mount, or cannot read it, a stream waits and a submission is refused. Both say why.
 Before, two machines on the right store went on. Draining the others ends the wait. Inputs that are pinned already are still read by any two machines.

@@ -674,6 +674,42 @@ def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
         wait_for("its removal", lambda: not garbage.exists())
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "worker-2",
+        pytest.param("", marks=pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-nameless-worker")),
+    ],
+)
+def test_a_blank_note_counts_for_no_one(name, tmp_path):
+    with Fleet(tmp_path, 2, spares=2, members=1) as fleet:
+        holder, _, unheard, interrupted = fleet.workers
+        run = FedRun(fleet, tmp_path / "run")
+        fleet.command("cancel", run.id)
+        wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
+        unheard.name = unheard.arguments[2] = name
+        start([unheard, interrupted])
+        fleet.wait_for_workers()
+        wait_for("everyone's note", lambda: all(note_of(fleet, it) for it in fleet.workers))
+        kill([unheard, interrupted])
+        # As if one had died between its two writes after a recovery, and the other before them.
+        blank = b'["",{"turn":0,"stage":"Witness"}]'
+        write_entries(fleet, {f"checked-in/{interrupted.name}": blank})
+        for family in ("value", "revision"):
+            key = f"baton/{family}/checked-in/{name}"
+            call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
+        wait_for("it to be forgotten", lambda: fleet.command("forget", interrupted.name, check=False).returncode == 0)
+        holder.kill()
+        garbage = plant_garbage(holder, run.id)
+        holder.start()
+
+        def is_waiting():
+            return f"has heard from {name}." in ask(fleet, [holder], "status", "--workers").stdout
+
+        wait_for("a verdict", lambda: is_waiting() or not garbage.exists())
+        assert garbage.exists()
+
+
 def test_a_worker_takes_no_file_until_its_disk_has_the_members_names(tmp_path):
     with Fleet(tmp_path, 2, spares=1, members=1) as fleet:
         new = fleet.workers[2]

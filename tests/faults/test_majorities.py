@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -388,3 +389,24 @@ def test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_d
     with fleet:
         fleet.command("drain", fleet.workers[0].name)
         wait_for("the reason", lambda: "see different files" in refusal(fleet.workers[0], workflow))
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-vote-before-the-catalog-has-recovered")
+def test_a_wiped_machine_beside_an_empty_catalog_does_not_decide_a_submission_for_those_that_return(tmp_path):
+    workflow = write_count(tmp_path, "rows/")
+    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
+        wiped, *others = fleet.workers
+        fleet.run(workflow, ROOT, tmp_path / "first")
+        kill(fleet.nodes)
+        for node in [*fleet.members, wiped]:
+            node.wipe()
+        mount(wiped, tmp_path / "lagging")
+        start([*fleet.members, wiped])
+        fleet.wait_for_workers()
+        assert "empty disks" in refusal(wiped, workflow)
+        second = pool.submit(Client(wiped.address, 2).run, workflow, ROOT, tmp_path / "second")
+        # Nothing shows that the vote is over. If it is not, the test merely passes.
+        time.sleep(1.5)
+        start(others)
+        second.result()
+    assert totals(tmp_path / "second") == [3]
