@@ -17,7 +17,7 @@ that they read their batch in the first, so they read it in the second too.
 
 That proof does not cover two narrower cases.
 
-- A stream does not note that most machines have given a later batch from another store. If its record did, it could stop trusting the first.
+- [A stream](N-inputs-a-stream-trusts-a-store-that-it-has-seen-left.md) trusted its first store even after most machines had given it a batch from another. That is fixed.
 - [A submission](N-inputs-a-submission-believed-an-old-store.md) was believed in the same way. That is fixed.
 
 **Test.** In `tests/faults/test_majorities.py`, the case `are down` of `test_a_store_that_most_have_left_does_not_give_a_batch_while_those`. It is expected to fail.

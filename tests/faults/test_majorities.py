@@ -17,10 +17,11 @@ from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, refusal, to
 from .test_mounts import flag_of, spoil, spoilable_fleet
 
 
-def write_stream(tmp_path):
-    """A workflow that counts the rows of two batches."""
+def write_stream(tmp_path, days=2):
+    """A workflow that counts the rows of each batch."""
     (tmp_path / "workflow.yaml").write_text(
-        'inputs: {today: "days/{iteration}/"}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        'inputs: {today: "days/{iteration}/"}\nsinks: {total: {from: total}}\n'
+        f"loop: {{iterations: {days}}}\n"
         "steps: {total: SELECT count(*) AS total FROM today}\n"
     )
     return tmp_path / "workflow.yaml"
@@ -365,6 +366,51 @@ def test_a_store_that_most_have_left_does_not_give_a_batch_while_those(trouble, 
         start(moved if trouble == "are down" else [])
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert totals(tmp_path / "got") == [1, 1]
+
+
+@pytest.mark.parametrize("coordinator_moves", [False, True])
+@pytest.mark.parametrize("stores", [1, 4])
+def test_a_stream_no_longer_trusts_its_store_once_most_have_given_a_batch_from_others(
+    stores, coordinator_moves, tmp_path
+):
+    """Four of six machines move to one new store, or to a copy each. They give the second batch, and go down."""
+    workflow, old = write_stream(tmp_path, days=3), tmp_path / "run/data"
+    new = [tmp_path / f"new-{number}" for number in range(stores)]
+    for store in [old, *new]:
+        write_batch(store, 1)
+    with mounted_fleet(tmp_path, 6) as fleet:
+        run = fleet.submit(workflow, ROOT)
+        coordinator = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
+        moved = sorted(fleet.workers, key=lambda worker: (worker is coordinator) == coordinator_moves)[2:]
+        for number, worker in enumerate(moved):
+            mount(worker, new[number % stores])
+        for store in new:
+            write_batch(store, 2)
+        fleet.wait_for_version(run, 2)
+        write_batch(old, 2)
+        kill(moved)
+        for store in new:
+            write_batch(store, 3)
+        write_batch(old, 3, files=0)
+        wait_for_verdict(fleet, run, "`days/3/`: too few workers")
+        start(moved)
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1, 1]
+
+
+def test_a_stream_still_trusts_its_store_after_its_coordinator_alone_has_given_a_batch_from_a_copy(tmp_path):
+    workflow, data, copy = write_stream(tmp_path, days=3), tmp_path / "run/data", tmp_path / "copy"
+    for store, day in [(data, 1), (copy, 1), (copy, 2)]:
+        write_batch(store, day)
+    with mounted_fleet(tmp_path, 5) as fleet:
+        run = fleet.submit(workflow, ROOT)
+        coordinator = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
+        mount(coordinator, copy)
+        write_batch(data, 2)
+        fleet.wait_for_version(run, 2)
+        kill(sorted(fleet.workers, key=lambda worker: worker is coordinator)[2:])
+        write_batch(data, 3)
+        fleet.wait_for_phase(run, "finished")
 
 
 def test_a_batch_that_has_reached_one_of_two_copies_is_said_to_be_waited_for(tmp_path):

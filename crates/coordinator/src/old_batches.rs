@@ -4,7 +4,7 @@
 //! wrong batch, and need not wait for a vote. It still tries one, as that finds the right copy if this worker's is stale.
 
 use baton_connectors::{File, InputError};
-use baton_inputs::{Asking, DataRoot, InputScope, pin_batches};
+use baton_inputs::{Asking, DataRoot, InputScope, StoreTrust, pin_batches};
 use baton_protocol::{Version, copies::Member, pause::Condition};
 use parking_lot::Mutex;
 
@@ -32,10 +32,11 @@ impl OldBatches {
         root: DataRoot<'_>,
         worker_group: &[Member],
         (inputs, streams): (&[usize], &[InputScope]),
+        trust: &StoreTrust,
         version: Version,
     ) -> Pinned {
         let as_seen_here = async || {
-            let pinned = pin_batches(root, worker_group, streams, version, Asking::Never).await;
+            let pinned = pin_batches(root, worker_group, streams, trust, version, Asking::Never).await;
             pinned.iter().all(|batch| matches!(batch, Ok(Some(_)))).then_some(pinned)
         };
         // Each further vote would wait for the same machines.
@@ -44,7 +45,7 @@ impl OldBatches {
         {
             return pinned;
         }
-        let voted = pin_batches(root, worker_group, streams, version, Asking::Once).await;
+        let voted = pin_batches(root, worker_group, streams, trust, version, Asking::Once).await;
         let undecided = inputs.iter().zip(&voted).find_map(|(&input, batch)| {
             let error = batch.as_ref().err().filter(|error| error.is_transient())?;
             Some(Unconfirmed { vote: Condition::Vote { input, version }, obstacle: error.summary() })

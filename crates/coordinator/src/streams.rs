@@ -9,7 +9,7 @@ use std::{
 
 use baton_connectors::{File, InputError};
 use baton_host::Turn;
-use baton_inputs::{Asking, DataRoot, InputScope, pin_batches};
+use baton_inputs::{Asking, DataRoot, InputScope, StoreTrust, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     Digest, Version,
@@ -108,8 +108,10 @@ pub(crate) async fn await_batches(
         let scopes = Vec::from_iter(awaited.iter().map(|&input| scope_of(submission, input, version)));
         let pinning = async {
             match is_replay {
-                true => lease.old_batches.pin(root, worker_group, (&awaited, &scopes), version).await,
-                false => pin_batches(root, worker_group, &scopes, version, asking).await,
+                true => {
+                    lease.old_batches.pin(root, worker_group, (&awaited, &scopes), &lease.store_trust, version).await
+                }
+                false => pin_batches(root, worker_group, &scopes, &lease.store_trust, version, asking).await,
             }
         };
         let listed = explain_if_slow(pinning, folder(&awaited[0]), reason).await;
@@ -181,7 +183,8 @@ pub(crate) async fn has_arrived(
     let turn = Turn::brief(&record.facts.owner, &record.run.id);
     let root = DataRoot { inputs: &service.inputs, name: &submission.definition.data, turn };
     let scope = std::slice::from_ref(&submission.inputs[input].scope);
-    let pinned = pin_batches(root, &service.fleet.known(), scope, version, asking).await;
+    let trust = StoreTrust::new(record.distrusts_stores);
+    let pinned = pin_batches(root, &service.fleet.known(), scope, &trust, version, asking).await;
     pinned.iter().all(|batch| batch.as_ref().map_or_else(|error| !error.is_local(), Option::is_some))
 }
 
@@ -231,10 +234,11 @@ pub(crate) fn pin_ahead(
         let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
         let (coordinator, streams, log) = (executor.clone(), streams.clone(), known.log.clone());
         let asking = if version <= saved { Asking::Once } else { Asking::OnceSeenHere };
+        let trust = lease.store_trust.clone();
         executor.spawn(async move {
             let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
             let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
-            let found = pin_batches(root, worker_group, &scopes, version, asking).await;
+            let found = pin_batches(root, worker_group, &scopes, &trust, version, asking).await;
             for (input, batch) in streams.into_iter().zip(found) {
                 let Ok(Some(files)) = batch else { return };
                 batches[input] = files;

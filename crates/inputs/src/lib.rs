@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `pin` | pinning an input, or a stream's batch, as most machines see it |
 //! | `tally` | how many machines that takes |
+//! | `trust` | whether a run's streams are still on the store of their submission |
 //! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
@@ -18,6 +19,7 @@ mod inquiry;
 mod outages;
 mod pin;
 mod tally;
+mod trust;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -40,6 +42,7 @@ pub use crate::{
     batches::pin_batches,
     inquiry::{Doubt, Verdict, inquire},
     pin::{Asking, InputScope, pin_input},
+    trust::StoreTrust,
 };
 
 /// One worker's view of the inputs.

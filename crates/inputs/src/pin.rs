@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Answer, DataRoot, Question, digests,
+    Answer, DataRoot, Question, StoreTrust, digests,
     tally::{Origin, Tally, Trusted, common_origin, first_voters},
 };
 
@@ -150,7 +150,7 @@ pub async fn pin_input(
     };
     let voters = voters(root, &[&members]);
     let trusted = if is_folder { Trusted::Store(None) } else { Trusted::Bucket };
-    let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted).await?;
+    let Vote { winners, is_provisional } = vote(root, &source, &own, &voters, trusted, None).await?;
     let store = common_origin(&winners).and_then(|origin| origin.store);
     let store = store.filter(|_| path.contains("{iteration}") && !is_provisional);
     if is_provisional {
@@ -172,10 +172,12 @@ pub async fn pin_input(
 pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
     worker_group: &[Member],
-    InputScope { path, omitted, store, .. }: &InputScope,
+    stream: &InputScope,
+    trust: &StoreTrust,
     version: Version,
     asking: Asking,
 ) -> Result<Option<Vec<File>>, InputError> {
+    let InputScope { path, omitted, .. } = stream;
     let source = Source { path: path.into(), batch: Some(version), omitted: omitted.clone() };
     let is_bucket = baton_connectors::is_folder(root.name) == Ok(false);
     loop {
@@ -191,8 +193,12 @@ pub(crate) async fn pin_batch(
         let lists: [&[Member]; 2] = if lacks_mount { [&fleet, worker_group] } else { [worker_group, &fleet] };
         let voters = if asks { voters(root, &lists) } else { Vec::new() };
         let pinning = async {
-            let vote = vote(root, &source, &own, &voters, Trusted::Store(*store)).await?;
-            if asking == Asking::Once && (vote.is_provisional || vote.winners.is_empty()) {
+            let store = trust.store_of(stream);
+            let vote = vote(root, &source, &own, &voters, Trusted::Store(store), asks.then_some(trust)).await?;
+            if store != trust.store_of(stream) {
+                // Votes run side by side, so this one may have relied on a store that another has found to be left.
+                return Ok(None);
+            } else if asking == Asking::Once && (vote.is_provisional || vote.winners.is_empty()) {
                 let folder = path.replace("{iteration}", &version.to_string());
                 return Err(InputError::unsettled(&folder, "too few workers: too few machines see this batch"));
             } else if vote.is_provisional {
@@ -259,13 +265,14 @@ async fn pin(
     failure.map_or(Ok(None), Err)
 }
 
-/// Asks the `voters` until the tally is decided, or cannot be.
+/// Asks the `voters` until the tally is decided, or cannot be. The `trust` is lost if most have left the `trusted` store.
 async fn vote<'a>(
     root: DataRoot<'a>,
     source: &Source,
     own: &Listing,
     voters: &[&'a Member],
     trusted: Trusted,
+    trust: Option<&StoreTrust>,
 ) -> Result<Vote<'a>, InputError> {
     let (fleet, own_origin) = (&root.inputs.fleet, source.origin_of(root, own).await);
     let ask = |&voter: &&'a Member| async move {
@@ -316,6 +323,13 @@ async fn vote<'a>(
             _ => silent += 1,
         }
     }
+    if let (Trusted::Store(Some(store)), Some(trust)) = (trusted, trust) {
+        let given = Vec::from_iter(tally.groups.iter().flat_map(|(_, group)| group).map(|(_, origin)| *origin));
+        votes.extend(more.iter().map(ask));
+        if have_most_left(root, store, voters.len() + 1, &given, awaited.clone(), &mut votes).await {
+            trust.lose();
+        }
+    }
     let path = source.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
     let won_by = |winners| Ok(Vote { winners, is_provisional: false });
     // A stream's run waits for its batches in any case, so it can wait for the vote on its first.
@@ -359,6 +373,28 @@ fn has_own_vote(root: DataRoot<'_>) -> bool {
     let (fleet, me) = (&root.inputs.fleet, &root.inputs.fleet.me);
     let stays_here = |it: &Member| it.machine == me.machine && it.name != me.name && !it.gone && !it.draining;
     !fleet.is_draining() || fleet.known().iter().any(stays_here)
+}
+
+/// Whether most of the `machines` give a batch from another store than this, or from copies of their own. The votes that
+/// were `given` may have come from both sides. Then the `awaited` are heard too, unless they are slow.
+async fn have_most_left<'a>(
+    root: DataRoot<'_>,
+    store: Digest,
+    machines: usize,
+    given: &[Origin],
+    mut awaited: Vec<&'a Member>,
+    votes: &mut FuturesUnordered<impl Future<Output = (&'a Member, Option<Answer>)>>,
+) -> bool {
+    let is_elsewhere = |origin: &Origin| origin.store.is_some_and(|other| other != store);
+    let (most, mut elsewhere) = (machines / 2 + 1, given.iter().filter(|origin| is_elsewhere(origin)).count());
+    while (1..most).contains(&elsewhere) && elsewhere + awaited.len() >= most {
+        let are_down = awaited.iter().all(|voter| root.inputs.fleet.is_suspect(voter));
+        let patience = if are_down { SUSPECT_TIMEOUT } else { VOTE_TIMEOUT };
+        let Ok(Some((voter, answer))) = timeout(patience, votes.next()).await else { break };
+        awaited.retain(|other| other.name != voter.name);
+        elsewhere += usize::from(matches!(answer, Some(Answer::View(_, origin)) if is_elsewhere(&origin)));
+    }
+    elsewhere >= most
 }
 
 fn count<'a>(tally: &mut Tally<View, &'a Member>, view: View, voter: &'a Member, origin: Origin) {
