@@ -356,21 +356,31 @@ def test_a_query_within_the_limits_of_nesting_is_taken(cluster, tmp_path, query)
     assert select(cluster, tmp_path, {"n": [1]}, query).to_pylist() == [{"n": 1}]
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-a-zone-in-a-text-has-no-summer-after-2099")
 def test_a_zone_that_a_text_names_has_summer_time_after_2099(cluster, tmp_path):
     readings = ["CAST(noon AS TIMESTAMP)", "to_timestamp(noon)", "to_timestamp(noon, '%F %T %Z')"]
     conditions = [f"{reading} = TIMESTAMP '2150-07-01 16:00:00'" for reading in readings]
+    conditions += [
+        f"TIMESTAMP '2150-07-01 12:00:00 {NEW_YORK}' = TIMESTAMP '2150-07-01 16:00:00'",
+        "CAST(noon AS TIMESTAMPTZ) = TIMESTAMPTZ '2150-07-01 16:00:00Z'",
+        "CAST([noon] AS TIMESTAMP[])[1] = TIMESTAMP '2150-07-01 16:00:00'",
+        "TRY_CAST(replace(noon, '07-01', '01-01') AS TIMESTAMP) = TIMESTAMP '2150-01-01 17:00:00'",
+        "TRY_CAST(replace(noon, '07-01 12', '03-08 02') AS TIMESTAMP) IS NULL",
+        "CAST(replace(noon, 'New_York', 'St_Johns') AS TIMESTAMP) = TIMESTAMP '2150-07-01 14:30:00'",
+    ]
     assert_all_true(cluster, tmp_path, {"noon": [f"2150-07-01 12:00:00 {NEW_YORK}"]}, conditions)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-an-offset-beside-a-zone-is-dropped")
+def test_an_offset_is_no_name_of_a_zone_so_the_next_format_reads_it(cluster, tmp_path):
+    condition = "to_timestamp(said, '%F %Z', '%F +05:00') = TIMESTAMP '2024-03-01 00:00:00'"
+    assert_all_true(cluster, tmp_path, {"said": ["2024-03-01 +05:00"]}, [condition])
+
+
 def test_an_offset_that_contradicts_its_zone_is_an_error(cluster, tmp_path):
     pq.write_table(pa.table({"said": ["2024-07-01 01:30 +0200 GMT"]}), tmp_path / "t.parquet")
     query = "SELECT to_timestamp(said, '%F %R %z %Z') AS v FROM t"
     assert "no single instant" in refusal(cluster, tmp_path, **copy_of("t.parquet", query))
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-a-number-in-a-list-becomes-a-time")
 @pytest.mark.parametrize("value", ["CAST([n] AS TIMESTAMP(9)[])", "lag([filed], 1, [n]) OVER ()"])
 def test_no_number_in_a_list_becomes_a_time(cluster, tmp_path, value):
     pq.write_table(pa.table({"n": [1_700_000_000], "filed": [FILED]}), tmp_path / "t.parquet")

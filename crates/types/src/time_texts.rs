@@ -1,10 +1,15 @@
 //! Finds the texts for which Arrow or DataFusion would make up a time of day.
 
-use arrow::array::timezone::Tz;
+use arrow::{array::timezone::Tz, compute::kernels::cast_utils::string_to_datetime};
 use chrono::{
-    TimeZone,
+    NaiveDateTime, Offset, TimeZone, Utc,
     format::{Parsed, StrftimeItems, parse},
 };
+
+use crate::zone::{END_OF_LISTS, Zone};
+
+/// Of `2024-07-01T`, after which only a zone has letters.
+const DATE_BYTES: usize = 11;
 
 /// Whether it is a bare number. Arrow takes that for a count of the time's unit, so `1430` would be just after midnight.
 pub fn is_count_of_ticks(text: &str) -> bool {
@@ -36,6 +41,7 @@ pub enum DroppedPart {
 /// As in DataFusion, a format that ends in `%Z` takes the text's last word for the name of a zone.
 fn read(text: &str, format: &str) -> Option<(Parsed, Option<Tz>)> {
     let (text, format, zone) = match (text.trim_end().rsplit_once(' '), format.trim_end().strip_suffix(" %Z")) {
+        (Some((_, offset)), Some(_)) if offset.starts_with(['+', '-']) => return None,
         (Some((text, name)), Some(format)) => (text, format, Some(name.parse::<Tz>().ok()?)),
         _ => (text, format, None),
     };
@@ -45,11 +51,41 @@ fn read(text: &str, format: &str) -> Option<(Parsed, Option<Tz>)> {
 }
 
 fn drops_zone(parts: &Parsed, zone: Option<Tz>) -> bool {
-    let Some(zone) = zone else {
-        return parts.offset().is_some_and(|offset| offset != 0) && parts.to_datetime().is_err();
-    };
+    let has_offset = parts.offset().is_some_and(|offset| offset != 0);
+    let Some(zone) = zone else { return has_offset && parts.to_datetime().is_err() };
     let Ok(day) = parts.to_naive_date() else { return false };
     let in_utc = day.and_time(parts.to_naive_time().unwrap_or_default());
     parts.to_datetime_with_timezone(&zone).is_err()
-        && zone.from_local_datetime(&in_utc).single().is_none_or(|instant| instant.naive_utc() != in_utc)
+        && (has_offset || zone.from_local_datetime(&in_utc).single().is_none_or(|it| it.naive_utc() != in_utc))
+}
+
+/// If the text names a zone whose [list of changes](crate::zone) has ended too early for it, the text with the right offset
+/// in that name's place. It cannot be read if the zone skips or repeats that time.
+pub fn with_fixed_offset<'a>(text: &str, formats: impl Iterator<Item = &'a str>) -> Option<String> {
+    let text = Some(text.trim_end()).filter(|text| text.ends_with(char::is_alphabetic))?;
+    let (local, name_at) =
+        local_time(text, formats).filter(|(local, _)| local.and_utc().timestamp() >= END_OF_LISTS)?;
+    let (time, name) = text.split_at(name_at);
+    let listed = name.parse::<Tz>().ok()?.offset_from_local_datetime(&local).single().map(|offset| offset.fix());
+    match name.parse::<Zone>().ok()?.offset_from_local_datetime(&local).single() {
+        right if right == listed => None,
+        // `%Z` takes only names. These have the opposite sign.
+        Some(right) if right.local_minus_utc() % 3600 == 0 => {
+            Some(format!("{time}Etc/GMT{:+}", right.utc_minus_local() / 3600))
+        }
+        Some(right) => Some(format!("{time}{right}")),
+        None => Some(format!("{text} (which skips or repeats that time)")),
+    }
+}
+
+/// The time on the clock, and where the name of its zone begins.
+fn local_time<'a>(text: &str, formats: impl Iterator<Item = &'a str>) -> Option<(NaiveDateTime, usize)> {
+    let mut formats = formats.peekable();
+    if formats.peek().is_none() {
+        let name_at = DATE_BYTES + text.get(DATE_BYTES..)?.find(char::is_alphabetic)?;
+        return Some((string_to_datetime(&Utc, text[..name_at].trim_end()).ok()?.naive_utc(), name_at));
+    }
+    let (parts, _) = formats.find_map(|format| read(text, format)).filter(|(_, zone)| zone.is_some())?;
+    let local = parts.to_naive_datetime_with_offset(0).ok().filter(|_| parts.timestamp().is_none())?;
+    Some((local, text.rfind(' ')? + 1))
 }

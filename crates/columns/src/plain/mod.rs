@@ -97,9 +97,14 @@ impl Call<'_> {
             .unwrap_or_else(|cause| Err(EvalError::Invalid(format!("a function cannot handle its input: {cause}"))))
     }
 
-    fn dispatch_in_zone(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
+    fn dispatch_in_zone(&self, mut arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
         let is_cast = matches!(self.function, Function::Cast | Function::TryCast);
         let is_try = matches!(self.function, Function::TryCast);
+        if (is_cast && matches!(self.data_type, DataType::Timestamp(..) | DataType::Date32))
+            || matches!(self.function, Function::Scalar(function) if times::reads_a_time(function.name()))
+        {
+            times::fix_offsets(&mut arguments, rows)?;
+        }
         match self.data_type {
             result if is_cast && is_date_to_instant(&arguments[0].data_type(), result) => {
                 Ok(first_instants(&arguments[0].to_array(rows)?, result, is_try)?.into())

@@ -48,7 +48,11 @@ pub(super) fn cast_leaves(
         let has_zone = |it| matches!(it, &DataType::Timestamp(_, Some(_)));
         let makes_a_time =
             (from.is_integer() || *from == DataType::Utf8) && matches!(to, DataType::Time32(_) | DataType::Time64(_));
-        !from.is_null() && !from.is_nested() && !to.is_nested() && (has_zone(from) || has_zone(to) || makes_a_time)
+        let may_name_a_zone = *from == DataType::Utf8 && matches!(to, DataType::Timestamp(..) | DataType::Date32);
+        !from.is_null()
+            && !from.is_nested()
+            && !to.is_nested()
+            && (has_zone(from) || has_zone(to) || makes_a_time || may_name_a_zone)
     });
     let cast_leaf = |leaf: &ArrayRef, to: &DataType| {
         let leaf = if let DataType::Timestamp(_, None) = to { times_on_the_clock(leaf)? } else { leaf.clone() };

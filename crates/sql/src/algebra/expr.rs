@@ -151,6 +151,11 @@ fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Resul
     if may_overflow_a_float(&known.data_type(), to, false) {
         return cast_constant(&ScalarValue::try_from_array(&to_narrow_floats(&known.to_array()?, to, false)?, 0)?, to);
     }
+    if let (Some(Some(text)), DataType::Timestamp(..) | DataType::Date32) = (known.try_as_str(), to)
+        && let Some(fixed) = baton_types::with_fixed_offset(text, std::iter::empty())
+    {
+        return cast_constant(&fixed.into(), to);
+    }
     if is_date_to_instant(&known.data_type(), to) {
         return ScalarValue::try_from_array(&first_instants(&known.to_array()?, to, false)?, 0);
     }

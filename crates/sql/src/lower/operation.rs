@@ -37,7 +37,7 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         _ => Ok(leaf.clone()),
     })?;
     // DataFusion casts so where a date meets a number, and `filed > 2020-01-31` would compare with day 1988 since 1970.
-    if from.is_integer() && *to == DataType::Date32 {
+    if casts_a_leaf(from, to, |from, to| from.is_integer() && *to == DataType::Date32) {
         let hint = "write a date as DATE '2020-01-31'; `DATE '1970-01-01' + n` counts days";
         return Err(SqlError::new("a number cannot be compared with a DATE, or be cast to one", hint));
     }
@@ -46,6 +46,11 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
     }
     let cause = format!("{} cannot be cast to {}", type_name(from), type_name(to));
     Err(SqlError::new(cause, "check the types of the values, or convert with a function").near("cast"))
+}
+
+/// Whether the cast pairs two such types, at any depth.
+pub(super) fn casts_a_leaf(from: &DataType, to: &DataType, picks: fn(&DataType, &DataType) -> bool) -> bool {
+    [false, true].into_iter().any(|is_try| baton_types::partly_cast(from, to, is_try, picks) != *from)
 }
 
 /// Arrow would take the number for a count of the timestamp's unit, which the query has not named.

@@ -1,6 +1,6 @@
 //! Scalar expressions.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use baton_plan::{Expr, ExprKind, RuleCall, ScopeColumn, SortKey};
 use baton_types::in_plan;
 use datafusion_common::{DFSchema, ScalarValue};
@@ -14,7 +14,7 @@ use super::{
     Result, Scope, Site,
     aggregate::unaliased,
     interval,
-    operation::{binary, check_cast, in_list, negative, number_for_timestamp, repeatable, try_cast},
+    operation::{binary, casts_a_leaf, check_cast, in_list, negative, number_for_timestamp, repeatable, try_cast},
     row::compare,
     subquery::is_of_subqueries,
     trial::try_call,
@@ -75,7 +75,12 @@ impl Site<'_, '_> {
             Case(it) => self.case(it)?,
             // As for `TIMESTAMP`, DataFusion's planner has already made seconds of a `BIGINT` in a `CAST`.
             Cast(df::Cast { expr: value, field }) | TryCast(df::TryCast { expr: value, field })
-                if is_written_in_full(field) && value.get_type(&self.scope.schema)?.is_numeric() =>
+                if (is_written_in_full(field) || field.data_type().is_nested())
+                    && casts_a_leaf(
+                        &value.get_type(&self.scope.schema)?,
+                        field.data_type(),
+                        is_number_to_nanoseconds,
+                    ) =>
             {
                 return Err(number_for_timestamp());
             }
@@ -293,4 +298,8 @@ fn misplaced(function: &str) -> SqlError {
 fn out_of_reach(column: &datafusion_common::Column) -> SqlError {
     let hint = "after a GROUP BY, only its keys and aggregates can be named";
     SqlError::new(format!("the column `{column}` cannot be named here"), hint).near(&column.name)
+}
+
+fn is_number_to_nanoseconds(from: &DataType, to: &DataType) -> bool {
+    from.is_numeric() && matches!(to, DataType::Timestamp(TimeUnit::Nanosecond, _))
 }

@@ -11,7 +11,7 @@ use super::{
     aggregate::unaliased,
     frame::fitted_frame,
     interval::comparable,
-    operation::{check_cast, number_for_timestamp},
+    operation::{casts_a_leaf, check_cast, number_for_timestamp},
 };
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
@@ -122,10 +122,13 @@ fn window_function(
         ("ntile", [groups]) => WindowFunction::Ntile(whole(groups, 1)? as u64),
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
-            match (rest.get(1).map(|default| &default.data_type), data_type) {
-                (Some(default), DataType::Date32) => check_cast(default, data_type)?,
-                (Some(default), DataType::Timestamp(..)) if default.is_numeric() => return Err(number_for_timestamp()),
-                _ => {}
+            if let Some(Expr { data_type: given, .. }) = rest.get(1) {
+                if casts_a_leaf(given, data_type, |from, to| from.is_numeric() && matches!(to, DataType::Timestamp(..)))
+                {
+                    return Err(number_for_timestamp());
+                } else if casts_a_leaf(given, data_type, |_, to| *to == DataType::Date32) {
+                    check_cast(given, data_type)?;
+                }
             }
             let default = rest.get(1).map_or_else(|| null(data_type), typed);
             let offset = if name == "lag" { -rows } else { rows };
