@@ -14,7 +14,8 @@ of the machines that are neither drained nor forgotten. [A stream's later batche
 
 Two tests demanded the shortcut, in a scene that the two machines cannot tell from this bug. They now demand the refusal, and one of them the right rows
 once a third machine is back. Two tests of followers submit while the workers are cut in halves. There the first worker and the last now count as one machine,
-so that a half has most machines. Their demands are unchanged.
+so that a half has most machines. Their demands are unchanged. A test in `test_mounts.py` had a run taken while most machines were down, only so that calls to them
+would have failed. It now has that submission refused.
 
 **Cost.** While half of the machines or more are down or cut off, no new run over a folder is taken, until they are back or forgotten. The reason says so.
 That was already so for new files. Runs that have been taken go on.

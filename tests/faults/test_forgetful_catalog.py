@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import shutil
+import subprocess
 import time
 
 import pyarrow
@@ -11,7 +12,7 @@ import pyarrow.parquet
 import pytest
 
 import oracle
-from harness import baton, find, wait_for
+from harness import BATON, baton, find, wait_for
 from harness.feed import FedRun
 from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
@@ -674,20 +675,19 @@ def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
         wait_for("its removal", lambda: not garbage.exists())
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "worker-2",
-        pytest.param("", marks=pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-nameless-worker")),
-    ],
-)
-def test_a_blank_note_counts_for_no_one(name, tmp_path):
+def test_a_worker_needs_a_name(tmp_path):
+    """A note without a name is a blank one."""
+    options = ["--dir", tmp_path, "--catalog", "etcd://127.0.0.1:1", "--listen", "127.0.0.1:0", "--name", ""]
+    said = subprocess.run([BATON, "worker", *options], capture_output=True, text=True, timeout=30)
+    assert said.returncode != 0 and "not empty" in said.stderr
+
+
+def test_a_blank_note_counts_for_no_one(tmp_path):
     with Fleet(tmp_path, 2, spares=2, members=1) as fleet:
         holder, _, unheard, interrupted = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         fleet.command("cancel", run.id)
         wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
-        unheard.name = unheard.arguments[2] = name
         start([unheard, interrupted])
         fleet.wait_for_workers()
         wait_for("everyone's note", lambda: all(note_of(fleet, it) for it in fleet.workers))
@@ -696,7 +696,7 @@ def test_a_blank_note_counts_for_no_one(name, tmp_path):
         blank = b'["",{"turn":0,"stage":"Witness"}]'
         write_entries(fleet, {f"checked-in/{interrupted.name}": blank})
         for family in ("value", "revision"):
-            key = f"baton/{family}/checked-in/{name}"
+            key = f"baton/{family}/checked-in/{unheard.name}"
             call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
         wait_for("it to be forgotten", lambda: fleet.command("forget", interrupted.name, check=False).returncode == 0)
         holder.kill()
@@ -704,7 +704,7 @@ def test_a_blank_note_counts_for_no_one(name, tmp_path):
         holder.start()
 
         def is_waiting():
-            return f"has heard from {name}." in ask(fleet, [holder], "status", "--workers").stdout
+            return f"has heard from {unheard.name}." in ask(fleet, [holder], "status", "--workers").stdout
 
         wait_for("a verdict", lambda: is_waiting() or not garbage.exists())
         assert garbage.exists()

@@ -437,7 +437,6 @@ def test_a_machine_keeps_its_vote_if_only_the_worker_that_takes_the_submission_d
         wait_for("the reason", lambda: "see different files" in refusal(fleet.workers[0], workflow))
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-vote-before-the-catalog-has-recovered")
 def test_a_wiped_machine_beside_an_empty_catalog_does_not_decide_a_submission_for_those_that_return(tmp_path):
     workflow = write_count(tmp_path, "rows/")
     with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:

@@ -18,7 +18,7 @@ from harness.data import made_once
 from harness.feed import FedRun
 
 from .fleet import kill, start
-from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, rewrite
+from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, rewrite, wait_for_refusal
 
 HANGS = 0
 
@@ -111,7 +111,7 @@ def test_a_second_store_is_not_believed_while_the_other_machines_are_up(trouble,
         if trouble == "have just come back":
             taker.run(workflow, ROOT, tmp_path / "with all")
             kill(others)
-            taker.run(workflow, ROOT, tmp_path / "first")
+            wait_for_refusal(fleet.workers[0], workflow)
             start(others)
             for worker in others:
                 ask = Client(worker.address, 2).command

@@ -210,6 +210,7 @@ fn dialled_as(listen: &str) -> String {
 
 /// These go into the catalog and into the records of runs, and cannot be cut short, as they identify the worker.
 fn check_names(Config { name, machine, address, .. }: &Config) -> Result<()> {
+    ensure!(!name.is_empty(), "give a --name that is not empty");
     for (option, label) in [("--name", name), ("--machine", machine)] {
         let is_fit = Text::<MAX_LABEL_BYTES>::fits(label) && escape(label) == *label;
         ensure!(is_fit, "give a {option} of at most {MAX_LABEL_BYTES} bytes, without control characters");

@@ -361,7 +361,7 @@ impl Registry {
     }
 
     /// The term that this worker goes by, unless it knows that the catalog has restarted since.
-    pub(crate) fn term(&self) -> Option<TermNumber> {
+    pub fn term(&self) -> Option<TermNumber> {
         self.recovery.trusted().map(|trust| trust.term.number)
     }
 

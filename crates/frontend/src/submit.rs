@@ -34,6 +34,10 @@ impl Worker {
     pub async fn submit(&self, request: Submit, quote: Quote) -> Result<RunStatus, Refusal> {
         let (parts, id) = (&self.parts, &request.id);
         request.validate()?;
+        // The vote on the inputs goes by the catalog's members, of which it may lack most until it has recovered.
+        if parts.registry.term().is_none() {
+            parts.registry.get(id).await.map_err(unavailable)?;
+        }
         let mut checked = pin!(maybe_done(async {
             let (tuning, table_bytes) = (&parts.coordinator.tuning, parts.fleet.me.table_bytes);
             let may_compile = |definition: &_| compile_ahead(&parts.coordinator, &request, definition);
