@@ -2,18 +2,23 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 374, 362 are fixed and 12 are open.
+Of these 400, 388 are fixed and 12 are open.
 
 Independent checks tried to break the fixes:
+[a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
+[an analysts day](attempts-an-analysts-day.md),
 [catalog storage](attempts-catalog-storage.md),
 [changed tests](attempts-changed-tests.md),
 [check ins and roll calls](attempts-check-ins-and-roll-calls.md),
 [copies](attempts-copies.md),
 [dates keys and times](attempts-dates-keys-and-times.md),
 [documents](attempts-documents.md),
+[drains and awaited members](attempts-drains-and-awaited-members.md),
+[dropped zones and numbers as times](attempts-dropped-zones-and-numbers-as-times.md),
 [errors and functions](attempts-errors-and-functions.md),
 [evidence](attempts-evidence.md),
 [fallback](attempts-fallback.md),
+[frozen writers](attempts-frozen-writers.md),
 [half dead machines](attempts-half-dead-machines.md),
 [handovers and skipped epochs](attempts-handovers-and-skipped-epochs.md),
 [inferences](attempts-inferences.md),
@@ -25,6 +30,10 @@ Independent checks tried to break the fixes:
 [last](attempts-last.md),
 [leases and offices](attempts-leases-and-offices.md),
 [logins reports and windows](attempts-logins-reports-and-windows.md),
+[long reads and spare logins](attempts-long-reads-and-spare-logins.md),
+[machines that see nothing](attempts-machines-that-see-nothing.md),
+[made up times and deep queries](attempts-made-up-times-and-deep-queries.md),
+[majorities and blank notes](attempts-majorities-and-blank-notes.md),
 [memory](attempts-memory.md),
 [names](attempts-names.md),
 [notes tokens failover](attempts-notes-tokens-failover.md),
@@ -33,9 +42,11 @@ Independent checks tried to break the fixes:
 [promises under load](attempts-promises-under-load.md),
 [properties](attempts-properties.md),
 [readers](attempts-readers.md),
+[replays without a vote](attempts-replays-without-a-vote.md),
 [returning witnesses](attempts-returning-witnesses.md),
 [room in the catalog](attempts-room-in-the-catalog.md),
 [security](attempts-security.md),
+[shared reads and stray batches](attempts-shared-reads-and-stray-batches.md),
 [sql again](attempts-sql-again.md),
 [stale records](attempts-stale-records.md),
 [stalled disks](attempts-stalled-disks.md),
@@ -246,17 +257,20 @@ Independent checks tried to break the fixes:
 | catalog | [A member that was down hid that etcd is full](N-catalog-a-dead-member-hid-that-etcd-is-full.md) | fixed |
 | catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | fixed |
 | catalog | [A deleted run's live record stayed in one of a witness's two files](N-catalog-a-deleted-runs-record-stays-in-one-file.md) | fixed |
-| catalog | [A drain never ends after another worker was drained, restarted and taken away](N-catalog-a-drain-never-ends-after-another.md) | **open** |
+| catalog | [A drain never ended after another worker was drained, restarted and taken away](N-catalog-a-drain-never-ends-after-another.md) | fixed |
 | catalog | [A drain handed a recovered run's files to peers that took them for garbage](N-catalog-a-drain-to-peers-with-a-stale-record.md) | fixed |
 | catalog | [One key of someone else emptied a healthy catalog](N-catalog-a-foreign-key-empties-the-catalog.md) | fixed |
+| catalog | [A worker that was frozen while the catalog went back checked in without giving it anything](N-catalog-a-frozen-worker-checked-in-to-an-older-catalog.md) | fixed |
+| catalog | [A worker that was frozen while the catalog went back removed pieces of a later run](N-catalog-a-frozen-worker-removed-a-later-runs-pieces.md) | fixed |
 | catalog | [A full etcd made coordinators spin](N-catalog-a-full-etcd-made-coordinators-spin.md) | fixed |
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
 | catalog | [In a fleet of over 64 workers, one dead machine and a restart of the catalog stopped every run](N-catalog-a-large-fleet-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
-| catalog | [After a power cut, a machine that is then lost keeps the others from removing old files](N-catalog-a-lost-machine-keeps-old-files.md) | **open** |
+| catalog | [A machine that is lost just after a recovery keeps the others from removing old files, and from draining](N-catalog-a-lost-machine-keeps-old-files.md) | **open** |
 | catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
+| catalog | [Another's blank note counts for a worker whose name is empty](N-catalog-a-nameless-worker.md) | fixed |
 | catalog | [A worker with an empty disk could keep a deleted run's files](N-catalog-a-new-worker-takes-new-files-for-old.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
 | catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
@@ -270,11 +284,13 @@ Independent checks tried to break the fixes:
 | catalog | [A submission was taken to be safe in the catalog too soon](N-catalog-a-submission-was-taken-to-be-safe-too-soon.md) | fixed |
 | catalog | [The catalog could lack pieces of a large submission for good](N-catalog-a-submission-with-pieces-missing.md) | fixed |
 | catalog | [A wiped worker did not count while two other machines were down](N-catalog-a-wiped-worker-waited-for-an-operator.md) | fixed |
+| catalog | [A write that was given up left a deleted run's record on a disk](N-catalog-a-write-that-was-given-up-kept-a-deleted-runs-record.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
-| catalog | [Delivery stops if the runs cannot all be listed within five seconds](N-catalog-all-runs-must-be-listed-within-five-seconds.md) | **open** |
+| catalog | [Delivery stops if the runs cannot all be listed within five seconds](N-catalog-all-runs-must-be-listed-within-five-seconds.md) | fixed |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
 | catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
+| catalog | [Sound members seemed to disagree about a long list](N-catalog-members-seemed-to-disagree-about-a-long-list.md) | fixed |
 | catalog | [A worker that had just started kept a deleted run's files](N-catalog-new-files-were-taken-for-old.md) | fixed |
 | catalog | [Old files waited for a retired worker once the catalog had lost its note](N-catalog-old-files-waited-for-a-retired-worker.md) | fixed |
 | catalog | [A recovered run's files of later epochs stayed under its former id](N-catalog-originals-of-later-epochs-stay.md) | fixed |
@@ -316,7 +332,8 @@ Independent checks tried to break the fixes:
 | delivery | [A run was deleted on the word of a database that had since lost its rows](N-delivery-an-old-report-is-believed.md) | fixed |
 | delivery | [Behind several hung hosts, a delivery was never confirmed](N-delivery-hung-hosts-were-waited-for-in-turn.md) | fixed |
 | delivery | [The lease still went round for ever if other runs were delivered meanwhile](N-delivery-other-commits-kept-the-lease-going-round.md) | fixed |
-| delivery | [Behind a hung host, a database with several addresses gets more than five sessions](N-delivery-spare-logins-pass-the-limit-of-sessions.md) | **open** |
+| delivery | [Slow logins overlap, so a database with several addresses gets more than five sessions](N-delivery-slow-logins-overlap.md) | **open** |
+| delivery | [Behind a hung host, a database with several addresses gets more than five sessions](N-delivery-spare-logins-pass-the-limit-of-sessions.md) | fixed |
 | delivery | [Statuses flooded the database with logins, and queued up when it was silent](N-delivery-statuses-flooded-the-database.md) | fixed |
 | delivery | [The check of PostgreSQL's values missed some columns, and held up others for good](N-delivery-the-check-of-values-missed-and-misjudged-columns.md) | fixed |
 | delivery | [The sink writer's lease went round for ever, and nothing was delivered](N-delivery-the-lease-went-round-for-ever.md) | fixed |
@@ -337,11 +354,20 @@ Independent checks tried to break the fixes:
 | functions | [A date was read on the wrong clock, and an instant still lost its zone in places](N-functions-a-date-on-the-wrong-clock.md) | fixed |
 | functions | [An instant lost its zone where it met a date](N-functions-a-date-took-the-zone-from-an-instant.md) | fixed |
 | functions | [A cast to `FLOAT` made an infinity of a large number](N-functions-a-float-became-infinite.md) | fixed |
+| functions | [`to_timestamp` dropped the zone of a text](N-functions-a-format-dropped-the-zone.md) | fixed |
 | functions | [A map's key, and a text that meets a time of day, were still cut in places](N-functions-a-key-or-a-text-was-still-cut.md) | fixed |
+| functions | [A map's key of the wrong type was found only in the run](N-functions-a-large-key-failed-only-in-the-run.md) | fixed |
 | functions | [`map_extract` found the entry of another key](N-functions-a-map-found-another-key.md) | fixed |
 | functions | [A map that holds structs failed the run for a key of a wider type](N-functions-a-map-with-structs-failed-for-a-wider-key.md) | fixed |
+| functions | [A NULL inside a list or a struct had two places in the order](N-functions-a-null-in-a-list-had-two-orders.md) | fixed |
+| functions | [A number became a timestamp or a date in 1970](N-functions-a-number-became-a-time-in-1970.md) | fixed |
+| functions | [A number in a list still becomes a time in 1970](N-functions-a-number-in-a-list-becomes-a-time.md) | fixed |
+| functions | [A number still became a time in 1970 by three other ways](N-functions-a-number-still-counted-nanoseconds.md) | fixed |
+| functions | [A text became a time that it did not name](N-functions-a-text-became-a-made-up-time.md) | fixed |
 | functions | [A text that shares a result with a time of day is cut to that time's unit](N-functions-a-text-that-becomes-a-time-is-cut.md) | fixed |
 | functions | [A text that was compared with a time of day was cut in a row, a list, a subquery or `nullif`](N-functions-a-text-was-cut-in-a-row-or-a-subquery.md) | fixed |
+| functions | [A zone that a text names has no summer time after 2099](N-functions-a-zone-in-a-text-has-no-summer-after-2099.md) | fixed |
+| functions | [An offset that contradicts the zone beside it is dropped](N-functions-an-offset-beside-a-zone-is-dropped.md) | fixed |
 | functions | [9999-12-31 still failed a run in subqueries and lists](N-functions-far-dates-in-subqueries-and-lists.md) | fixed |
 | functions | [Three more overflows gave a made-up value, and zeros ordered lists](N-functions-more-made-up-values.md) | fixed |
 | functions | [The fix of W37 cut the nanoseconds of a time, and refused `TIMESTAMP(9)` in `VALUES`](N-functions-nanoseconds-cut-or-refused.md) | fixed |
@@ -367,17 +393,25 @@ Independent checks tried to break the fixes:
 | inputs | [Two of five machines decided on a batch, because the others did not see it](N-inputs-a-few-machines-decided-on-a-batch.md) | fixed |
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
-| inputs | [Readers of an ended run are not told that its replay waits for lost machines](N-inputs-a-replay-waits-for-a-majority-in-silence.md) | **open** |
+| inputs | [A replay without a majority tries only its coordinator's copy](N-inputs-a-replay-tries-only-one-copy.md) | **open** |
+| inputs | [A replay waited for lost machines, and readers of an ended run were not told](N-inputs-a-replay-waits-for-a-majority-in-silence.md) | fixed |
 | inputs | [A run that waited to be planned behind a silent bucket gave no reason](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md) | fixed |
 | inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | fixed |
-| inputs | [A second store is believed at a submission while most machines lack their mount](N-inputs-a-second-store-while-most-lack-their-mount.md) | **open** |
+| inputs | [A second store is believed while most machines lack their mount](N-inputs-a-second-store-while-most-lack-their-mount.md) | fixed |
 | inputs | [A worker that was cut off from the store held a run up for 45 s](N-inputs-a-silent-bucket-holds-a-run.md) | fixed |
+| inputs | [A stale copy of a batch stopped a replay for good](N-inputs-a-stale-copy-halts-a-replay-for-good.md) | fixed |
 | inputs | [Two machines trusted a store that most had been seen to leave](N-inputs-a-store-that-most-had-left-was-trusted.md) | fixed |
 | inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | fixed |
 | inputs | [A stray file in a mount point passed for a stream, which then waited for ever](N-inputs-a-stray-file-passed-for-a-stream.md) | fixed |
+| inputs | [A stray file with the very name of a batch passed for one, and the stream waited](N-inputs-a-stray-file-with-the-name-of-a-batch.md) | fixed |
 | inputs | [A stray file whose name begins with a digit passes for a batch, and the stream waits](N-inputs-a-stray-name-with-a-digit-passes-for-a-batch.md) | fixed |
+| inputs | [A stream trusts its first store, although it has seen most machines leave it](N-inputs-a-stream-trusts-a-store-that-it-has-seen-left.md) | fixed |
+| inputs | [A submission believed a store that most machines had left, while they were down](N-inputs-a-submission-believed-an-old-store.md) | fixed |
+| inputs | [One machine decides a submission that arrives before the catalog has recovered](N-inputs-a-vote-before-the-catalog-has-recovered.md) | fixed |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
+| inputs | [A store that most machines have left is believed for a stream while they are down](N-inputs-an-old-store-while-most-are-down.md) | **open** |
+| inputs | [A store that most machines have left is believed, although they are up](N-inputs-an-old-store-while-most-are-up.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |
 | inputs | [A fleet that had drained most of its machines took no submission](N-inputs-drained-machines-had-a-vote.md) | fixed |
@@ -433,6 +467,8 @@ Independent checks tried to break the fixes:
 | scheduler | [A queued run did not say that too few disks answer](N-scheduler-a-queued-run-hides-stalled-disks.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
+| sql | [A query with the 100 levels of parentheses that the docs allow was refused](N-sql-a-hundred-levels-of-parentheses-were-refused.md) | fixed |
+| sql | [A struct that is compared with a row is accepted, and fails the run](N-sql-a-struct-compared-with-a-row-fails-the-run.md) | **open** |
 | sql | [`next` made a number of a date](N-sql-feedback-made-a-number-of-a-date.md) | fixed |
 | sql | [A struct's field and a table's column were taken for one sort key](N-sql-field-and-column-taken-for-one-sort-key.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
@@ -442,6 +478,7 @@ Independent checks tried to break the fixes:
 | sql | [Some rows and named windows were refused](N-sql-rows-and-named-windows-were-refused.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
 | sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |
+| sql | [Some queries within the documented limits are refused as too deep](N-sql-some-queries-within-the-limits-are-too-deep.md) | **open** |
 | sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
