@@ -5,6 +5,10 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
+## Commit 48ad35cb
+
+The scene `tiny` found a new bug, which is open: [a follower that begins in an outage can give up](bugs/N-client-a-follower-that-begins-in-an-outage-gives-up.md) (P29, P36).
+
 ## Commit 149804f
 
 Each scene ran once, to its end, beside builds and tests. The host had up to five times as many runnable threads as cores. **No scene's record

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent import futures
 
 import duckdb
 import nbclient
@@ -143,6 +144,20 @@ def test_it_leaves_a_failed_node(fault, tmp_path):
         assert seen == sorted(seen) and seen[-1] == fed.last
         want = oracle.read_output(fed.want)["sinks/so_far"]
         assert run.results("so_far").to_arrow().to_pylist() == want.to_pylist()
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-client-a-follower-that-begins-in-an-outage-gives-up")
+def test_a_wait_that_begins_in_an_outage_outlasts_it(tmp_path):
+    with futures.ThreadPoolExecutor(1) as pool, Cluster(tmp_path / "cluster", 2) as cluster:
+        fed = FedRun(cluster, tmp_path)
+        run = baton.Cluster(cluster.file, timeout_s=1).run(fed.id)
+        for worker in cluster.nodes("worker"):
+            os.kill(worker["pid"], signal.SIGKILL)
+        waiting = pool.submit(run.wait, progress=False)
+        futures.wait([waiting], timeout=5)  # The outage, which is longer than other calls would wait.
+        cluster.up()
+        fed.feed(fed.last)
+        assert waiting.result().phase == "finished"
 
 
 def test_tokens_and_the_authority(tmp_path, monkeypatch):
