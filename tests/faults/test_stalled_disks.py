@@ -237,3 +237,25 @@ def test_a_queued_run_names_the_stalled_disks_too(sound, cache, tmp_path):
         stalled[1].free_disk()
         fleet.command("cancel", first)
         fleet.wait_for_version(second, 1)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks")
+def test_a_run_whose_turn_comes_still_names_the_stalled_disks(cache, tmp_path):
+    def has_begun_and_paused(status):
+        assert waits_for_disks(status), (status["phase"], status["reason"])
+        return status["epoch"] > 0
+
+    fleet = Fleet(tmp_path, 3, members=1, **stallable_disks(cache))
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "1MiB"]
+    endless = SUMMING.replace("iterations: 2", "iterations: 100000000")
+    with fleet:
+        fleet.wait_for_version(first := submit(fleet, endless, "synthetic:claims=9000"), 1)
+        second = submit(fleet, endless, "synthetic:claims=9001")
+        fleet.wait_for_status(second, "a place in the queue", lambda status: status["place"])
+        for worker in fleet.workers[1:]:
+            worker.stall_disk()
+        fleet.wait_for_status(second, "the disks to be named", waits_for_disks)
+        # It cannot be confirmed, but it ends the first run's turn.
+        fleet.command("cancel", first, "--timeout", 0, check=False)
+        fleet.wait_for_status(second, "its first epoch", has_begun_and_paused)
