@@ -363,6 +363,7 @@ def test_a_zone_that_a_text_names_has_summer_time_after_2099(cluster, tmp_path):
         f"TIMESTAMP '2150-07-01 12:00:00 {NEW_YORK}' = TIMESTAMP '2150-07-01 16:00:00'",
         "CAST(noon AS TIMESTAMPTZ) = TIMESTAMPTZ '2150-07-01 16:00:00Z'",
         "CAST([noon] AS TIMESTAMP[])[1] = TIMESTAMP '2150-07-01 16:00:00'",
+        "to_date(replace(noon, '12:00', '19:30')) = DATE '2150-07-01'",
         "TRY_CAST(replace(noon, '07-01', '01-01') AS TIMESTAMP) = TIMESTAMP '2150-01-01 17:00:00'",
         "TRY_CAST(replace(noon, '07-01 12', '03-08 02') AS TIMESTAMP) IS NULL",
         "CAST(replace(noon, 'New_York', 'St_Johns') AS TIMESTAMP) = TIMESTAMP '2150-07-01 14:30:00'",
@@ -370,7 +371,6 @@ def test_a_zone_that_a_text_names_has_summer_time_after_2099(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, {"noon": [f"2150-07-01 12:00:00 {NEW_YORK}"]}, conditions)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-some-texts-still-have-no-summer-after-2099")
 def test_a_csv_file_has_summer_time_after_2099(cluster, tmp_path):
     (tmp_path / "t.csv").write_text(f"filed\n2150-07-01 12:00:00 {NEW_YORK}\n")
     assert answer(cluster, tmp_path, **copy_of("t.csv"))["filed"][0].as_py().hour == 16
@@ -379,18 +379,16 @@ def test_a_csv_file_has_summer_time_after_2099(cluster, tmp_path):
 @pytest.mark.xfail(strict=False, reason="a known issue: N-functions-some-texts-still-have-no-summer-after-2099")
 def test_a_function_that_is_given_a_text_has_summer_time_after_2099(cluster, tmp_path):
     evening = f"2150-07-01 19:30:00 {NEW_YORK}"
-    conditions = ["to_date(evening) = DATE '2150-07-01'", f"date_part('hour', '{evening}') = 23"]
+    conditions = [f"date_part('hour', '{evening}') = 23"]
     assert_all_true(cluster, tmp_path, {"evening": [evening]}, conditions)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-a-cast-reads-the-fields-of-a-null-struct")
 def test_a_cast_does_not_read_the_fields_of_a_null_struct(cluster, tmp_path):
     query = "SELECT CAST([pair] AS ARRAY<STRUCT<a DATE>>) AS v FROM t"
     got = select(cluster, tmp_path, {"pair": [{"a": "2024-03-01"}, None]}, query)["v"].to_pylist()
     assert sorted(got, key=str) == [[None], [{"a": FILED.date()}]]
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-a-cast-by-name-is-refused-for-its-positions")
 def test_a_cast_by_name_is_not_refused_for_a_number_that_it_drops(cluster, tmp_path):
     query = "SELECT CAST(pair AS STRUCT<a DATE, z DATE>) AS v FROM t"
     got = select(cluster, tmp_path, {"pair": [{"a": "2024-03-01", "b": 1}]}, query)

@@ -7,11 +7,11 @@ It is read an hour later in a CSV file, in `to_date`, and as a constant that is 
 
 **Cause.** [The fix for casts and `to_timestamp`](N-functions-a-zone-in-a-text-has-no-summer-after-2099.md) does not reach these readers of a text.
 
-**Fix.** None yet. Write an offset in place of the name. `Timestamp::parse` in `connectors/src/format/csv/values.rs` and `to_date` could call `with_fixed_offset` too.
+**Fix.** CSV files and `to_date` now call `with_fixed_offset` too. @REST@
 
-**Test.** `test_a_csv_file_has_summer_time_after_2099` and `test_a_function_that_is_given_a_text_has_summer_time_after_2099` in `tests/test_functions.py`,
-which are expected to fail.
+**Test.** `test_a_csv_file_has_summer_time_after_2099` and `test_a_function_that_is_given_a_text_has_summer_time_after_2099` in `tests/test_functions.py`.
+Both fail without the fix.
 
-**Cost.** None.
+**Cost.** One more look at the last letter of each timestamp in a CSV file.
 
-**Attempts that failed.** None was made. It was found too late for a change to be tested.
+**Attempts that failed.** None.

@@ -3,7 +3,8 @@
 use std::{convert::identity, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, make_array},
+    array::{Array, ArrayRef, UInt32Array, make_array},
+    compute::take,
     datatypes::{DataType, FieldRef},
     error::ArrowError,
 };
@@ -40,8 +41,15 @@ pub fn convert_leaves(
         _ => return leaf(array, wanted),
     };
     let data = array.to_data();
+    // The fields of a struct that is NULL may hold anything, for which `leaf` must not fail.
+    let nulls = array.nulls().filter(|_| matches!(wanted, Struct(_)));
+    let rows = nulls.map(|nulls| UInt32Array::new((0..nulls.len() as u32).collect(), Some(nulls.clone())));
     let children = data.child_data().iter().zip(fields).map(|(child, field)| {
-        convert_leaves(&make_array(child.clone()), field.data_type(), leaf).map(|child| child.to_data())
+        let mut child = make_array(child.clone());
+        if let Some(rows) = rows.as_ref().filter(|_| child.data_type() != field.data_type()) {
+            child = take(&child, rows, None)?;
+        }
+        convert_leaves(&child, field.data_type(), leaf).map(|child| child.to_data())
     });
     let children = children.collect::<Result<_, _>>()?;
     Ok(make_array(data.into_builder().data_type(wanted.clone()).child_data(children).build()?))

@@ -101,7 +101,7 @@ impl Call<'_> {
         let is_cast = matches!(self.function, Function::Cast | Function::TryCast);
         let is_try = matches!(self.function, Function::TryCast);
         if (is_cast && matches!(self.data_type, DataType::Timestamp(..) | DataType::Date32))
-            || matches!(self.function, Function::Scalar(function) if times::reads_a_time(function.name()))
+            || matches!(self.function, Function::Scalar(function) if times::reads_a_time(function.name()) || function.name() == "to_date")
         {
             times::fix_offsets(&mut arguments, rows)?;
         }

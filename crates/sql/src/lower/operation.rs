@@ -27,7 +27,7 @@ pub(super) fn repeatable(value: Expr, times: usize) -> Result<Expr> {
     if size(&value) * times > MAX_REPEATED_SIZE { Err(SqlError::too_large()) } else { Ok(value) }
 }
 
-pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
+pub(super) fn check_cast(from: &DataType, to: &DataType, is_try: bool) -> Result<()> {
     baton_types::map_leaves(to, &mut |leaf| match leaf {
         DataType::FixedSizeBinary(bytes) if *bytes > MOST_FIXED_BYTES => {
             let cause =
@@ -37,7 +37,7 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         _ => Ok(leaf.clone()),
     })?;
     // DataFusion casts so where a date meets a number, and `filed > 2020-01-31` would compare with day 1988 since 1970.
-    if casts_a_leaf(from, to, |from, to| from.is_integer() && *to == DataType::Date32) {
+    if casts_a_leaf(from, to, is_try, |from, to| from.is_integer() && *to == DataType::Date32) {
         let hint = "write a date as DATE '2020-01-31'; `DATE '1970-01-01' + n` counts days";
         return Err(SqlError::new("a number cannot be compared with a DATE, or be cast to one", hint));
     }
@@ -49,8 +49,13 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
 }
 
 /// Whether the cast pairs two such types, at any depth.
-pub(super) fn casts_a_leaf(from: &DataType, to: &DataType, picks: fn(&DataType, &DataType) -> bool) -> bool {
-    [false, true].into_iter().any(|is_try| baton_types::partly_cast(from, to, is_try, picks) != *from)
+pub(super) fn casts_a_leaf(
+    from: &DataType,
+    to: &DataType,
+    is_try: bool,
+    picks: fn(&DataType, &DataType) -> bool,
+) -> bool {
+    baton_types::partly_cast(from, to, is_try, picks) != *from
 }
 
 /// Arrow would take the number for a count of the timestamp's unit, which the query has not named.
@@ -59,7 +64,7 @@ pub(super) fn number_for_timestamp() -> SqlError {
 }
 
 pub(super) fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
-    check_cast(&value.data_type, &data_type)?;
+    check_cast(&value.data_type, &data_type, true)?;
     let value = ready_for_cast(value, &data_type);
     Ok(match value.data_type.is_null() || value.data_type == data_type {
         true => cast(value, &data_type),

@@ -79,6 +79,7 @@ impl Site<'_, '_> {
                     && casts_a_leaf(
                         &value.get_type(&self.scope.schema)?,
                         field.data_type(),
+                        matches!(expr, TryCast(_)),
                         is_number_to_nanoseconds,
                     ) =>
             {
@@ -168,7 +169,7 @@ impl Site<'_, '_> {
             return self.cast(own, data_type);
         }
         let (value, data_type) = (self.uncast(value)?, in_plan(data_type));
-        check_cast(&value.data_type, &data_type)?;
+        check_cast(&value.data_type, &data_type, false)?;
         Ok(cast(value, &data_type))
     }
 
@@ -234,7 +235,7 @@ impl Site<'_, '_> {
                     if may_drop_digits(&in_plan(&it.expr.get_type(&self.scope.schema)?), data_type) =>
                 {
                     let texts = self.expr(&it.expr)?;
-                    check_cast(&texts.data_type, data_type)?;
+                    check_cast(&texts.data_type, data_type, false)?;
                     Ok(cutting_cast(texts, data_type))
                 }
                 ExprSimplifyResult::Simplified(simple) => Ok(cast(self.expr(&simple)?, data_type)),

@@ -123,11 +123,12 @@ fn window_function(
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
             if let Some(Expr { data_type: given, .. }) = rest.get(1) {
-                if casts_a_leaf(given, data_type, |from, to| from.is_numeric() && matches!(to, DataType::Timestamp(..)))
-                {
+                if casts_a_leaf(given, data_type, false, |from, to| {
+                    from.is_numeric() && matches!(to, DataType::Timestamp(..))
+                }) {
                     return Err(number_for_timestamp());
-                } else if casts_a_leaf(given, data_type, |_, to| *to == DataType::Date32) {
-                    check_cast(given, data_type)?;
+                } else if casts_a_leaf(given, data_type, false, |_, to| *to == DataType::Date32) {
+                    check_cast(given, data_type, false)?;
                 }
             }
             let default = rest.get(1).map_or_else(|| null(data_type), typed);

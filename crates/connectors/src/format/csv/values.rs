@@ -131,7 +131,8 @@ pub(super) struct Timestamp {
 impl Timestamp {
     fn parse(text: &str) -> Option<Self> {
         static UTC: LazyLock<Tz> = LazyLock::new(|| "+00:00".parse().expect("it is an offset"));
-        let instant = string_to_datetime(&*UTC, text).ok()?;
+        let fixed = baton_types::with_fixed_offset(text, std::iter::empty());
+        let instant = string_to_datetime(&*UTC, fixed.as_deref().unwrap_or(text)).ok()?;
         let time = text.get("2024-01-01T".len()..).unwrap_or_default();
         // Arrow drops what is finer than a nanosecond, and takes a leap second for the second after it.
         let fraction = time.split_once('.').map_or("", |(_, fraction)| fraction);
