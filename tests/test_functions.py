@@ -376,10 +376,14 @@ def test_a_csv_file_has_summer_time_after_2099(cluster, tmp_path):
     assert answer(cluster, tmp_path, **copy_of("t.csv"))["filed"][0].as_py().hour == 16
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-functions-some-texts-still-have-no-summer-after-2099")
 def test_a_function_that_is_given_a_text_has_summer_time_after_2099(cluster, tmp_path):
     evening = f"2150-07-01 19:30:00 {NEW_YORK}"
-    conditions = [f"date_part('hour', '{evening}') = 23"]
+    conditions = [
+        f"date_part('hour', '{evening}') = 23",
+        f"extract(hour FROM '{evening}') = 23",
+        f"date_trunc('hour', '{evening}') = TIMESTAMP '2150-07-01 23:00:00'",
+        f"date_bin(INTERVAL '1 hour', '{evening}') = TIMESTAMP '2150-07-01 23:00:00'",
+    ]
     assert_all_true(cluster, tmp_path, {"evening": [evening]}, conditions)
 
 

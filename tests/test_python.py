@@ -146,7 +146,6 @@ def test_it_leaves_a_failed_node(fault, tmp_path):
         assert run.results("so_far").to_arrow().to_pylist() == want.to_pylist()
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-client-a-follower-that-begins-in-an-outage-gives-up")
 def test_a_wait_that_begins_in_an_outage_outlasts_it(tmp_path):
     with futures.ThreadPoolExecutor(1) as pool, Cluster(tmp_path / "cluster", 2) as cluster:
         fed = FedRun(cluster, tmp_path)

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 400, 388 are fixed and 12 are open.
+Of these 405, 392 are fixed and 13 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -54,6 +54,7 @@ Independent checks tried to break the fixes:
 [the check of followers and the rest after a refusal](attempts-the-check-of-followers-and-the-rest-after-a-refusal.md),
 [the last plan](attempts-the-last-plan.md),
 [three late fixes and five changed tests](attempts-three-late-fixes-and-five-changed-tests.md),
+[trust recovery and late summers](attempts-trust-recovery-and-late-summers.md),
 [votes again](attempts-votes-again.md),
 [votes](attempts-votes.md),
 [wide rows](attempts-wide-rows.md),
@@ -305,6 +306,7 @@ Independent checks tried to break the fixes:
 | client | [A command that failed exited with 0 if its stdout was closed](N-client-a-closed-stdout-hides-a-failure.md) | fixed |
 | client | [A command could crash as it ended](N-client-a-command-crashes-as-it-ends.md) | fixed |
 | client | [In a storm of faults, a follower waited 9.9 s for a version that others had seen](N-client-a-follower-stalled-in-a-storm.md) | fixed |
+| client | [`status --follow` and Python's `wait` give up if they begin during an outage](N-client-a-follower-that-begins-in-an-outage-gives-up.md) | fixed |
 | client | [A follower believed a worker of another cluster](N-client-believes-another-cluster.md) | fixed |
 | client | [Eight stuck workers hid all others from a follower](N-client-eight-stuck-workers-hid-the-others.md) | fixed |
 | client | [Hedges kept each other going, and a command passed its timeout](N-client-hedges-keep-each-other-going.md) | fixed |
@@ -314,6 +316,7 @@ Independent checks tried to break the fixes:
 | client | [`to_polars` and `to_pandas` changed extreme times without a word](N-client-polars-and-pandas-changed-extreme-times.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | console | [The console stopped following a run's delivery when the run ended](N-console-a-finished-runs-delivery-stood-still.md) | fixed |
+| coordinator | [A run stays paused beside a sound machine that was left out](N-coordinator-a-run-waits-beside-a-machine-that-is-left-out.md) | **open** |
 | coordinator | [With all disks full, a cut was blamed, and the coordinator rotated](N-coordinator-full-disks-are-blamed-on-a-cut.md) | fixed |
 | coordinator | [A coordinator that could not enrol kept a run paused](N-coordinator-one-that-cannot-enrol-keeps-its-run.md) | fixed |
 | coordinator | [The coordinator's list of splits had no bound](N-coordinator-the-list-of-splits-had-no-bound.md) | fixed |
@@ -350,6 +353,7 @@ Independent checks tried to break the fixes:
 | fallback | [A cancelled run kept its reservation while its plans were compared](N-fallback-comparing-plans-outlived-a-cancel.md) | fixed |
 | frontend | [Honest readers were refused for lack of room](N-frontend-honest-readers-are-refused.md) | fixed |
 | frontend | [On a cluster that is not secured, unread pages kept out a run's other readers](N-frontend-unread-pages-keep-out-other-readers.md) | fixed |
+| functions | [A cast reads the fields of a struct that is NULL](N-functions-a-cast-reads-the-fields-of-a-null-struct.md) | fixed |
 | functions | [A date equalled no instant, or two, where midnight is skipped or repeats](N-functions-a-date-equalled-no-instant-or-two.md) | fixed |
 | functions | [A date was read on the wrong clock, and an instant still lost its zone in places](N-functions-a-date-on-the-wrong-clock.md) | fixed |
 | functions | [An instant lost its zone where it met a date](N-functions-a-date-took-the-zone-from-an-instant.md) | fixed |
@@ -374,6 +378,7 @@ Independent checks tried to break the fixes:
 | functions | [A comparison with an open end failed the run](N-functions-open-ends-failed-a-comparison.md) | fixed |
 | functions | [`floor`, `ceil` and `trunc` changed a large integer](N-functions-rounding-changed-an-integer.md) | fixed |
 | functions | [`array_position` of a struct passed `check`, and could never run](N-functions-search-for-a-struct.md) | fixed |
+| functions | [A zone that a text names still has no summer time after 2099 in a CSV file and in some functions](N-functions-some-texts-still-have-no-summer-after-2099.md) | fixed |
 | functions | [A column of times could not be compared with a constant time](N-functions-times-in-two-units-were-refused.md) | fixed |
 | functions | [Timestamps in lists, and `AT TIME ZONE`, did not go by the clock](N-functions-zones-in-lists.md) | fixed |
 | host | [A worker that dies of a folder's failed fsync leaves a file that its successor believes](N-host-a-death-hides-a-folders-error.md) | fixed |
@@ -466,6 +471,7 @@ Independent checks tried to break the fixes:
 | scheduler | [A new scheduler admits a queued small run that does not fit](N-scheduler-a-new-one-admits-what-does-not-fit.md) | fixed |
 | scheduler | [A queued run did not say that too few disks answer](N-scheduler-a-queued-run-hides-stalled-disks.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
+| sql | [A struct's cast by name is refused for what its positions would pair](N-sql-a-cast-by-name-is-refused-for-its-positions.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
 | sql | [A query with the 100 levels of parentheses that the docs allow was refused](N-sql-a-hundred-levels-of-parentheses-were-refused.md) | fixed |
 | sql | [A struct that is compared with a row is accepted, and fails the run](N-sql-a-struct-compared-with-a-row-fails-the-run.md) | **open** |

@@ -31,7 +31,12 @@ pub struct Args {
 pub async fn status(args: Args, format: Format) -> Result<()> {
     let client = args.cluster.client()?;
     if let Some(id) = args.id {
-        let status = client.status(&id).await?;
+        let status = loop {
+            match client.status(&id).await {
+                Err(error) if args.follow && error.is_outage() => show::note(format!("waiting: {error}")),
+                status => break status?,
+            }
+        };
         let show = |status: &RunStatus| format.answer(status, describe(status));
         show(&status);
         if args.follow {

@@ -9,7 +9,7 @@ use arrow::{
     compute::kernels::cast_utils::string_to_time_nanoseconds,
     datatypes::{DataType, TimeUnit},
 };
-use baton_types::map_leaves;
+use baton_types::{map_leaves, with_fixed_offset};
 use datafusion_common::{DFSchema, Result, tree_node::Transformed};
 use datafusion_expr::{
     Case, Cast, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast,
@@ -31,7 +31,10 @@ pub fn shield_constants(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> 
             && call.args.iter().any(|argument| argument.get_type(schema).is_ok_and(|it| it.is_temporal()));
         for argument in &mut call.args {
             if let Expr::Literal(known, _) = argument
-                && (known.try_as_str().flatten().is_some_and(has_part_of_a_second)
+                && (known
+                    .try_as_str()
+                    .flatten()
+                    .is_some_and(|text| has_part_of_a_second(text) || names_a_late_zone(text))
                     || meets_a_time && is_whole_number(known))
             {
                 let own = known.data_type();
@@ -41,6 +44,11 @@ pub fn shield_constants(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> 
         }
     }
     Transformed::new_transformed(expr, has_changed)
+}
+
+/// Coercion would read it with a wrong offset.
+fn names_a_late_zone(text: &str) -> bool {
+    with_fixed_offset(text, std::iter::empty()).is_some()
 }
 
 fn has_part_of_a_second(text: &str) -> bool {
