@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 405, 392 are fixed and 13 are open.
+Of these 406, 392 are fixed and 14 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -470,6 +470,7 @@ Independent checks tried to break the fixes:
 | scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | fixed |
 | scheduler | [A new scheduler admits a queued small run that does not fit](N-scheduler-a-new-one-admits-what-does-not-fit.md) | fixed |
 | scheduler | [A queued run did not say that too few disks answer](N-scheduler-a-queued-run-hides-stalled-disks.md) | fixed |
+| scheduler | [A run whose turn comes stops naming the stalled disks for a second or two](N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks.md) | **open** |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A struct's cast by name is refused for what its positions would pair](N-sql-a-cast-by-name-is-refused-for-its-positions.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
