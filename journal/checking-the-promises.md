@@ -7,7 +7,61 @@ are first compared with DuckDB.
 
 ## Commit 48ad35cb
 
-The scene `tiny` found a new bug, which is open: [a follower that begins in an outage can give up](bugs/N-client-a-follower-that-begins-in-an-outage-gives-up.md) (P29, P36).
+Each scene ran once, to its end, beside the full CI. The host had up to six times as many runnable threads as cores. **No record showed lost data or a
+wrong answer.** There are three new bugs. The first has been fixed since, and the others are open. The build of 149804f was seen to have each of them too.
+
+- [`status --follow` and Python's `wait` give up if they begin during an outage](bugs/N-client-a-follower-that-begins-in-an-outage-gives-up.md) (P29, P36).
+- [A run whose turn comes stops naming the stalled disks for a second or two](bugs/N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks.md) (P44, P45).
+  The check of 149804f saw the like with full disks, and judged it to be no breach. Here the runs had already named the outage, and P44 says never.
+- [A `baton run` that is killed now and then leaves its temporary folder](bugs/N-launch-a-killed-run-leaves-its-folder.md) (P82).
+
+The first five scenes had 150 s of faults. Of the seventeen staged histories, with the seed 281606, one showed the breach of **P82**, and the others none.
+
+| scene | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 281101 | 10 | 37 | 7,171 | no breach |
+| `tiny` | 281202 | 11 | 36 | 7,678 | **P36**, in one `follow` |
+| `fetching` | 281303 | 10 | 32 | 6,804 | no breach |
+| `secured` | 281404 | 13 | 32 | 6,226 | no breach |
+| `wide` | 281505 | 6 | 20 | 7,224 | **P44 and P45**, in 12 and 2 statuses |
+
+The scenes of `faults.ordeal`:
+
+| scene | seed | faults | runs | operations recorded | a follower's longest wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `secured` | 281801 | 17 | 44 | 6,935 | 2.13 s | no breach |
+| `spilling` | 281802 | 9 | 59 | 8,553 | 1.36 s | no breach |
+| `s3` | 281803 | 12 | 39 | 8,801 | 0.19 s | no breach |
+| `wide` | 281804 | 14 | 29 | 6,990 | 1.33 s | no breach |
+| `replanning` | 281805 | 7 | 47 | 5,042 | 1.59 s | no breach |
+| `slow` | 281806 | 9 | 10 | 3,637 | 0.01 s | no breach |
+
+The added histories had a stream and one or two analysts as their load.
+
+| history | seed | faults | runs | operations recorded | result |
+| --- | --- | --- | --- | --- | --- |
+| a coordinator is frozen while the catalog comes back old or empty, also in a drain, and before a disk is lost | 281701 | 7 | 80 | 11,578 | no breach |
+| power cuts that drop what workers have not synced, also with one disk or the whole catalog emptied | 281702 | 12 | 83 | 11,356 | no breach |
+| a hung disk, random bytes, a rotting member, a drain, a cut for large packets, and a dead machine at a restart of the catalog and at a power cut | 281703 | 9 | 48 | 11,366 | **P43**; the checker also failed it for P24 and P45 |
+
+- **P43.** After [a power cut from which one machine did not return](bugs/N-catalog-a-power-cut-waits-for-a-dead-machine.md), nothing was saved for 46 s,
+  until it had. That bug is open.
+- **P45, 3 statuses.** For 0.7 s after that wait, until the next epoch began, they had the reason from before the cut. As before, this is not counted as a bug of its own.
+- **P24.** The cut for large packets stopped saving for 21 s, where the checker allows 20. As before, that is the 20 s of P69, and a takeover.
+
+The 161 scripts that had first shown the bugs were run once each. 157 passed, three did not reach their situation, and one reported its bug.
+
+- **That of [H27](bugs/H27-a-finished-run-that-is-lost-never-says-so.md) reported its bug, which was judged to be the script's error.** It expects that a lost run cannot be computed again once
+  its input has changed. The run was computed again, and the reader ended with 0. The script does not keep the rows, so a copy that prints them was run ten times.
+  Twice the same happened, each time with the old input in a worker's cache on disk, and the rows were those of the old input, as they must be. In the other eight
+  the reader was told that the input had changed. Seven of those had no cache.
+- That for [the embedded catalog that empties itself](bugs/L13-the-embedded-catalog-empties-itself-unnoticed.md) writes to `/catalog/v1`, which is now `/catalog/v2`. A copy with that path passed.
+- The control of H23 is outdated, as at 66be8e8. A copy without the control passed.
+- That of W36 needs a switch that is gone.
+
+**Not covered.** Moved clocks, a failover of PostgreSQL, five members of etcd and bad mounts were in no scene. So the late changes to the vote on inputs met no
+second store here, and those to times in SQL were not aimed at. The added histories for full disks, stalled logs, sandboxes, fallbacks and `why` were not run again. No write of etcd's was dropped.
+Two changes to the code are later than this commit, and were in no scene: 4c58d74b, to casts and CSV files, and c06d336d, to `status --follow` and constants.
 
 ## Commit 149804f
 
