@@ -69,6 +69,13 @@ def test_a_command_that_fails_does_not_exit_with_0_because_its_reader_has_gone(c
             )
 
 
+def test_a_follower_of_the_status_does_not_spin_in_an_outage():
+    with pytest.raises(subprocess.TimeoutExpired) as waited:
+        command = [BATON, "status", "run", "--follow", "--timeout", "0", "--cluster", "127.0.0.1:1"]
+        subprocess.run(command, capture_output=True, timeout=2)
+    assert (waited.value.stderr or b"").count(b"waiting") < 200
+
+
 def test_pause_holds_a_run_and_resume_lets_it_finish(cluster, tmp_path):
     run = FedRun(cluster, tmp_path / "paused")
     run.advance(4)

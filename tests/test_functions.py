@@ -365,7 +365,7 @@ def test_a_zone_that_a_text_names_has_summer_time_after_2099(cluster, tmp_path):
         "CAST([noon] AS TIMESTAMP[])[1] = TIMESTAMP '2150-07-01 16:00:00'",
         "to_date(replace(noon, '12:00', '19:30')) = DATE '2150-07-01'",
         "TRY_CAST(replace(noon, '07-01', '01-01') AS TIMESTAMP) = TIMESTAMP '2150-01-01 17:00:00'",
-        "TRY_CAST(replace(noon, '07-01 12', '03-08 02') AS TIMESTAMP) IS NULL",
+        "TRY_CAST(replace(noon, '07-01 12', '03-08 02') AS TIMESTAMP) = TIMESTAMP '2150-03-08 07:00:00'",
         "CAST(replace(noon, 'New_York', 'St_Johns') AS TIMESTAMP) = TIMESTAMP '2150-07-01 14:30:00'",
     ]
     assert_all_true(cluster, tmp_path, {"noon": [f"2150-07-01 12:00:00 {NEW_YORK}"]}, conditions)
@@ -391,6 +391,12 @@ def test_a_cast_does_not_read_the_fields_of_a_null_struct(cluster, tmp_path):
     query = "SELECT CAST([pair] AS ARRAY<STRUCT<a DATE>>) AS v FROM t"
     got = select(cluster, tmp_path, {"pair": [{"a": "2024-03-01"}, None]}, query)["v"].to_pylist()
     assert sorted(got, key=str) == [[None], [{"a": FILED.date()}]]
+
+
+def test_no_number_becomes_a_date_where_a_struct_is_cast_to_a_list(cluster, tmp_path):
+    pq.write_table(pa.table({"pair": [{"a": "x", "b": 5}]}), tmp_path / "t.parquet")
+    query = "SELECT CAST(pair AS ARRAY<STRUCT<a TEXT, z DATE>>) AS v FROM t"
+    assert "a number cannot be compared with a DATE" in refusal(cluster, tmp_path, **copy_of("t.parquet", query))
 
 
 def test_a_cast_by_name_is_not_refused_for_a_number_that_it_drops(cluster, tmp_path):

@@ -16,4 +16,4 @@ The build of 149804f does the same.
 
 **Cost.** With a wrong address it now waits, as the other followers do.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first loop had no pause, and spun with `--timeout 0`. See `test_a_follower_of_the_status_does_not_spin_in_an_outage`.

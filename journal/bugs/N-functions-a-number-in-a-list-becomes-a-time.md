@@ -13,4 +13,4 @@ And `lag([at], 1, [5])` counts the unit with which a file has stored `at`. A cas
 
 **Cost.** Such queries are refused.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first fix missed a struct that is cast to a list of structs. See `test_no_number_becomes_a_date_where_a_struct_is_cast_to_a_list`.

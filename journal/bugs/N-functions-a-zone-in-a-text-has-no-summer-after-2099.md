@@ -16,4 +16,5 @@ That is done in casts to timestamps and dates, also of constants and inside list
 **Cost.** One more look at the last letter of each such text. With a format, a summer after 2099 is an error in the few zones that are not a whole
 number of hours from UTC, as `%Z` takes no offset.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first fix made a time that the zone skips unreadable, which it is not in earlier years. It also caused
+[a failure for NULL structs](N-functions-a-cast-reads-the-fields-of-a-null-struct.md), and [missed some readers of texts](N-functions-some-texts-still-have-no-summer-after-2099.md).

@@ -13,6 +13,7 @@ It is read an hour later in a CSV file, in `to_date`, and as a constant that is 
 **Test.** `test_a_csv_file_has_summer_time_after_2099` and `test_a_function_that_is_given_a_text_has_summer_time_after_2099` in `tests/test_functions.py`.
 Both fail without the fix.
 
-**Cost.** One more look at the last letter of each timestamp in a CSV file.
+**Cost.** One more look at the last letter of each timestamp in a CSV file. With a format, `to_date` of a summer after 2099 is an error in a zone that is
+not a whole number of hours from UTC.
 
 **Attempts that failed.** None.

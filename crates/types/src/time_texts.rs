@@ -2,7 +2,7 @@
 
 use arrow::{array::timezone::Tz, compute::kernels::cast_utils::string_to_datetime};
 use chrono::{
-    NaiveDateTime, Offset, TimeZone, Utc,
+    FixedOffset, NaiveDateTime, Offset, TimeZone, Utc,
     format::{Parsed, StrftimeItems, parse},
 };
 
@@ -60,22 +60,20 @@ fn drops_zone(parts: &Parsed, zone: Option<Tz>) -> bool {
 }
 
 /// If the text names a zone whose [list of changes](crate::zone) has ended too early for it, the text with the right offset
-/// in that name's place. It cannot be read if the zone skips or repeats that time.
+/// in that name's place.
 pub fn with_fixed_offset<'a>(text: &str, formats: impl Iterator<Item = &'a str>) -> Option<String> {
     let text = Some(text.trim_end()).filter(|text| text.ends_with(char::is_alphabetic))?;
     let (local, name_at) =
         local_time(text, formats).filter(|(local, _)| local.and_utc().timestamp() >= END_OF_LISTS)?;
     let (time, name) = text.split_at(name_at);
     let listed = name.parse::<Tz>().ok()?.offset_from_local_datetime(&local).single().map(|offset| offset.fix());
-    match name.parse::<Zone>().ok()?.offset_from_local_datetime(&local).single() {
-        right if right == listed => None,
+    let seconds = i128::from(local.and_utc().timestamp());
+    let right = FixedOffset::east_opt((seconds - name.parse::<Zone>().ok()?.first_instant_of(seconds)) as i32)?;
+    (Some(right) != listed).then(|| match right.utc_minus_local() {
         // `%Z` takes only names. These have the opposite sign.
-        Some(right) if right.local_minus_utc() % 3600 == 0 => {
-            Some(format!("{time}Etc/GMT{:+}", right.utc_minus_local() / 3600))
-        }
-        Some(right) => Some(format!("{time}{right}")),
-        None => Some(format!("{text} (which skips or repeats that time)")),
-    }
+        behind if behind % 3600 == 0 => format!("{time}Etc/GMT{:+}", behind / 3600),
+        _ => format!("{time}{right}"),
+    })
 }
 
 /// The time on the clock, and where the name of its zone begins.

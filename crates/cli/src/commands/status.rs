@@ -1,10 +1,13 @@
 //! `status`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use baton_protocol::{
     text::escape,
     view::{RunStatus, WorkerStatus},
 };
+use tokio::time::sleep;
 
 use super::fail_if_cut_short;
 use crate::{
@@ -12,6 +15,9 @@ use crate::{
     launch::ONE_HOST,
     show::{self, Format},
 };
+
+/// With `--timeout 0` an attempt can fail at once.
+const RETRY_GAP: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +42,7 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
                 Err(error) if args.follow && error.is_outage() => show::note(format!("waiting: {error}")),
                 status => break status?,
             }
+            sleep(RETRY_GAP).await;
         };
         let show = |status: &RunStatus| format.answer(status, describe(status));
         show(&status);

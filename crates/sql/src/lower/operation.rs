@@ -55,7 +55,11 @@ pub(super) fn casts_a_leaf(
     is_try: bool,
     picks: fn(&DataType, &DataType) -> bool,
 ) -> bool {
-    baton_types::partly_cast(from, to, is_try, picks) != *from
+    match (from, to) {
+        // Arrow makes the list, so it also pairs the fields, as it does for `TRY_CAST`.
+        (DataType::Struct(_), DataType::List(item)) => casts_a_leaf(from, item.data_type(), true, picks),
+        _ => baton_types::partly_cast(from, to, is_try, picks) != *from,
+    }
 }
 
 /// Arrow would take the number for a count of the timestamp's unit, which the query has not named.
