@@ -61,7 +61,8 @@ The 161 scripts that had first shown the bugs were run once each. 157 passed, th
 
 **Not covered.** Moved clocks, a failover of PostgreSQL, five members of etcd and bad mounts were in no scene. So the late changes to the vote on inputs met no
 second store here, and those to times in SQL were not aimed at. The added histories for full disks, stalled logs, sandboxes, fallbacks and `why` were not run again. No write of etcd's was dropped.
-Two changes to the code are later than this commit, and were in no scene: 4c58d74b, to casts and CSV files, and c06d336d, to `status --follow` and constants.
+Three changes to the code are later than this commit, and were in no scene: 4c58d74b, c06d336d and the one that mends those two. They touch only casts, times in texts,
+the conversion of structs and `status --follow`.
 
 ## Commit 149804f
 

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 406, 392 are fixed and 14 are open.
+Of these 407, 392 are fixed and 15 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -429,6 +429,7 @@ Independent checks tried to break the fixes:
 | inputs | [The machine that took a submission let half of the fleet win](N-inputs-the-asker-tipped-the-vote.md) | fixed |
 | inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
 | inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
+| launch | [A `baton run` that is killed now and then leaves its temporary folder](N-launch-a-killed-run-leaves-its-folder.md) | **open** |
 | memory | [A long chain of windows is paused for memory that it does not need](N-memory-a-chain-of-windows-claims-too-much.md) | fixed |
 | memory | [A large reply from a sandbox took a worker past its budget](N-memory-a-large-reply-passes-the-budget.md) | fixed |
 | memory | [A small budget counted as 512 MiB, and a run that was being stopped passed the margin](N-memory-a-small-budget-is-not-kept.md) | fixed |
