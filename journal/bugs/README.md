@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 407, 392 are fixed and 15 are open.
+Of these 408, 392 are fixed and 16 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -278,6 +278,7 @@ Independent checks tried to break the fixes:
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
 | catalog | [A recovered run could leave its files on disk for good](N-catalog-a-recovered-run-left-its-originals.md) | fixed |
 | catalog | [A recovered run could lose files if its record advanced during a round of repair](N-catalog-a-recovered-run-lost-files-to-a-slow-repair.md) | fixed |
+| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | **open** |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
 | catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
 | catalog | [After an old backup, a run was lost if its id had been used and deleted nine times](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md) | fixed |
