@@ -51,6 +51,10 @@ pub struct Config {
     #[arg(long, env = "BATON_LARGE_RUNS", value_name = "N", help_heading = NODES)]
     #[arg(default_value_t = Policy::default().large_slots, value_parser = parse_count)]
     large_runs: usize,
+    // Both caches are off by default in `baton run`. They spare a later run or epoch the reading of its inputs, but
+    // these workers serve one run, and the gain for them was not measured. The cache in memory cost 9 bytes a claim,
+    // and writing 1.6 GB of files 3.5 s of processor time. Give sizes if a worker may die in a long run over slow
+    // inputs. See journal/keeping-work.md.
     /// How much of a worker's memory the cached columns of inputs may take, or `0` to cache none. They always make way
     /// for runs. Left out, it is all the memory for tables; but `0` in `baton run`, whose workers serve only one run
     #[arg(long, env = "BATON_CACHE_MEMORY", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
@@ -74,6 +78,9 @@ pub struct Config {
     #[arg(skip)]
     pub postgres: BTreeMap<String, String>,
 
+    // Off by default. It shows which version each operator worked on, and when; it gains no speed. It is off as the
+    // file grows with every marker, at a cost that was not measured. Turn it on to test or debug the order of markers.
+    // See journal/three-iterations-at-once.md.
     /// Whether a worker writes every marker to `trace.jsonl` in its folder
     #[arg(long, env = "BATON_TRACE", default_value = "false", help_heading = EXPERIMENTS)]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
@@ -87,6 +94,9 @@ pub struct Config {
     #[arg(long, env = "BATON_DISABLED_RULES", value_name = "RULES", default_value = "none")]
     #[arg(help_heading = EXPERIMENTS)]
     pub disabled_rules: DisabledRules,
+    // Off by default. It spares a run in which an expression fails the change of plan, a gain that was not measured. It
+    // is off as other runs would pay: calibrate took 8.95 s of processor time against 3.46 s, in a single run. Turn it
+    // on to test that plan. The output is the same. See journal/errors-as-values.md.
     /// Whether a run starts with the plan that tracks errors, instead of changing to it once an expression has failed
     #[arg(long, env = "BATON_TRACK_ERRORS", default_value = "false", help_heading = EXPERIMENTS)]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
@@ -104,6 +114,9 @@ pub struct Config {
     #[arg(long, env = "BATON_CREDIT_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().credit_bytes as u64, value_parser = parse_size)]
     credit_bytes: u64,
+    // Waves are off by default over loopback. Between machines they cut the bytes sent in a run with a failure from
+    // 25.2 to 18.5 GB, and may cost a second without one. Their gain over loopback was not measured: no byte crosses a
+    // network there, so little is to be spared. Set a size to test them on one host. See journal/resuming-a-shuffle.md.
     /// A shuffle before the loop is cut into waves of about this much input for each thread, and a failure loses only
     /// the unfinished waves. Left out, it is 192 MiB between machines, and there are no waves over loopback
     #[arg(long, env = "BATON_WAVE_BYTES", value_name = "SIZE", value_parser = parse_size, help_heading = EXPERIMENTS)]

@@ -67,6 +67,8 @@ pub struct WorkerArgs {
     check_ahead: Option<PathBuf>,
     #[command(flatten)]
     exposure: Exposure,
+    // Off by default. It lets clients come through a proxy's name; there is no gain to measure. It is off as refusing
+    // unknown names keeps web pages out. Turn it on for a proxy. See journal/bugs/S3-web-pages-could-write-to-etcd.md.
     /// Further host names by which clients reach a worker without --tls, such as a proxy's, with commas between them
     #[arg(long, value_name = "NAME", env = "BATON_ALLOW_HOST", value_delimiter = ',')]
     allow_host: Vec<String>,
@@ -91,6 +93,9 @@ pub struct CatalogArgs {
     /// Every etcd member's --listen, this one's too. Left out, this is the embedded catalog
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     members: Vec<String>,
+    // Off by default. It spares each request the hop through the relay that otherwise keeps web pages out, a gain that
+    // was not measured. It is off as it locks out other clients of etcd's JSON gateway, such as a health check. Turn it
+    // on if there are none, as `baton up` does. See journal/bugs/N-catalog-web-pages-write-to-a-plain-etcd.md.
     /// Keep web pages out of an etcd member without a relay. Other clients of its JSON gateway must send `Host: [baton]`
     #[arg(long)]
     refuse_browsers: bool,

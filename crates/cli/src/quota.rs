@@ -14,6 +14,9 @@ const UNLIMITED: u64 = u64::MAX;
 /// An option that was left out is `None`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 pub struct QuotaArgs {
+    // Both limits are off by default. They keep a mistaken loop from holding memory and filling the disks, a gain that
+    // was not measured. They are off as a limit is a guess that only the operator can make, and a stream may rightly
+    // run for months. Turn them on where analysts share a fleet. See journal/quotas.md.
     /// Pause a run that has been running for longer than this, such as 90s, 30m or 2h [default: none]
     #[arg(long = "max-run-time", value_name = "TIME", value_parser = parse_time_limit)]
     max_run_seconds: Option<u64>,

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Restrict {
+    // Both restrictions are off by default. They keep data and databases from users outside a group; their cost was not
+    // measured. They are off as only the operator knows the groups. Turn them on where not every analyst may see all
+    // the data. See journal/access.md.
     /// Only tokens of these groups may read what is below this folder or prefix, and the runs that read it. Give it once
     /// for each
     #[arg(long, value_name = "ROOT=GROUP,...")]

@@ -67,6 +67,7 @@ impl Default for Tuning {
             strategy: Strategy::default(),
             disabled_rules: DisabledRules::default(),
             replanning: Replanning::default(),
+            // `BATON_TRACK_ERRORS` in cli/src/config.rs tells what this gains, and why it is off.
             always_tracks_errors: false,
             grid_from_workers: 48,
             quiet_bytes: 16 << 10,

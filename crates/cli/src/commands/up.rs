@@ -37,6 +37,9 @@ pub struct UpArgs {
     /// The address of this host that the nodes listen on. Beyond loopback it needs --secure [default: 127.0.0.1]
     #[arg(long, value_name = "HOST")]
     listen: Option<String>,
+    // Off by default. It gives the nodes `--tls`, whose gain and cost are told in exposure.rs. It is off so that a
+    // first cluster on loopback needs no token. Turn it on to listen beyond loopback, or on a host that others use. See
+    // journal/security.md.
     /// Make a certificate authority in DIR/security. Nodes then speak mutual TLS, and clients need tokens
     #[arg(long)]
     secure: bool,
