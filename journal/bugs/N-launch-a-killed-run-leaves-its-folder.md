@@ -1,6 +1,8 @@
 # N: A `baton run` that is killed now and then leaves its temporary folder
 
-**State:** open. **Against:** P82.
+**State:** fixed. **Against:** P82.
+
+**Found by.** An independent check of the promises.
 
 **How it showed.** In a staged history of [the check of 48ad35cb](../checking-the-promises.md#commit-48ad35cb), `run` without `--cluster` got SIGHUP. Its nodes ended, but its
 folder in `$TMPDIR` stayed. In 120 more tries with SIGHUP and SIGKILL, half of them on the build of 149804f, it happened once, on that build, and the folder was empty.
@@ -8,8 +10,11 @@ folder in `$TMPDIR` stayed. In 120 more tries with SIGHUP and SIGKILL, half of t
 **Cause.** If the command cannot clear up, each node removes the folder and then exits (`attach` in cli/src/launch/parent.rs). Its other threads go on in between,
 and a write makes the folders that it lacks (host/src/disk.rs). With that moment stretched to 0.3 s, 18 tries of 20 left a folder, most with saved files in it.
 
-**Fix.** None yet. A node could end its other threads first, by executing a small remover in its own place.
+**Fix.** A node then executes `/bin/rm` in its own place, which ends its other threads first. On a host without that program, all is as before.
 
-**Test.** `tests/faults/test_clearing_up.py` stretches that moment. It is expected to fail, and did in eight runs of ten.
+**Test.** `tests/faults/test_clearing_up.py` stretches that moment, and fails without the fix in most runs. It and the launcher's test of signals now wait
+for the folder to go, since the harness cannot see a process in the middle of an `exec`.
 
-**Attempts.** None. It was found after the last change to the engine.
+**Cost.** None.
+
+**Attempts that failed.** None.

@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from harness import BATON, Processes, wait_for
 
 from .fleet import preloaded
@@ -15,7 +13,6 @@ sinks: {out: {from: one}}
 """
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-launch-a-killed-run-leaves-its-folder")
 def test_no_node_writes_after_the_last_has_cleared_up(cache, tmp_path):
     (workflow := tmp_path / "endless.yaml").write_text(ENDLESS)
     (scratch := tmp_path / "tmp").mkdir()
@@ -26,4 +23,5 @@ def test_no_node_writes_after_the_last_has_cleared_up(cache, tmp_path):
         wait_for("some output", lambda: any(got.glob("[!.]*/*/*.parquet")))
         parent.kill()
         parent.wait()
-    assert not list(scratch.iterdir())
+    # A node that is just executing its remover does not show among the processes.
+    wait_for("the folder to go", lambda: not list(scratch.iterdir()), timeout=10)

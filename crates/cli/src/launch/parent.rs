@@ -54,6 +54,8 @@ impl Parent {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             // Every node tries, so the last one clears up what the others wrote meanwhile.
             let _ = (0..10).find(|_| std::fs::remove_dir_all(&scratch).is_ok());
+            // Its own other threads may have made folders again. Executing a program ends them before that begins.
+            let _ = Command::new("/bin/rm").args(["-rf", "--"]).arg(&scratch).exec();
             // SAFETY: ends the process without running anything that another thread could be in the middle of.
             unsafe { libc::_exit(1) }
         })?;
