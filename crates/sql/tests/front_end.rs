@@ -64,6 +64,8 @@ fn huge_sql_is_a_mistake_and_not_a_crash() {
     let doubling: Vec<_> = (1..40).map(|n| format!("t{n} AS (SELECT a.id FROM t{0} a, t{0} b)", n - 1)).collect();
     for sql in [
         format!("SELECT {}1{}", "(".repeat(100_000), ")".repeat(100_000)),
+        format!("SELECT {}1", "+".repeat(1300)),
+        format!("SELECT {}1{}", "(SELECT ".repeat(300), ")".repeat(300)),
         format!("SELECT 1{}", "+1".repeat(500_000)),
         format!("SELECT 1{}", " UNION SELECT 1".repeat(50_000)),
         format!("SELECT 1 FROM claims{}", ", claims".repeat(5000)),
@@ -85,6 +87,7 @@ fn a_hundred_levels_of_parentheses_are_taken() {
     step(&format!("SELECT id FROM claims WHERE {open}id > 0{close}")).unwrap();
     step(&format!("SELECT id FROM {}claims{}", "(SELECT id FROM ".repeat(100), ") AS t".repeat(100))).unwrap();
     step(&format!("SELECT {}1{close} AS id", "(SELECT ".repeat(100))).unwrap();
+    step(&format!("SELECT {open}{}id{close} AS id FROM claims", "+".repeat(890))).unwrap();
 }
 
 #[test]

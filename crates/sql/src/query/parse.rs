@@ -15,14 +15,17 @@ use super::{
     path_of,
     rewrite::rewrite,
     separate_path,
+    survey::MAX_DEPTH,
 };
 use crate::sql_error::{Place, SqlError};
 
 const MAX_SQL_BYTES: usize = 1 << 20;
 /// Of parentheses and subqueries. Chains such as `a + b + c` are bounded by the [`Survey`].
 const MAX_NESTING: usize = 100;
-/// The parser counts two levels for a subquery, and a few for the statement around it.
-const MAX_RECURSION: usize = 2 * MAX_NESTING + 4;
+/// Of parentheses, brackets and braces together. It leaves room for calls and lists inside the deepest parentheses.
+const MAX_OPEN: usize = 2 * MAX_NESTING + 4;
+/// The parser counts a level for each operator that waits for its right side, and two for a subquery.
+const MAX_RECURSION: usize = MAX_DEPTH + 2 * MAX_NESTING + 4;
 
 /// A query whose syntax has been checked.
 #[derive(Clone, Debug)]
@@ -78,7 +81,8 @@ fn restore_names(syntax: &mut impl ast::VisitMut) {
 
 /// Runs `work` with room for the deepest tree that so many bytes of SQL can make. Unused stack costs no memory.
 pub fn with_stack_for<T>(sql_bytes: usize, work: impl FnOnce() -> T) -> T {
-    let bytes = (512 << 10) + sql_bytes.min(32 << 10) * (8 << 10);
+    // In `+++x` each byte is a level, and one that takes more than most.
+    let bytes = (512 << 10) + (sql_bytes.min(32 << 10) * (8 << 10)).max(sql_bytes.min(MAX_RECURSION) * (16 << 10));
     stacker::maybe_grow(bytes, bytes, work)
 }
 
@@ -92,7 +96,7 @@ fn parse<T>(
     }
     let syntax = |error| vec![syntax_sql_error(error, hint)];
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(|error| syntax(error.into()))?;
-    if most_brackets_in_a_row(&tokens) > MAX_NESTING {
+    if most_open(&tokens) > MAX_OPEN || most_brackets_in_a_row(&tokens) > MAX_NESTING {
         return Err(vec![SqlError::too_large()]);
     }
     refuse_misleading_tokens(sql, &tokens).map_err(|error| vec![error])?;
@@ -104,6 +108,19 @@ fn parse<T>(
         next if next.token == Token::EOF => Ok(parsed),
         next => parser.expected("the end", next).map_err(syntax),
     }
+}
+
+fn most_open(tokens: &[TokenWithSpan]) -> usize {
+    let (mut open, mut most) = (0usize, 0);
+    for token in tokens {
+        match token.token {
+            Token::LParen | Token::LBracket | Token::LBrace => open += 1,
+            Token::RParen | Token::RBracket | Token::RBrace => open = open.saturating_sub(1),
+            _ => {}
+        }
+        most = most.max(open);
+    }
+    most
 }
 
 /// `x[1][1]...` and `INT[][]...` nest without the parser's counting it.

@@ -16,7 +16,7 @@ use super::{
 use crate::sql_error::{SqlError, suggest};
 
 /// Of expressions in each other, and of set operations in a row.
-const MAX_DEPTH: usize = 1000;
+pub const MAX_DEPTH: usize = 1000;
 /// Of tables in one query, with a `WITH` query's counted each time that it is read.
 const MAX_TABLES: usize = 2000;
 const MAX_JOINED: usize = 100;
@@ -57,7 +57,10 @@ struct Surveyor {
     sql_errors: Vec<SqlError>,
     queries: Vec<Enclosing>,
     depth: usize,
+    /// A `WITH` query's count where it is read, and not where it is defined.
     tables: usize,
+    /// Those in the text, so also in `WITH` queries that nothing reads.
+    written_tables: usize,
 }
 
 /// A query that is being visited. Its `WITH` queries are visited first, in order.
@@ -91,9 +94,12 @@ impl Visitor for Surveyor {
     }
 
     fn post_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        let tables = self.tables - self.queries.pop().map_or(0, |done| done.tables_before);
-        if let Some(parent) = self.queries.last_mut() {
-            parent.defined.extend(parent.coming.pop_front().map(|name| (name, tables)));
+        let before = self.queries.pop().map_or(0, |done| done.tables_before);
+        if let Some(parent) = self.queries.last_mut()
+            && let Some(name) = parent.coming.pop_front()
+        {
+            parent.defined.push((name, self.tables - before));
+            self.tables = before;
         }
         if let Some(with) = query.with.as_ref().filter(|with| with.recursive) {
             let hint = "the workflow's loop does the recursion: keep what has been found so far in a carried table";
@@ -103,10 +109,10 @@ impl Visitor for Surveyor {
     }
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        self.tables += usize::from(select.from.is_empty());
-        stop_if(
-            select.from.iter().map(|from| 1 + from.joins.len()).sum::<usize>() > MAX_JOINED || self.tables > MAX_TABLES,
-        )
+        if select.from.is_empty() {
+            self.count_table()?;
+        }
+        stop_if(select.from.iter().map(|from| 1 + from.joins.len()).sum::<usize>() > MAX_JOINED)
     }
 
     fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
@@ -127,8 +133,7 @@ impl Visitor for Surveyor {
             }
             _ => {}
         }
-        self.tables += 1;
-        stop_if(self.tables > MAX_TABLES)
+        self.count_table()
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
@@ -154,6 +159,12 @@ impl Visitor for Surveyor {
 }
 
 impl Surveyor {
+    fn count_table(&mut self) -> ControlFlow<()> {
+        self.tables += 1;
+        self.written_tables += 1;
+        stop_if(self.tables.max(self.written_tables) > MAX_TABLES)
+    }
+
     /// The number of tables in the `WITH` query that has this name here, if one has.
     fn with_query(&self, name: &str) -> Option<usize> {
         let mut defined = self.queries.iter().flat_map(|query| &query.defined);
