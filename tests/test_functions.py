@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from test_types import answer, copy_of, refusal, write_workflow
+from test_types import answer, copy_of, refusal
 
 NEW_YORK = "America/New_York"
 
@@ -336,21 +336,70 @@ def test_a_large_key_of_another_type_is_refused_at_submission(cluster, tmp_path)
     assert "`get_field` cannot take these arguments" in said
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-a-struct-compared-with-a-row-fails-the-run")
-def test_a_struct_is_compared_with_a_row_or_refused_at_submission(cluster, tmp_path):
-    pq.write_table(pa.table({"pair": [{"a": 2, "b": "y"}]}), tmp_path / "t.parquet")
-    workflow = write_workflow(tmp_path, **copy_of("t.parquet", "SELECT pair = (2, 'y') AS v FROM t"))
-    assert "failed: step" not in cluster.run(workflow, tmp_path, tmp_path / "out", check=False).output
+PAIRS = {
+    "n": [2],
+    "pair": [{"a": 2, "b": "y"}],
+    "swapped": [{"b": "y", "a": 2}],
+    "other": [{"a": 2, "c": "y"}],
+    "day": [{"a": datetime.date(2024, 3, 1), "b": 1}],
+    "midnight": pa.array([datetime.datetime(2024, 3, 1, 5)], pa.timestamp("us", NEW_YORK)),
+}
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-some-queries-within-the-limits-are-too-deep")
+def test_a_struct_meets_a_row_by_place(cluster, tmp_path):
+    conditions = [
+        "pair = (2, 'y')",
+        "(n, 'z') > pair",
+        "pair BETWEEN (1.5, 'z') AND (2, 'y')",
+        "pair IN ((1, 'x'), (n, 'y'))",
+        "pair IN (SELECT (n, 'y') FROM t)",
+        "[pair] = [(2, 'y')]",
+        "MAP {'k': pair} = MAP {'k': (2, 'y')}",
+        "((pair, NULL) = ((2, 'y'), 1)) IS NULL",
+        "CASE WHEN n = 2 THEN (0, 'x') ELSE pair END = {a: 0, b: 'x'}",
+        "greatest(pair, (3, 'x')) = {a: 3, b: 'x'}",
+        "nullif(pair, (2, 'y')) IS NULL",
+        "lag(pair, 1, (0, 'x')) OVER (ORDER BY n) = {a: 0, b: 'x'}",
+        "(SELECT count(*) FROM t x JOIN t y ON x.pair = (y.n, 'y')) = 1",
+        "(SELECT count(*) FROM (SELECT pair FROM t INTERSECT SELECT (n, 'y') FROM t)) = 1",
+        "CAST((n, 'y') AS STRUCT<a INT, b TEXT>) = pair",
+        "CASE WHEN n = 2 THEN (midnight, 1) ELSE day END = {a: midnight, b: 1}",
+    ]
+    assert_all_true(cluster, tmp_path, PAIRS, conditions)
+
+
+def test_structs_that_share_only_some_names_lose_no_field_where_they_meet(cluster, tmp_path):
+    conditions = [
+        "pair = other",
+        "pair = swapped",
+        "CASE WHEN n = 2 THEN other ELSE pair END = pair",
+        "lag(pair, 1, other) OVER (ORDER BY n) = pair",
+        "(SELECT count(*) FROM (SELECT pair FROM t UNION SELECT other FROM t)) = 1",
+        "CAST(other AS STRUCT<a INT, b TEXT>) = {a: 2, b: NULL}",
+    ]
+    assert_all_true(cluster, tmp_path, PAIRS, conditions)
+
+
+@pytest.mark.parametrize(
+    "value", ["CAST({a: n, b: [1]} AS STRUCT<b INT, z INT[]>)", "lag(pair, 1, (0, 'x', 0)) OVER (ORDER BY n)"]
+)
+def test_a_cast_whose_fields_do_not_fit_is_refused_at_submission(cluster, tmp_path, value):
+    pq.write_table(pa.table(PAIRS), tmp_path / "t.parquet")
+    said = refusal(cluster, tmp_path, **copy_of("t.parquet", f"SELECT {value} AS v FROM t"))
+    assert "cannot be cast to" in said and "failed: step" not in said
+
+
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT " + "(0 + 1 * " * 70 + "n" + ")" * 70 + " AS n FROM t",
-        "WITH a AS (" * 12 + "SELECT n FROM t" + ") SELECT n FROM a" * 12,
+        "SELECT " + "(0 + 1 * " * 100 + "n" + ")" * 100 + " AS n FROM t",
+        "SELECT n FROM t WHERE n <= (" * 100 + "1" + ")" * 100,
+        "WITH a AS (" * 100 + "SELECT n FROM t" + ") SELECT n FROM a" * 100,
+        "WITH a0 AS (SELECT n FROM t)"
+        + "".join(f", a{at + 1} AS (SELECT n FROM a{at})" for at in range(100))
+        + " SELECT n FROM a100",
     ],
-    ids=["operators", "with"],
+    ids=["operators", "subqueries", "with", "chain"],
 )
 def test_a_query_within_the_limits_of_nesting_is_taken(cluster, tmp_path, query):
     assert select(cluster, tmp_path, {"n": [1]}, query).to_pylist() == [{"n": 1}]

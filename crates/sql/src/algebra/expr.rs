@@ -15,7 +15,11 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 use datafusion_functions::datetime::to_local_time;
 
-use super::{all_digits::checked_for, instants::without_widening};
+use super::{
+    all_digits::checked_for,
+    fields::{ByName, renamed},
+    instants::without_widening,
+};
 
 /// What to put in place of some columns.
 pub type Substitution = HashMap<usize, Expr>;
@@ -104,7 +108,12 @@ pub fn coalesce(value: Expr, fallback: Expr) -> Expr {
 
 /// A cast, done at once on a constant. One that would fail is left to fail when a row reaches it.
 pub fn cast(value: Expr, data_type: &DataType) -> Expr {
-    cutting_cast(checked_for(value, data_type), data_type)
+    cast_pairing(value, data_type, ByName::IfAllMatch)
+}
+
+/// The same, with a choice of how the fields of structs are paired.
+pub fn cast_pairing(value: Expr, data_type: &DataType, by_name: ByName) -> Expr {
+    cutting_cast(checked_for(renamed(value, data_type, by_name), data_type), data_type)
 }
 
 /// The same, but a text loses the digits that a time's unit lacks. That is for a query that names the unit.

@@ -8,6 +8,7 @@ mod domain;
 mod emit;
 mod exact;
 pub mod expr;
+pub mod fields;
 pub mod instants;
 mod joins;
 mod rel;

@@ -41,11 +41,22 @@ pub(super) fn check_cast(from: &DataType, to: &DataType, is_try: bool) -> Result
         let hint = "write a date as DATE '2020-01-31'; `DATE '1970-01-01' + n` counts days";
         return Err(SqlError::new("a number cannot be compared with a DATE, or be cast to one", hint));
     }
-    if to.is_null() || can_cast_types(from, to) {
+    if to.is_null() || (can_cast_types(from, to) && (is_try || !has_misfit(from, to))) {
         return Ok(());
     }
     let cause = format!("{} cannot be cast to {}", type_name(from), type_name(to));
     Err(SqlError::new(cause, "check the types of the values, or convert with a function").near("cast"))
+}
+
+/// Whether a `CAST` pairs two types that it cannot convert. Arrow's own check pairs fields as `TRY_CAST` does.
+pub(super) fn has_misfit(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    let is_misfit = |from: &DataType, to: &DataType| match (from, to) {
+        (Struct(from), Struct(to)) => !from.is_empty() && to.iter().all(|field| from.find(field.name()).is_none()),
+        (List(_), List(_)) | (Map(..), Map(..)) | (_, Null) => false,
+        _ => !can_cast_types(from, to),
+    };
+    baton_types::partly_cast(from, to, false, is_misfit) != *from
 }
 
 /// Whether the cast pairs two such types, at any depth.

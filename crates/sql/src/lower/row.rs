@@ -8,7 +8,10 @@ use baton_plan::{Expr, ExprKind};
 use datafusion_expr::Operator::{self, *};
 
 use super::{Result, interval::comparable, operation::repeatable};
-use crate::algebra::expr::{all, cast, chain, test};
+use crate::algebra::{
+    expr::{all, cast, chain, test},
+    fields::{ByName, with_names_of},
+};
 
 /// One of `=`, `<>`, `<`, `<=`, `>` and `>=`, of two rows or of any other values.
 pub(super) fn compare(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
@@ -34,6 +37,12 @@ fn fields(row: &Expr) -> Option<Vec<Expr>> {
     let values = match &row.kind {
         ExprKind::Function(function, values) if function.name() == "struct" => values.clone(),
         ExprKind::Cast(row) => fields(row)?,
+        // It has only got other names.
+        ExprKind::TryCast(own)
+            if with_names_of(&own.data_type, &row.data_type, ByName::IfAllMatch) == row.data_type =>
+        {
+            fields(own)?
+        }
         _ => return None,
     };
     let is_whole = !values.is_empty() && values.len() == types.len();

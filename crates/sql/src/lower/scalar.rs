@@ -20,7 +20,13 @@ use super::{
     trial::try_call,
 };
 use crate::{
-    algebra::{Column, Rel, all_digits::may_drop_digits, expr::*, instants::unwidened},
+    algebra::{
+        Column, Rel,
+        all_digits::may_drop_digits,
+        expr::*,
+        fields::{ByName, renamed},
+        instants::unwidened,
+    },
     query::{FIRST, RuleSetFunction, ToTimestamp, has_zone, is_written_in_full},
     sql_error::SqlError,
 };
@@ -30,6 +36,11 @@ const SHORTHANDS: [&str; 5] = ["nvl2", "arrow_cast", "arrow_try_cast", "cast_to_
 
 impl Site<'_, '_> {
     pub(super) fn expr(&mut self, expr: &df::Expr) -> Result<Expr> {
+        self.expr_pairing(expr, ByName::IfAllMatch)
+    }
+
+    /// `by_name` applies if the expression itself is a cast.
+    fn expr_pairing(&mut self, expr: &df::Expr, by_name: ByName) -> Result<Expr> {
         use df::Expr::*;
         let negate = |negated, value| if negated { not(value) } else { value };
 
@@ -85,11 +96,11 @@ impl Site<'_, '_> {
             {
                 return Err(number_for_timestamp());
             }
-            Cast(it) => self.cast(&it.expr, it.field.data_type())?,
+            Cast(it) => self.cast(&it.expr, it.field.data_type(), by_name)?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),
             ScalarFunction(_) if let Some((cast, value)) = ToTimestamp::of(expr) => {
-                self.timestamp(cast, value, &in_plan(&expr.get_type(&self.scope.schema)?))?
+                self.timestamp(cast, value, &in_plan(&expr.get_type(&self.scope.schema)?), by_name)?
             }
             ScalarFunction(call) => self.function(call, &in_plan(&expr.get_type(&self.scope.schema)?))?,
             Exists(it) => negate(it.negated, self.exists(&it.subquery)?),
@@ -146,11 +157,17 @@ impl Site<'_, '_> {
         self.lowering.outer.iter().rev().find_map(find).ok_or_else(|| out_of_reach(column))
     }
 
-    fn timestamp(&mut self, cast: &ToTimestamp, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
-        if cast.is_try { try_cast(self.expr(value)?, data_type.clone()) } else { self.cast(value, data_type) }
+    fn timestamp(
+        &mut self,
+        cast: &ToTimestamp,
+        value: &df::Expr,
+        data_type: &DataType,
+        by_name: ByName,
+    ) -> Result<Expr> {
+        if cast.is_try { try_cast(self.expr(value)?, data_type.clone()) } else { self.cast(value, data_type, by_name) }
     }
 
-    fn cast(&mut self, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
+    fn cast(&mut self, value: &df::Expr, data_type: &DataType, by_name: ByName) -> Result<Expr> {
         // Texts that meet nanoseconds are read with all their digits, and not by way of microseconds.
         if let Some((inner, text)) = ToTimestamp::of(value)
             && in_plan(&inner.wanted) == in_plan(data_type)
@@ -158,7 +175,7 @@ impl Site<'_, '_> {
             && (data_type.is_nested() || text.get_type(&self.scope.schema)?.is_string())
             && !matches!(text, df::Expr::Literal(..))
         {
-            return self.cast(text, data_type);
+            return self.cast(text, data_type, by_name);
         }
         // A date or a text that meets an instant is read in its zone, and not by way of a timestamp without one.
         if let Some((inner, own)) = ToTimestamp::of(value)
@@ -166,11 +183,12 @@ impl Site<'_, '_> {
             && has_zone(data_type)
             && (data_type.is_nested() || !has_zone(&inner.wanted))
         {
-            return self.cast(own, data_type);
+            return self.cast(own, data_type, by_name);
         }
-        let (value, data_type) = (self.uncast(value)?, in_plan(data_type));
+        let data_type = in_plan(data_type);
+        let value = renamed(self.uncast(value)?, &data_type, by_name);
         check_cast(&value.data_type, &data_type, false)?;
-        Ok(cast(value, &data_type))
+        Ok(cast_pairing(value, &data_type, by_name))
     }
 
     fn case(&mut self, written: &df::Case) -> Result<Expr> {
@@ -199,8 +217,9 @@ impl Site<'_, '_> {
         if let Some(rules) = call.func.inner().downcast_ref::<RuleSetFunction>() {
             return self.rules(rules, data_type);
         }
+        // Each cast to a struct that the query has written stands under this, and none that coercion has added.
         if name == FIRST {
-            return self.expr(&call.args[0]);
+            return self.expr_pairing(&call.args[0], ByName::IfOneMatches);
         }
         if call.func.signature().volatility != Volatility::Immutable {
             return Err(SqlError::unrepeatable(name).near(name));
@@ -234,11 +253,13 @@ impl Site<'_, '_> {
                 ExprSimplifyResult::Simplified(df::Expr::Cast(it))
                     if may_drop_digits(&in_plan(&it.expr.get_type(&self.scope.schema)?), data_type) =>
                 {
-                    let texts = self.expr(&it.expr)?;
+                    let texts = renamed(self.expr(&it.expr)?, data_type, ByName::IfOneMatches);
                     check_cast(&texts.data_type, data_type, false)?;
                     Ok(cutting_cast(texts, data_type))
                 }
-                ExprSimplifyResult::Simplified(simple) => Ok(cast(self.expr(&simple)?, data_type)),
+                ExprSimplifyResult::Simplified(simple) => {
+                    Ok(cast(self.expr_pairing(&simple, ByName::IfOneMatches)?, data_type))
+                }
                 ExprSimplifyResult::Original(_) => Err(SqlError::unsupported(&format!("this `{name}`")).near(name)),
             };
         }

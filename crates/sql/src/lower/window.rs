@@ -11,10 +11,14 @@ use super::{
     aggregate::unaliased,
     frame::fitted_frame,
     interval::comparable,
-    operation::{casts_a_leaf, check_cast, number_for_timestamp},
+    operation::{casts_a_leaf, check_cast, has_misfit, number_for_timestamp},
 };
 use crate::{
-    algebra::{Column, Op, Rel, expr::*},
+    algebra::{
+        Column, Op, Rel,
+        expr::*,
+        fields::{ByName, with_names_of},
+    },
     sql_error::SqlError,
     types::storable,
 };
@@ -122,12 +126,15 @@ fn window_function(
         ("ntile", [groups]) => WindowFunction::Ntile(whole(groups, 1)? as u64),
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
-            if let Some(Expr { data_type: given, .. }) = rest.get(1) {
+            if let Some(default) = rest.get(1) {
+                let given = &with_names_of(&default.data_type, data_type, ByName::IfAllMatch);
                 if casts_a_leaf(given, data_type, false, |from, to| {
                     from.is_numeric() && matches!(to, DataType::Timestamp(..))
                 }) {
                     return Err(number_for_timestamp());
-                } else if casts_a_leaf(given, data_type, false, |_, to| *to == DataType::Date32) {
+                } else if has_misfit(given, data_type)
+                    || casts_a_leaf(given, data_type, false, |_, to| *to == DataType::Date32)
+                {
                     check_cast(given, data_type, false)?;
                 }
             }

@@ -81,9 +81,10 @@ impl VisitorMut for Rewriter {
             {
                 disguise(expr, number(0));
             }
-            // Nothing else would tell it from a cast that coercion has made, which keeps the zones.
+            // Nothing else would tell it from a cast that coercion has made, which keeps the zones, and pairs fields
+            // in another way.
             ast::Expr::Cast { data_type: nested @ (ast::DataType::Array(_) | ast::DataType::Struct(..)), .. }
-                if nested.to_string().contains("TIMESTAMP") =>
+                if ["TIMESTAMP", "STRUCT"].iter().any(|word| nested.to_string().contains(word)) =>
             {
                 disguise(expr, number(0));
             }

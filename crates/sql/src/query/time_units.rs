@@ -27,6 +27,7 @@ use super::{
     FIRST,
     written_types::{is_written, is_written_in_full},
 };
+use crate::algebra::fields::{ByName, with_names_of};
 
 /// The plan says whether it has changed, and so must be coerced again.
 pub fn in_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -274,7 +275,10 @@ impl ScalarUDFImpl for ToTimestamp {
                 "this number cannot be cast to a TIMESTAMP; `to_timestamp` reads it as seconds since 1970"
             );
         }
-        let wanted = if self.keeps_zone { with_zones(&self.wanted, &arguments[0]) } else { self.wanted.clone() };
+        let wanted = match self.keeps_zone {
+            true => with_zones(&self.wanted, &with_names_of(&arguments[0], &self.wanted, ByName::IfAllMatch)),
+            false => self.wanted.clone(),
+        };
         Ok(if has_nanoseconds(&arguments[0]) { wanted } else { in_microseconds(&wanted) })
     }
 

@@ -1,0 +1,57 @@
+//! Pairs the fields of two structs that have other names.
+//!
+//! Coercion pairs them by place, but the cast that it adds goes by name. That would fail, or drop a field. So the value
+//! first gets the names of the other side.
+
+use arrow::datatypes::{DataType, FieldRef, Fields};
+use baton_plan::{Expr, ExprKind};
+
+/// When a cast pairs the fields of two structs by name. Otherwise it goes by place.
+#[derive(Clone, Copy)]
+pub enum ByName {
+    /// Where values meet, as in a comparison, a `CASE` or a `UNION`.
+    IfAllMatch,
+    /// In a `CAST` that the query has written.
+    IfOneMatches,
+}
+
+/// The same value, in which each field is called as the one that it is paired with in `to`.
+pub fn renamed(value: Expr, to: &DataType, by_name: ByName) -> Expr {
+    let data_type = with_names_of(&value.data_type, to, by_name);
+    // `TRY_CAST` is Arrow's, which goes by place unless it finds all names. No field changes its type here.
+    if data_type == value.data_type { value } else { Expr { kind: ExprKind::TryCast(Box::new(value)), data_type } }
+}
+
+/// The type of what [`renamed`] gives.
+pub fn with_names_of(from: &DataType, to: &DataType, by_name: ByName) -> DataType {
+    use DataType::*;
+    let child = |from: &FieldRef, to: &FieldRef| {
+        from.as_ref().clone().with_data_type(with_names_of(from.data_type(), to.data_type(), by_name))
+    };
+    match (from, to) {
+        (List(from), List(to)) => List(child(from, to).into()),
+        (Map(entries, is_sorted), Map(to, _))
+            if let (Struct(from), Struct(to)) = (entries.data_type(), to.data_type()) =>
+        {
+            let pair = from.iter().zip(to).map(|(from, to)| child(from, to)).collect();
+            Map(entries.as_ref().clone().with_data_type(Struct(pair)).into(), *is_sorted)
+        }
+        (Struct(from), Struct(to)) if goes_by_place(from, to, by_name) => {
+            Struct(from.iter().zip(to).map(|(from, to)| child(from, to).with_name(to.name())).collect())
+        }
+        (Struct(from), Struct(to)) => {
+            let field = |it: &FieldRef| to.find(it.name()).map_or_else(|| it.clone(), |(_, to)| child(it, to).into());
+            Struct(from.iter().map(field).collect())
+        }
+        _ => from.clone(),
+    }
+}
+
+fn goes_by_place(from: &Fields, to: &Fields, by_name: ByName) -> bool {
+    let found = to.iter().filter(|field| from.find(field.name()).is_some()).count();
+    from.len() == to.len()
+        && match by_name {
+            ByName::IfAllMatch => found < to.len(),
+            ByName::IfOneMatches => found == 0,
+        }
+}

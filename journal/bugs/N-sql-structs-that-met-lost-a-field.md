@@ -1,0 +1,18 @@
+# N: Structs that shared only some names lost a field where they met
+
+**State:** fixed. **Against:** P5, P11.
+
+**Found by.** The author of the fix of [a struct that is compared with a row](N-sql-a-struct-compared-with-a-row-fails-the-run.md).
+
+**How it showed.** A `UNION` of `{a: 1, b: 'x'}` and `{a: 2, c: 'y'}` gave `{a: 2, b: NULL}` for the second, without a word. So did `CASE` and the default
+of `lag`. Comparisons and joins saw that NULL too.
+
+**Cause.** Coercion pairs such fields by place, but the cast that it adds goes by name if it finds one.
+
+**Fix.** The value first gets the other side's names (`sql/src/algebra/fields.rs`). A `CAST` that the query has written still goes by name.
+
+**Test.** `test_structs_that_share_only_some_names_lose_no_field_where_they_meet` in `tests/test_functions.py`, which fails without the fix.
+
+**Cost.** None.
+
+**Attempts that failed.** None.
