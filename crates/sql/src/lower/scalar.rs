@@ -27,7 +27,7 @@ use crate::{
         fields::{ByName, renamed},
         instants::unwidened,
     },
-    query::{FIRST, RuleSetFunction, ToTimestamp, has_zone, is_written_in_full},
+    query::{FIRST, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
     sql_error::SqlError,
 };
 
@@ -95,6 +95,12 @@ impl Site<'_, '_> {
                     ) =>
             {
                 return Err(number_for_timestamp());
+            }
+            Cast(it) if let Some(exact) = from_digits(&it.expr, it.field.data_type()) => {
+                self.cast(&exact, it.field.data_type(), by_name)?
+            }
+            TryCast(it) if let Some(Cast(exact)) = from_digits(&it.expr, it.field.data_type()) => {
+                try_cast(self.expr(&exact.expr)?, in_plan(it.field.data_type()))?
             }
             Cast(it) => self.cast(&it.expr, it.field.data_type(), by_name)?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,

@@ -9,12 +9,14 @@ use super::{
     calls::{Calls, disguise},
     folded_path,
     functions::REGISTRY,
+    long_numbers::keep_digits,
     number,
     rows::pad_row,
     take,
 };
 
 pub fn rewrite(syntax: &mut impl VisitMut) {
+    keep_digits(syntax);
     _ = syntax.visit(&mut Rewriter::default());
 }
 
@@ -61,6 +63,12 @@ impl VisitorMut for Rewriter {
             // DataFusion's variables have a type and are never taken for constants.
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {
                 *expr = ast::Expr::Identifier(Ident::with_span(*span, name.replace('$', "@")));
+            }
+            // DataFusion would put the minus into the text, where it negates only the first of several parts.
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: interval }
+                if matches!(**interval, ast::Expr::Interval(_)) =>
+            {
+                **interval = ast::Expr::Nested(take(interval).into());
             }
             // In brackets DataFusion does not see the columns of an outer query.
             ast::Expr::Array(list) => {

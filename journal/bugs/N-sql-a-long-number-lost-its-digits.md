@@ -1,0 +1,19 @@
+# N: A long number in a query lost digits, so `=` missed its row or took another
+
+**State:** fixed. **Against:** P5.
+
+**Found by.** An independent tester of the core.
+
+**How it showed.** Over a `DECIMAL(38, 0)`, `account = 89014103211118510721` found no row, also in `IN`, `VALUES` and a rule. Over a `DECIMAL(20, 2)`,
+`amount = 1234567890123456.78` took the row of `….80`.
+
+**Cause.** DataFusion reads every number that is no integer of 64 bits as a `DOUBLE`. The digits were gone before the cast to a decimal could keep them.
+
+**Fix.** Such a whole number is a decimal. A fraction stays a `DOUBLE`, but carries its digits to a cast that makes a decimal of it (`sql/src/query/long_numbers.rs`).
+Once it has become a column's value, it is only that `DOUBLE`.
+
+**Test.** `tests/cases/sql/long_numbers.yaml`.
+
+**Cost.** A `DOUBLE` that is compared with such a whole number now follows the rule for decimals, so NaN is an error there. `1e20` is still a `DOUBLE`.
+
+**Attempts that failed.** None was built. A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.
