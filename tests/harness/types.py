@@ -106,6 +106,10 @@ SUPPORTED = [
     *(arrow(pa.duration(unit), [LEAST, 5, GREATEST]) for unit in UNITS),
     arrow(pa.timestamp("us"), DAYS, pa.timestamp("us"), "as Spark's INT96 ", DAYS, **SPARK),
     arrow(pa.timestamp("ns"), [-1, 1, 10**18 + 1], name="INT96 ", use_deprecated_int96_timestamps=True),
+    *(
+        arrow(kind, [-1, 1, 10**15 + 1], kind, "INT96 ", [-1, 1, 10**15 + 1], use_deprecated_int96_timestamps=True)
+        for kind in (pa.timestamp("us", NEW_YORK), pa.timestamp("ns", NEW_YORK))
+    ),
     *(arrow(kind, TEXTS, pa.string()) for kind in (pa.string(), pa.large_string(), pa.string_view())),
     *(arrow(kind, BYTES, pa.binary()) for kind in (pa.binary(), pa.large_binary(), pa.binary_view())),
     arrow(pa.binary(16), [one.bytes for one in IDS], pa.binary()),

@@ -123,9 +123,14 @@ fn a_long_whole_number_is_not_rounded_to_a_double() {
     let data = Data::new();
     data.write("t.csv", "a\n9007199254740992\n9007199254740993\nnan\n");
     assert_eq!(data.rows("t.csv", 100).unwrap(), ["9007199254740992", "9007199254740993", "nan"]);
-    for value in ["9007199254740993", "-123456789012345678901234567890123456789012"] {
+    data.write("u.csv", "a\n9007199254740992.00\n9007199254740993.00\n");
+    assert_eq!(data.rows("u.csv", 100).unwrap(), ["9007199254740992.00", "9007199254740993.00"]);
+    for value in
+        ["9007199254740993", "9007199254740993.", "-9007199254740993.0", "-123456789012345678901234567890123456789012"]
+    {
         assert_fails(second_batch("p.csv", "a\n1.5\n", value), &["s/2/p.csv", "byte 2", value]);
     }
+    assert!(second_batch("p.csv", "a\n1.5\n", "9007199254740992.00").is_ok());
     for value in ["9007199254740992", "100000000000000000000000", "99999999999999991611392", "0.10000000000000001"] {
         assert!(second_batch("p.csv", "a\n1.5\n", value).is_ok(), "{value}");
     }

@@ -102,14 +102,16 @@ pub(super) fn decimal(text: &str) -> Option<i128> {
     text.parse().ok().filter(|number: &i128| number.unsigned_abs() < 10_u128.pow(DECIMAL_DIGITS.into()))
 }
 
-/// A code such as 12E345 is not a way to write infinity, nor is 12E-345 a way to write zero. A long whole number must be one
-/// that a double holds, or the way in which a double is written, or else two ids could become one.
+/// A code such as 12E345 is not a way to write infinity, nor is 12E-345 a way to write zero. A long whole number, also
+/// one that ends in `.00`, must be one that a double holds, or the way in which a double is written, or else two ids
+/// could become one.
 pub(super) fn float(text: &str) -> Option<f64> {
     let mut mantissa = magnitude(text)?.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
     let number: f64 = text.parse().ok()?;
     let is_lost = (number == 0.0 || number.is_infinite()) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
-    let is_long = text.len() > f64::DIGITS as usize && magnitude(text)?.iter().all(u8::is_ascii_digit);
-    let is_rounded = is_long && format!("{number:.0}") != text && number.to_string() != text;
+    let whole = text.trim_end_matches('0').strip_suffix('.').unwrap_or(text);
+    let is_long = whole.len() > f64::DIGITS as usize && magnitude(whole)?.iter().all(u8::is_ascii_digit);
+    let is_rounded = is_long && format!("{number:.0}") != whole && number.to_string() != whole;
     (!is_lost && !is_rounded).then_some(number)
 }
 

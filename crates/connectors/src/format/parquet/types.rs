@@ -165,10 +165,14 @@ fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) ->
     let is_int96 = column.physical_type() == Physical::INT96;
     let narrow = narrow_type(column.self_type());
     let decoded = narrow.as_ref().unwrap_or(decoded);
+    let zone = match hint {
+        Timestamp(_, zone) => zone.clone().filter(|zone| !zone.is_empty()),
+        _ => None,
+    };
     let meant = match (decoded, hint) {
-        (_, Timestamp(TimeUnit::Nanosecond, _)) if is_int96 => Timestamp(TimeUnit::Nanosecond, None),
+        (_, Timestamp(TimeUnit::Nanosecond, _)) if is_int96 => Timestamp(TimeUnit::Nanosecond, zone),
         // Nanoseconds would wrap around outside the years 1677 to 2262, and Spark writes 9999-12-31 in this way.
-        _ if is_int96 => Timestamp(TimeUnit::Microsecond, None),
+        _ if is_int96 => Timestamp(TimeUnit::Microsecond, zone),
         (FixedSizeBinary(_), _) if column.converted_type() == ConvertedType::INTERVAL => {
             Interval(IntervalUnit::MonthDayNano)
         }
@@ -179,9 +183,7 @@ fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) ->
         (Float16, _) => Float32,
         (Int8, Boolean) => Boolean,
         // The unit is the file's, because a writer converts those that Parquet lacks.
-        (Timestamp(unit, Some(_)), Timestamp(_, Some(zone))) if !zone.is_empty() => {
-            Timestamp(*unit, Some(zone.clone()))
-        }
+        (Timestamp(unit, Some(_)), _) if zone.is_some() => Timestamp(*unit, zone),
         // These are written as plain integers: the first by every writer, and the others by Arrow's Rust library.
         (Int64, Duration(_) | Date64 | Timestamp(TimeUnit::Second, _)) | (Int32, Time32(TimeUnit::Second)) => {
             hint.clone()
