@@ -112,6 +112,22 @@ def test_a_refused_run_leaves_the_output_that_it_was_to_replace(cluster, tmp_pat
     assert run("SELECT 2 AS x") == (0, [[2]])
 
 
+@pytest.mark.parametrize(("own", "code"), [("decisions.csv", 0), ("reviewed/monday.xlsx", 0), ("2024-01.parquet", 1)])
+def test_overwriting_leaves_the_users_files_in_a_tables_folder(own, code, cluster, tmp_path):
+    def run(value):
+        path = tmp_path / "replacing.yaml"
+        path.write_text(f"loop: {{iterations: 1}}\nsteps: {{s: SELECT {value} AS x}}\nsinks: {{s: {{from: s}}}}")
+        done = cluster.command("run", path, "--data", tmp_path, "--out", tmp_path / "out", "--overwrite", check=False)
+        return done.returncode, [pq.read_table(file)["x"].to_pylist() for file in tmp_path.glob("out/sinks/s/0*")]
+
+    assert run(1) == (0, [[1]])
+    file = tmp_path / "out/sinks/s" / own
+    file.parent.mkdir(exist_ok=True)
+    file.write_text("mine")
+    assert run(2) == (code, [[1]] if code else [[2]])
+    assert file.read_text() == "mine"
+
+
 def test_a_proxy_in_the_environment_is_not_used(cluster):
     proxies = {name: "http://127.0.0.1:9" for name in ("http_proxy", "HTTP_PROXY", "all_proxy")}
     baton("status", "--cluster", cluster.file, env=os.environ | proxies | {"no_proxy": "", "NO_PROXY": ""})

@@ -107,7 +107,11 @@ impl Output {
             let Some(folder) = self.root.existing(kind)? else { continue };
             for name in folder.names()? {
                 let is_replaced = self.replaced.iter().flat_map(Owner::tables).any(|table| table == (kind, &name));
-                if !is_replaced && folder.has_files_in(&name)? {
+                let has_others = match is_replaced {
+                    true => table::has_strange_files(&folder, &name)?,
+                    false => folder.has_files_in(&name)?,
+                };
+                if has_others {
                     return Err(taken(self.root.path(), "other files under sinks/ or state/"));
                 }
             }
@@ -153,7 +157,7 @@ impl Output {
             }
             None => {
                 for (kind, name) in self.replaced.iter().flat_map(Owner::tables) {
-                    self.root.folder(kind)?.remove(name)?;
+                    table::remove(&self.root.folder(kind)?, name)?;
                 }
                 self.own.remove(PROGRESS)?;
                 self.write_note(OWNER, &run)?;

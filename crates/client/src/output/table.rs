@@ -147,7 +147,7 @@ fn last_version_in(folder: &Folder) -> Result<Version, Error> {
         Error::Output(format!("{} {fault}; remove that folder to download it again", folder.path().display()))
     };
     let mut ranges = Vec::new();
-    for name in folder.names()?.iter().filter(|name| name.ends_with(".parquet") && !name.starts_with('.')) {
+    for name in folder.names()?.iter().filter(|name| is_read_as_rows(name)) {
         ranges.push(parse_file_name(name).ok_or_else(|| refuse(format!("has the strange file {name:?}")))?);
     }
     ranges.retain(|&range| range != (0, 0));
@@ -169,6 +169,27 @@ fn last_version_in(folder: &Folder) -> Result<Version, Error> {
 
 fn file_name(first: Version, last: Version) -> String {
     format!("{first:012}-{last:012}.parquet")
+}
+
+/// Whether the folder of the table `name` has files that would pass for its rows, though no run wrote them.
+pub fn has_strange_files(parent: &Folder, name: &str) -> Result<bool, Error> {
+    let Some(folder) = parent.existing(name)? else { return Ok(false) };
+    Ok(folder.names()?.iter().any(|name| is_read_as_rows(name) && !is_file_name(name)))
+}
+
+/// Removes the files of the table `name`. Its folder stays if the user has put anything else there.
+pub fn remove(parent: &Folder, name: &str) -> Result<(), Error> {
+    let Some(folder) = parent.existing(name)? else { return Ok(()) };
+    folder.names()?.iter().filter(|name| is_file_name(name)).try_for_each(|name| folder.remove(name))?;
+    if folder.names()?.is_empty() { parent.remove(name) } else { Ok(()) }
+}
+
+fn is_read_as_rows(name: &str) -> bool {
+    name.ends_with(".parquet") && !name.starts_with('.')
+}
+
+fn is_file_name(name: &str) -> bool {
+    parse_file_name(name).is_some_and(|(first, last)| file_name(first, last) == name)
 }
 
 fn parse_file_name(name: &str) -> Option<(Version, Version)> {
