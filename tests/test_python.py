@@ -103,6 +103,17 @@ def test_zones_and_units_survive(cluster, tmp_path):
     assert run.results("t").to_polars().drop("_version").equals(polars.read_parquet(tmp_path / "t.parquet"))
 
 
+@pytest.mark.parametrize(("zone", "hours"), [("+02", 2), ("-0500", -5)])
+def test_an_offset_is_read_however_the_query_spells_it(zone, hours, cluster, tmp_path):
+    filed = f"TIMESTAMP '2020-07-01 10:00:00' AT TIME ZONE '{zone}'"
+    workflow = COUNT | {"steps": {"one": f"SELECT {filed} AS filed, [{filed}] AS dates"}}
+    run = baton.Cluster(cluster.file).submit(workflow, tmp_path)
+    run.wait(progress=False)
+    row = run.results("out").to_arrow().to_pylist()[0]
+    assert row["filed"].isoformat() == f"2020-07-01T10:00:00{hours:+03}:00" and row["dates"] == [row["filed"]]
+    assert run.results("out").to_pandas().filed[0] == row["filed"]
+
+
 def test_failures_are_exceptions_that_say_what_to_do(cluster, tmp_path):
     client = baton.Cluster(cluster.file)
     with pytest.raises(baton.WorkflowError, match="SELECT nothing") as refused:

@@ -255,6 +255,14 @@ def test_a_full_catalog_pauses_a_run_with_the_reason(tmp_path):
         run.finish()
 
 
+def test_a_row_makes_no_line_of_its_own_in_the_error_of_a_command(fleet, tmp_path):
+    run = fleet.submit(write(tmp_path, "a\nforged line", **ERRORS["cast"][0]), tmp_path)
+    fleet.wait_for_phase(run, "failed")
+    for command in [("status", run, "--follow"), ("state", run, "--follow"), ("results", run, "--out", tmp_path / "o")]:
+        shown = fleet.command(*command, check=False).output
+        assert "a\\nforged line" in shown and "\nforged line" not in shown, command
+
+
 def test_no_command_lets_a_name_a_row_or_an_error_steer_the_terminal(fleet, tmp_path):
     note, name = HOSTILE + "v" * 70_000, f"{HOSTILE}\nforged line"
     sections = {"name": name, "state": {"seen": {"start": f'SELECT min(note) AS "{HOSTILE}" FROM claims'}}}

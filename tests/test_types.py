@@ -397,6 +397,9 @@ DELIVERED = {
     "midnight": ("arrow_cast(86400000000, 'Time64(Microsecond)')", "time without time zone", "24:00"),
     "wait": ("arrow_cast(-1500, 'Duration(Millisecond)')", "interval", "-00:00:01.5"),
     "waits": ("[arrow_cast(5, 'Duration(Second)'), NULL]", "interval[]", "{00:00:05,NULL}"),
+    "names": ("[['Smith, John'], ['Smith', 'John']]", "text", '[["Smith, John"], ["Smith", "John"]]'),
+    "person": ("{a: 'NULL', b: CAST(NULL AS VARCHAR), c: [X'']}", "text", '{a: "NULL", b: NULL, c: [""]}'),
+    "notes": (r"""MAP {'a': 'x", "b": "y\'}""", "text", r'{"a": "x\", \"b\": \"y\\"}'),
     "unsigned": (f"arrow_cast('{2**64 - 1}', 'UInt64')", "numeric", 2**64 - 1),
     "wide": (f"arrow_cast('{'9' * 76}', 'Decimal256(76, 0)')", "numeric", "9" * 76),
 }

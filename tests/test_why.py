@@ -108,6 +108,9 @@ def test_why_finds_each_value_by_the_text_that_is_shown_and_by_no_other(cluster,
             assert cluster.command("why", run, "s", f"{name}={key}", check=False).returncode == 1, key
 
 
+SUMMER_MIDNIGHT = "TIMESTAMP '2150-07-03' AT TIME ZONE 'America/New_York'"
+
+
 @pytest.mark.parametrize(
     ("in_state", "in_sink", "cutoffs"),
     [
@@ -118,6 +121,11 @@ def test_why_finds_each_value_by_the_text_that_is_shown_and_by_no_other(cluster,
         ("to_timestamp_seconds(value)", "to_timestamp_millis(7000)", [7]),
         ("CAST(to_timestamp_seconds(value * 86400) AS DATE)", "to_timestamp_millis(86400000)", [1]),
         ("CAST(nullif(value, 3) AS TINYINT)", "1000", []),
+        ("CASE value WHEN 3 THEN 79269.19 ELSE value END", "CAST('79269.19' AS DECIMAL(12, 2))", [3]),
+        ("CAST(value + 79269.19 AS DECIMAL(12, 2))", "79272.19", [3]),
+        ("CAST(value + 12.34 AS REAL)", "CAST('12.34' AS DECIMAL(12, 2))", [0]),
+        ("DATE '2150-07-01' + CAST(value AS INT)", SUMMER_MIDNIGHT, [2]),
+        ("CAST(DATE '2150-07-01' + CAST(value AS INT) AS TIMESTAMP)", SUMMER_MIDNIGHT, [2]),
     ],
 )
 def test_why_matches_the_states_key_as_a_join_does(in_state, in_sink, cutoffs, cluster, tmp_path):

@@ -19,7 +19,7 @@ mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
-pub use mapping::{Unsupported, check_zone, in_file, in_plan};
+pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
 pub use text::{Style, cast_to_text, formatter};

@@ -1,7 +1,7 @@
 //! The type that a column has in each place. No `match` here has a catch-all arm.
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use std::{fmt, sync::Arc};
+use std::{convert::Infallible, fmt, sync::Arc};
 
 use arrow::{
     array::timezone::Tz,
@@ -88,6 +88,15 @@ pub fn in_file(data_type: &DataType) -> Result<DataType, Unsupported> {
 /// Refuses a time zone that is neither an offset nor a name in the IANA database.
 pub fn check_zone(zone: &str) -> Result<(), Unsupported> {
     zone.parse::<Tz>().map(drop).map_err(|_| Unsupported(format!("the time zone `{zone:.60}`, which is not known")))
+}
+
+/// The type in which other programs are given a plan's column in an Arrow stream.
+pub fn in_stream(data_type: &DataType) -> DataType {
+    let Ok(portable) = map_leaves::<Infallible>(data_type, &mut |leaf| {
+        let Timestamp(unit, Some(zone)) = leaf else { return Ok(leaf.clone()) };
+        Ok(Timestamp(*unit, Some(portable_zone(zone))))
+    });
+    portable
 }
 
 /// Arrow's format spells an offset as `+05:30`. This library also takes `+0530` and `+05`, which others do not.

@@ -1,17 +1,17 @@
 //! Values as text. Every value has one: use this, and not Arrow's formatter, which panics on some timestamps.
 
-use std::sync::Arc;
+use std::{fmt::Write, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, StringArray},
     datatypes::Field,
     error::ArrowError,
-    util::display::{ArrayFormatter, ArrayFormatterFactory, FormatOptions},
+    util::display::{ArrayFormatter, ArrayFormatterFactory, DisplayIndex, FormatOptions, FormatResult},
 };
 
 use crate::temporal::Temporal;
 
-/// Whom a text is for. The two differ only in dates, times and durations.
+/// Whom a text is for. The two differ in dates, times and durations, and in the quotes inside a nested value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Style {
     /// ISO 8601, for people and for JSON.
@@ -24,8 +24,10 @@ pub enum Style {
 pub fn formatter(array: &dyn Array, style: Style) -> Result<ArrayFormatter<'_>, ArrowError> {
     // What is inside a list or a struct is shown, and not parsed, so it is always in ISO 8601.
     const OPTIONS: FormatOptions = FormatOptions::new().with_null("NULL").with_formatter_factory(Some(&Style::Iso));
+    const QUOTING: FormatOptions = FormatOptions::new().with_null("NULL").with_formatter_factory(Some(&Quoting));
     match style.create_array_formatter(array, &OPTIONS, None)? {
         Some(formatter) => Ok(formatter),
+        None if style == Style::Postgres && array.data_type().is_nested() => ArrayFormatter::try_new(array, &QUOTING),
         None => ArrayFormatter::try_new(array, &OPTIONS),
     }
 }
@@ -45,6 +47,36 @@ impl ArrayFormatterFactory for Style {
         _field: Option<&'a Field>,
     ) -> Result<Option<ArrayFormatter<'a>>, ArrowError> {
         Ok(Temporal::new(array, *self)?.map(|values| ArrayFormatter::new(Box::new(values), true)))
+    }
+}
+
+/// Puts the texts and bytes inside a nested value between quotes. Two different values could otherwise have one text.
+#[derive(Debug)]
+struct Quoting;
+
+impl ArrayFormatterFactory for Quoting {
+    fn create_array_formatter<'a>(
+        &self,
+        array: &'a dyn Array,
+        options: &FormatOptions<'a>,
+        field: Option<&'a Field>,
+    ) -> Result<Option<ArrayFormatter<'a>>, ArrowError> {
+        if !array.data_type().is_string() && !array.data_type().is_binary() {
+            return Style::Iso.create_array_formatter(array, options, field);
+        }
+        Ok(Some(ArrayFormatter::new(Box::new(Quoted(array, formatter(array, Style::Iso)?)), true)))
+    }
+}
+
+struct Quoted<'a>(&'a dyn Array, ArrayFormatter<'a>);
+
+impl DisplayIndex for Quoted<'_> {
+    fn write(&self, row: usize, out: &mut dyn Write) -> FormatResult {
+        let text = self.1.value(row).to_string();
+        if self.0.is_null(row) {
+            return Ok(out.write_str(&text)?);
+        }
+        Ok(write!(out, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))?)
     }
 }
 

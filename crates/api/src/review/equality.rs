@@ -8,6 +8,7 @@ use arrow::{
     datatypes::{DataType, Float64Type, TimeUnit},
     error::ArrowError,
 };
+use baton_types::{correct_cast_to_zone, first_instants, floats_to_decimals, is_date_to_instant, is_float_to_decimal};
 use datafusion_expr::type_coercion::binary::comparison_coercion;
 
 /// Both columns in the type in which a join compares them, with equal bits for equal values. A value that this type
@@ -15,11 +16,20 @@ use datafusion_expr::type_coercion::binary::comparison_coercion;
 pub fn comparable(left: &ArrayRef, right: &ArrayRef) -> Option<[ArrayRef; 2]> {
     let common = common_type(left.data_type(), right.data_type())?;
     let convert = |column: &ArrayRef| {
-        let converted = canonical(&cast(column, &common).ok()?).ok()?;
+        let converted = canonical(&try_cast(column, &common).ok()?).ok()?;
         // Texts that do not spell values of the other type were hardly joined with it.
         (!column.data_type().is_string() || converted.null_count() == column.null_count()).then_some(converted)
     };
     Some([convert(left)?, convert(right)?])
+}
+
+/// As a query casts. Arrow alone would make up digits for a float, and knows no summer time after 2099.
+fn try_cast(column: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    match column.data_type() {
+        from if is_date_to_instant(from, to) => first_instants(column, to, true),
+        from if is_float_to_decimal(from, to, true) => cast(&floats_to_decimals(column, to, true)?, to),
+        _ => correct_cast_to_zone(column, cast(column, to)?),
+    }
 }
 
 /// Floats as doubles, with one zero and one NaN.

@@ -18,7 +18,10 @@ pub mod up;
 pub mod why;
 
 use anyhow::{Result, bail};
-use baton_protocol::view::{Phase, RunStatus};
+use baton_protocol::{
+    text::escape,
+    view::{Phase, RunStatus},
+};
 
 use crate::show;
 
@@ -30,7 +33,9 @@ fn fail_if_cut_short(status: &RunStatus) -> Result<()> {
         _ => format!("the output holds its {}", show::count(*saved_version, "saved version")),
     };
     match status.phase {
-        Phase::Failed => bail!("run {id} failed: {}\n{kept}", status.reason.as_deref().unwrap_or("no reason given")),
+        Phase::Failed => {
+            bail!("run {id} failed: {}\n{kept}", escape(status.reason.as_deref().unwrap_or("no reason given")))
+        }
         Phase::Cancelled => bail!("run {id} was cancelled; {kept}"),
         _ => Ok(()),
     }

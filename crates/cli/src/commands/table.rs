@@ -18,6 +18,7 @@ use baton_protocol::{
     Version,
     view::{NamedTable, Page},
 };
+use baton_types::{convert_for_file, in_stream};
 use futures::TryStreamExt;
 
 use crate::args::RunArgs;
@@ -55,7 +56,9 @@ pub async fn table(args: Args) -> Result<()> {
         };
         let mut write = |version: Version, batch: RecordBatch| {
             let version: ArrayRef = Arc::new(Int64Array::from_value(version as i64, batch.num_rows()));
-            writer.write(&RecordBatch::try_new(schema.clone(), [&[version], batch.columns()].concat())?)
+            let columns = [&version].into_iter().chain(batch.columns()).zip(schema.fields());
+            let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
+            writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
         };
         for saved in page.versions.iter().filter(|saved| args.to.is_none_or(|to| saved.version <= to)) {
             if !is_sink {
@@ -77,7 +80,7 @@ pub async fn table(args: Args) -> Result<()> {
 
 /// With `_version` in front. It names the run's uid, so that a reader can tell if the id has become another run's.
 fn schema(page: &Page, own: &Schema) -> SchemaRef {
-    let own = own.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
+    let own = own.fields().iter().map(|field| Field::new(field.name(), in_stream(field.data_type()), true));
     let fields: Vec<_> = [Field::new("_version", DataType::Int64, true)].into_iter().chain(own).collect();
     Arc::new(Schema::new(fields).with_metadata(HashMap::from([("baton.uid".to_owned(), page.status.uid.clone())])))
 }

@@ -56,7 +56,7 @@ pub fn status_line(status: &RunStatus) -> String {
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.
 pub fn delivery(delivery: &Delivery) -> String {
     let Delivery { sink, connection, table, version, reason } = delivery;
-    let reason = reason.as_ref().map(|reason| format!("; waiting: {reason}")).unwrap_or_default();
+    let reason = reason.as_ref().map(|reason| format!("; waiting: {}", escape(reason))).unwrap_or_default();
     format!("{sink} is in the table {table} on {connection} up to version {version}{reason}")
 }
 
