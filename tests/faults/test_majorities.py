@@ -15,6 +15,7 @@ from harness.feed import FedRun
 from .fleet import Fleet, kill, start
 from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, refusal, totals, wait_for_refusal, write_count
 from .test_mounts import flag_of, spoil, spoilable_fleet
+from .test_pauses import set_memory
 
 
 def write_stream(tmp_path, days=2):
@@ -396,6 +397,34 @@ def test_a_stream_no_longer_trusts_its_store_once_most_have_given_a_batch_from_o
         start(moved)
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert totals(tmp_path / "got") == [1, 1, 1]
+
+
+def test_a_stream_that_waits_without_its_memory_also_learns_that_most_have_left_its_store(tmp_path):
+    """The vote that ends its pause is the only one that hears them. They go down while it is in the queue."""
+    workflow, old, new = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "new"
+    for store in (old, new):
+        write_batch(store, 1)
+    (endless := tmp_path / "endless.yaml").write_text(
+        "inputs: {claims: claims/}\nsinks: {total: {from: total}}\nloop: {iterations: 100000000}\n"
+        "steps: {total: SELECT count(*) AS total FROM claims WHERE claim_id % 3 = $iteration}\n"
+    )
+    fleet = mounted_fleet(tmp_path, 6)
+    set_memory(fleet.workers, "1MiB")
+    with fleet:
+        fleet.wait_for_version(run := fleet.submit(workflow, ROOT), 1)
+        other = fleet.submit(endless, "synthetic:claims=9000")
+        fleet.wait_for_status(run, "its turn to end", lambda it: "other runs have its memory" in (it["reason"] or ""))
+        fleet.wait_for_version(other, 1)
+        mount_all(moved := fleet.workers[2:], new)
+        write_batch(new, 2)
+        fleet.wait_for_status(run, "its pause to end", lambda it: it["phase"] != "paused")
+        kill(moved)
+        write_batch(old, 2, files=0)
+        fleet.command("cancel", other)
+        wait_for_verdict(fleet, run, "`days/2/`: too few workers")
+        start(moved)
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    assert totals(tmp_path / "got") == [1, 1]
 
 
 def test_a_stream_still_trusts_its_store_after_its_coordinator_alone_has_given_a_batch_from_a_copy(tmp_path):

@@ -145,7 +145,7 @@ pub(crate) async fn review(
         }
     }
     if !has_copy {
-        let holds = holds(service, &record, condition).await;
+        let holds = holds(service, &mut record, condition).await;
         let wait = FIRST_WAIT * (1 << record.retry_status.fruitless_pauses.min(MOST_DOUBLINGS));
         if !holds || (condition.backs_off() && holds_since.get_or_insert_with(Instant::now).elapsed() < wait) {
             let (id, sequence) = (record.run.id.clone(), record.sequence);
@@ -170,7 +170,7 @@ pub(crate) async fn review(
     service.registry.swap(entry, record).await.map(|_| true)
 }
 
-async fn holds(service: &CoordinatorService, record: &RunRecord, condition: &Condition) -> bool {
+async fn holds(service: &CoordinatorService, record: &mut RunRecord, condition: &Condition) -> bool {
     match (condition, service.submissions.load(record).await) {
         (Condition::Halted | Condition::Copy, _) | (_, Err(_)) => false,
         (Condition::Input, _) => true,

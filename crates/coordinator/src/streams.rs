@@ -171,10 +171,11 @@ fn confirm(submitted: &[File], voted: &[File], path: String) -> Result<(), Input
 }
 
 /// Whether an epoch would now get past this batch, be it with its rows or with an error. What this worker alone cannot
-/// see, another will.
+/// see, another will. If the vote shows that most machines have left the run's store, that is noted in the `record`, as the
+/// next epoch may find them down.
 pub(crate) async fn has_arrived(
     service: &CoordinatorService,
-    record: &RunRecord,
+    record: &mut RunRecord,
     submission: &Submission,
     input: usize,
     version: Version,
@@ -185,6 +186,7 @@ pub(crate) async fn has_arrived(
     let scope = std::slice::from_ref(&submission.inputs[input].scope);
     let trust = StoreTrust::new(record.distrusts_stores);
     let pinned = pin_batches(root, &service.fleet.known(), scope, &trust, version, asking).await;
+    record.distrusts_stores = trust.is_lost();
     pinned.iter().all(|batch| batch.as_ref().map_or_else(|error| !error.is_local(), Option::is_some))
 }
 
