@@ -239,7 +239,6 @@ def test_a_queued_run_names_the_stalled_disks_too(sound, cache, tmp_path):
         fleet.wait_for_version(second, 1)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks")
 def test_a_run_whose_turn_comes_still_names_the_stalled_disks(cache, tmp_path):
     def has_begun_and_paused(status):
         assert waits_for_disks(status), (status["phase"], status["reason"])

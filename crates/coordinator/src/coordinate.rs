@@ -29,7 +29,7 @@ use crate::{
     lease::Lease,
     offer, pauses, probation,
     scale_out::PreparationTime,
-    sharding, unreadable,
+    sharding, stalled_disks, unreadable,
     worker_group::{self, Blocklist, ONE_MACHINE},
 };
 
@@ -167,6 +167,10 @@ pub(crate) async fn coordinate(
             worker_group::names(worker_group),
         );
         claimed.lean_width = lean_width;
+        let lack_of_disks = stalled_disks::first_look(&service.fleet, worker_group).await;
+        if lack_of_disks.is_some() {
+            claimed.report(Phase::Paused, lack_of_disks.clone());
+        }
         if !claimed.layout.suits(&claimed.workers) {
             claimed.layout = sharding::layout(service, submission.rows, submission.footprint_bytes, worker_group);
             claimed.replans.forget();
@@ -189,7 +193,7 @@ pub(crate) async fn coordinate(
         );
 
         let crash_scope = CrashScope::of_epoch(&record, &crashes);
-        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &preparation, crash_scope);
+        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &preparation, crash_scope, lack_of_disks);
         let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
             service.readings.archive(id);
             return Ok(());

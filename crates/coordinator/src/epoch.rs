@@ -56,6 +56,7 @@ pub(crate) async fn run(
     blocklist: &Blocklist,
     preparation: &PreparationTime,
     crash_scope: CrashScope,
+    lack_of_disks: Option<String>,
 ) -> Outcome {
     let Gathered { ref worker_group, needs_another_coordinator, .. } = *gathered;
     let rank = worker_group
@@ -69,6 +70,7 @@ pub(crate) async fn run(
     let loop_end = Arc::new(LoopEnd::new(worker_group.len(), tracks_errors));
     let coordinating = Coordinating { lease, submission, worker_group, rank, loop_end, crash_scope };
     *coordinating.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
+    *coordinating.loop_end.stalled_disks.lock() = lack_of_disks;
     let heartbeats =
         try_join_all(coordinating.called().into_iter().map(|other| coordinating.heartbeat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {

@@ -3,6 +3,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
+use baton_cluster::Fleet;
 use baton_protocol::copies::Member;
 use tokio::time::sleep;
 
@@ -10,9 +11,17 @@ use crate::{lease::Lease, loop_end::LoopEnd};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 
+/// The first look, before the epoch is claimed. It calls no one, unless a stalled disk has been found in the
+/// `worker_group` while that was gathered.
+pub(crate) async fn first_look(fleet: &Fleet, worker_group: &[Member]) -> Option<String> {
+    let other = other_machine(fleet, worker_group)?;
+    [&fleet.me, other].into_iter().find(|member| fleet.has_stalled_disk(member))?;
+    fleet.lack_of_disks(other).await
+}
+
 pub(crate) async fn watch(lease: &Lease, loop_end: &LoopEnd, worker_group: &[Member]) -> Infallible {
     let fleet = &lease.service.fleet;
-    let other = worker_group.iter().find(|member| member.machine != fleet.me.machine);
+    let other = other_machine(fleet, worker_group);
     loop {
         let before = lease.record().saved_version();
         sleep(LOOK_GAP).await;
@@ -23,4 +32,8 @@ pub(crate) async fn watch(lease: &Lease, loop_end: &LoopEnd, worker_group: &[Mem
         };
         *loop_end.stalled_disks.lock() = reason;
     }
+}
+
+fn other_machine<'a>(fleet: &Fleet, worker_group: &'a [Member]) -> Option<&'a Member> {
+    worker_group.iter().find(|member| member.machine != fleet.me.machine)
 }

@@ -164,8 +164,10 @@ async fn watch_disks(queue: &AdmissionQueue) {
         }
         sleep(DISK_LOOK_GAP).await;
         let (members, has_queue) = (fleet.known(), queue.scheduler.peek(|it| it.queue(None).next().is_some()));
+        // The last run has left the queue some time before its epoch can give the reason.
+        let is_wanted = has_queue || queue.lack_of_disks.peek(Option::is_some);
         let reason = match members.iter().filter(is_other).find(|member| !fleet.is_suspect(member)) {
-            Some(other) if has_queue => fleet.lack_of_disks(other).await,
+            Some(other) if is_wanted => fleet.lack_of_disks(other).await,
             _ => None,
         };
         queue.lack_of_disks.update(|lack| *lack = reason);

@@ -42,7 +42,8 @@ async fn ask_for_queue(fleet: &Fleet, id: Option<&str>) -> (BTreeMap<String, Pla
 }
 
 /// Tells those that are queued their places. No record has them, as one admission would change them all. While too few
-/// disks answer they are shown as paused, like the runs before them. The scheduler keeps their places.
+/// disks answer they are shown as paused, like the runs before them, also if their turn has just come. The scheduler keeps
+/// their places.
 pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
     let queued: Vec<_> = statuses.iter_mut().filter(|status| status.phase == Phase::Queued).collect();
     let (mut places, lack_of_disks) = match &queued[..] {
@@ -51,11 +52,10 @@ pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
         _ => ask_for_queue(fleet, None).await,
     };
     for status in queued {
-        if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
-            match lack_of_disks {
-                Some(_) => (status.phase, status.reason) = (Phase::Paused, lack_of_disks.clone()),
-                None => (status.place, status.reason) = (Some(place), Some(reason)),
-            }
+        if lack_of_disks.is_some() {
+            (status.phase, status.reason) = (Phase::Paused, lack_of_disks.clone());
+        } else if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
+            (status.place, status.reason) = (Some(place), Some(reason));
         }
     }
 }
