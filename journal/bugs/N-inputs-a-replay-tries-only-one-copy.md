@@ -1,6 +1,6 @@
 # N: A replay without a majority tries only its coordinator's copy
 
-**State:** open. **Against:** P18, P20.
+**State:** fixed. **Against:** P18, P20.
 
 **How it showed.** In an independent check of [the fix of a replay's wait for a majority](N-inputs-a-replay-waits-for-a-majority-in-silence.md).
 A finished run's files were lost, and two of five machines were down. Of the other three, the coordinator had a stale copy of a batch, and two had the right one.
@@ -12,10 +12,20 @@ It went on once the two were back or forgotten, and also after `baton resume` wa
 checked before the replay has ended. Meanwhile the workers with the right copy count as unable to read these inputs, for up to ten minutes. They are
 used only if fewer than two other machines can.
 
-**Fix.** None yet. The record could list the copies that have been tried, and a worker with another copy could then coordinate.
+The author of the fix found a second form. If every worker must read some of the batch, and no other has the coordinator's copy, the replay never
+came to an end. One epoch after another failed in its reads, under the same coordinator.
 
-**Test.** `test_a_replay_finds_the_right_copy_beside_a_stale_coordinator` in `tests/faults/test_replays.py`, which is expected to fail.
+**Fix.** The record lists the copies from which a replay has failed (`tried_copies`), by the identity of the streams' folders. A worker that has the
+batch in another copy ends the pause, forgets that it was unable to read, and so is the first to try to coordinate (`offer_own_copy` in
+`coordinator/src/pauses.rs`). A coordinator whose unconfirmed copy the others keep failing to read gives the run to one of them (`note` in
+`coordinator/src/unreadable.rs`). As before, a replay is saved only if it has the digest in the record.
 
-**Cost.** None.
+It assumes that one machine's copy is right in all the batches that cannot be compared. Batches of several copies are not mixed. After eight replays
+in vain the run only waits for the vote, or for `baton resume`, which empties the list.
 
-**Attempts that failed.** None was made.
+**Test.** `test_a_replay_finds_the_right_copy_beside_a_stale_coordinator` in `tests/faults/test_replays.py`, and the two cases of the test after it.
+All three fail without the fix.
+
+**Cost.** Up to eight replays in vain, where there was one. The run's record has one more field.
+
+**Attempts that failed.** The list alone did not mend the second form, as no replay ended there.

@@ -132,7 +132,6 @@ def test_a_replay_that_a_stale_copy_has_stopped_goes_on_after_the_vote(tmp_path,
         assert_is_read(run, fleet.workers[0])
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-replay-tries-only-one-copy")
 def test_a_replay_finds_the_right_copy_beside_a_stale_coordinator(tmp_path):
     with lost_run(tmp_path, 5) as (fleet, run, copy):
         kill(fleet.workers[3:])
@@ -143,6 +142,22 @@ def test_a_replay_finds_the_right_copy_beside_a_stale_coordinator(tmp_path):
         done = read(run, fleet.workers[0], 20)
         assert done.returncode == 0, done.output
         oracle.compare(run.want, run.folder / "got")
+
+
+@pytest.mark.parametrize("stale", [1, 2])
+def test_a_replay_finds_the_right_copy_also_if_its_workers_share_out_each_batch(stale, tmp_path):
+    """The two with the right copy cannot read the coordinator's. A stale pair does without them, and one cannot."""
+    with lost_run(tmp_path, 5) as (fleet, run, copy):
+        kill(fleet.workers)
+        set_cents(copy / "days/4", 1000)
+        for worker in fleet.workers[:stale]:
+            mount(worker, copy)
+        for worker in (up := fleet.workers[: stale + 2]):
+            worker.variables = {"BATON_SPLIT_BYTES": "16"}
+        for worker in up[stale:]:
+            mount(worker, shutil.copytree(run.data, tmp_path / f"copy-of-{worker.name}"))
+        start(up)
+        assert_is_read(run, fleet.workers[0])
 
 
 def test_readers_are_told_that_a_replay_waits_for_a_second_machine(tmp_path):

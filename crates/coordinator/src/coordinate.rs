@@ -193,7 +193,8 @@ pub(crate) async fn coordinate(
         );
 
         let crash_scope = CrashScope::of_epoch(&record, &crashes);
-        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &preparation, crash_scope, lack_of_disks);
+        let coordinating =
+            epoch::run(&lease, &submission, &gathered, &blocklist, &preparation, crash_scope, lack_of_disks);
         let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
             service.readings.archive(id);
             return Ok(());

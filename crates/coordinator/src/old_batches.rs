@@ -2,10 +2,12 @@
 //!
 //! Machines have voted on each of them before, and the record's digest covers what won. So a replay cannot save the
 //! wrong batch, and need not wait for a vote. It still tries one, as that finds the right copy if this worker's is stale.
+//! Without one, each copy that is in reach is tried in turn, by a coordinator that has it.
 
 use baton_connectors::{File, InputError};
 use baton_inputs::{Asking, DataRoot, InputScope, StoreTrust, pin_batches};
-use baton_protocol::{Version, copies::Member, pause::Condition};
+use baton_protocol::{Digest, Version, copies::Member, pause::Condition};
+use baton_submission::Submission;
 use parking_lot::Mutex;
 
 type Pinned = Vec<Result<Option<Vec<File>>, InputError>>;
@@ -23,6 +25,8 @@ pub(crate) struct Unconfirmed {
     pub vote: Condition,
     /// Why it could not be.
     pub obstacle: String,
+    /// The coordinator's [copy](copy_here).
+    pub copy: Digest,
 }
 
 impl OldBatches {
@@ -30,6 +34,7 @@ impl OldBatches {
     pub async fn pin(
         &self,
         root: DataRoot<'_>,
+        submission: &Submission,
         worker_group: &[Member],
         (inputs, streams): (&[usize], &[InputScope]),
         trust: &StoreTrust,
@@ -48,12 +53,15 @@ impl OldBatches {
         let voted = pin_batches(root, worker_group, streams, trust, version, Asking::Once).await;
         let undecided = inputs.iter().zip(&voted).find_map(|(&input, batch)| {
             let error = batch.as_ref().err().filter(|error| error.is_transient())?;
-            Some(Unconfirmed { vote: Condition::Vote { input, version }, obstacle: error.summary() })
+            Some((Condition::Vote { input, version }, error.summary()))
         });
         // No one votes on a bucket.
-        let Some(undecided) = undecided.filter(|_| !baton_connectors::is_bucket(root.name)) else { return voted };
+        let Some((vote, obstacle)) = undecided.filter(|_| !baton_connectors::is_bucket(root.name)) else {
+            return voted;
+        };
         let Some(pinned) = as_seen_here().await else { return voted };
-        self.first_unconfirmed.lock().get_or_insert(undecided);
+        let copy = copy_here(root, submission).await;
+        self.first_unconfirmed.lock().get_or_insert(Unconfirmed { vote, obstacle, copy });
         pinned
     }
 
@@ -61,4 +69,15 @@ impl OldBatches {
     pub fn unconfirmed(&self) -> Option<Unconfirmed> {
         self.first_unconfirmed.lock().clone()
     }
+}
+
+/// Names this worker's copy of a run's streams. Workers that share their storage give the same name.
+pub(crate) async fn copy_here(root: DataRoot<'_>, submission: &Submission) -> Digest {
+    let paths = submission.inputs.iter().map(|input| input.scope.path.clone());
+    let streams = Vec::from_iter(paths.filter(|path| path.contains("{iteration}")));
+    root.with(move |root| {
+        let folders = streams.iter().map(|path| baton_connectors::folder_id(root, path).unwrap_or_default());
+        Digest::of_parts(folders.map(u128::to_le_bytes))
+    })
+    .await
 }

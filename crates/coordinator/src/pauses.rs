@@ -8,6 +8,7 @@ use baton_catalog::Unavailable;
 use baton_cluster::Entry;
 use baton_inputs::Asking;
 use baton_protocol::{
+    Version,
     bounds::MAX_RUN_WORKERS,
     copies::Member,
     pause::{Condition, Shortfall, lost_versions},
@@ -24,7 +25,7 @@ use crate::{
     CoordinatorService, consider,
     coordinate::{step_down, step_down_alone},
     lease::Lease,
-    old_batches::Unconfirmed,
+    old_batches::{Unconfirmed, copy_here},
     replay::checkpoint_of,
     streams,
     worker_group::{self, Blocklist, ONE_MACHINE},
@@ -119,7 +120,8 @@ pub(crate) async fn halt(lease: &Lease, cause: &str) {
 /// vote that the replay waits for, and not the `condition`.
 fn give_up_replay(record: &mut RunRecord, condition: Condition, error: &str, unconfirmed: Option<&Unconfirmed>) {
     match unconfirmed {
-        Some(Unconfirmed { vote, obstacle }) => {
+        Some(Unconfirmed { vote, obstacle, copy }) => {
+            record.retry_status.note_tried(*copy);
             record.give_up_replay(vote.clone(), &format!("{obstacle}; with one machine's copy: {error}"));
         }
         None => record.give_up_replay(condition, error),
@@ -182,8 +184,29 @@ async fn holds(service: &CoordinatorService, record: &mut RunRecord, condition: 
         }
         (&Condition::Vote { input, version }, Ok(submission)) => {
             streams::has_arrived(service, record, &submission, input, version, Asking::Once).await
+                || offer_own_copy(service, record, &submission, input, version).await
         }
     }
+}
+
+/// Whether this worker has the batch in a copy that no replay has tried. It then ends the pause, and so is the first to
+/// try to coordinate.
+async fn offer_own_copy(
+    service: &CoordinatorService,
+    record: &mut RunRecord,
+    submission: &Submission,
+    input: usize,
+    version: Version,
+) -> bool {
+    let copy = copy_here(streams::root_of(service, record, submission), submission).await;
+    let is_new = !service.fleet.is_draining()
+        && record.retry_status.is_worth_trying(copy)
+        && streams::has_arrived(service, record, submission, input, version, Asking::Never).await;
+    if is_new {
+        // It could not read the copy that has failed, and would give the run back to a worker that can.
+        service.inputs.forget_outage(&submission.definition.outage_scope());
+    }
+    is_new
 }
 
 /// A worker that was full or crowded, and no longer answers, is no reason to wait: another would take its place.

@@ -43,7 +43,8 @@ impl Replay {
                 record.missing = None;
                 record.coordinator.take_if(|_| record.held || record.phase.has_ended());
             }
-            (None, Some(Unconfirmed { vote, obstacle })) => {
+            (None, Some(Unconfirmed { vote, obstacle, copy })) => {
+                record.retry_status.note_tried(*copy);
                 self.give_up(
                     record,
                     vote.clone(),

@@ -109,7 +109,10 @@ pub(crate) async fn await_batches(
         let pinning = async {
             match is_replay {
                 true => {
-                    lease.old_batches.pin(root, worker_group, (&awaited, &scopes), &lease.store_trust, version).await
+                    lease
+                        .old_batches
+                        .pin(root, submission, worker_group, (&awaited, &scopes), &lease.store_trust, version)
+                        .await
                 }
                 false => pin_batches(root, worker_group, &scopes, &lease.store_trust, version, asking).await,
             }
@@ -181,13 +184,22 @@ pub(crate) async fn has_arrived(
     version: Version,
     asking: Asking,
 ) -> bool {
-    let turn = Turn::brief(&record.facts.owner, &record.run.id);
-    let root = DataRoot { inputs: &service.inputs, name: &submission.definition.data, turn };
+    let root = root_of(service, record, submission);
     let scope = std::slice::from_ref(&submission.inputs[input].scope);
     let trust = StoreTrust::new(record.distrusts_stores);
     let pinned = pin_batches(root, &service.fleet.known(), scope, &trust, version, asking).await;
     record.distrusts_stores = trust.is_lost();
     pinned.iter().all(|batch| batch.as_ref().map_or_else(|error| !error.is_local(), Option::is_some))
+}
+
+/// The data root of a run that has no epoch.
+pub(crate) fn root_of<'a>(
+    service: &'a CoordinatorService,
+    record: &RunRecord,
+    submission: &'a Submission,
+) -> DataRoot<'a> {
+    let turn = Turn::brief(&record.facts.owner, &record.run.id);
+    DataRoot { inputs: &service.inputs, name: &submission.definition.data, turn }
 }
 
 fn digest_of(batches: &[Vec<File>]) -> Digest {

@@ -22,6 +22,11 @@ impl Inputs {
         self.outages.lock().iter().cloned().collect()
     }
 
+    /// Ends the outage with this name, as what this worker's copy has differed from is itself in doubt.
+    pub fn forget_outage(&self, name: &str) {
+        self.outages.lock().remove(name);
+    }
+
     /// A read under `root` has failed, for no fault of the data. That is remembered until the root answers again.
     pub fn note_outage(self: &Arc<Self>, root: &str) {
         let probed = root.to_owned();

@@ -78,6 +78,7 @@ mod tests {
         let (mut retry_status, mut replans) = (RetryStatus::default(), Replans::default());
         for number in 0..100 {
             retry_status.note_unable(&format!("{number:MAX_LABEL_BYTES$}"), &long(MAX_ENTRY_BYTES));
+            retry_status.note_tried(DIGEST);
             if replans.has_room() {
                 replans.add(MOST - number, MOST, &long(MAX_ENTRY_BYTES), &Bytes::from(vec![255; MAX_REVISION_BYTES]));
             }

@@ -33,7 +33,8 @@ pub enum Condition {
     Halted,
     /// A copy of what was saved, as that has come out differently when it was computed again.
     Copy,
-    /// Enough machines to compare an old batch. A replay has read it without them, and has come out differently.
+    /// Enough machines to compare an old batch, or a worker with a copy that has not been tried. A replay has read the batch
+    /// without them, and has come out differently.
     Vote {
         /// The stream's position among the inputs.
         input: usize,
@@ -91,7 +92,8 @@ impl RunRecord {
     /// Ends the epoch, and begins no other until the condition holds.
     pub fn pause_until(&mut self, condition: Condition, reason: String) {
         (self.coordinator, self.has_reservation, self.pause) = (None, false, Some(condition));
-        self.retry_status = RetryStatus { fruitless_pauses: self.retry_status.fruitless_pauses, ..Default::default() };
+        let RetryStatus { fruitless_pauses, tried_copies, .. } = std::mem::take(&mut self.retry_status);
+        self.retry_status = RetryStatus { fruitless_pauses, tried_copies, ..Default::default() };
         self.report(Phase::Paused, Some(reason));
     }
 

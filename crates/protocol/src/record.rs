@@ -345,6 +345,7 @@ impl RunRecord {
         self.may_be_slow |= self.pause.take() == Some(Condition::Halted);
         (self.held, self.has_reservation, self.replay_error) = (control == Control::Pause, false, None);
         self.retry_status.fruitless_pauses = 0;
+        self.retry_status.tried_copies.clear();
         // Without its fence, the coordinator can save nothing from this write on.
         self.coordinator = None;
         Ok(())

@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{text::Reason, view::Phase};
+use crate::{Digest, text::Reason, view::Phase};
 
 /// If more than these cannot read an input, it is hardly their fault.
 const MAX_UNABLE: usize = 4;
+/// After so many replays in vain, a run only waits for the vote on its batches.
+const MAX_TRIED_COPIES: usize = 8;
 
 /// It stays in the run's record until a version is saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,9 @@ pub struct RetryStatus {
     pub lacks_input: bool,
     /// How often it has been tried again after a pause that [backs off](crate::pause::Condition::backs_off).
     pub fruitless_pauses: u32,
+    /// The copies of its streams from which a replay has failed, when [no vote](crate::pause::Condition::Vote) could be had.
+    #[serde(default)]
+    pub tried_copies: Vec<Digest>,
 }
 
 impl RetryStatus {
@@ -34,6 +39,17 @@ impl RetryStatus {
         self.unable.retain(|other| other != worker);
         self.unable.insert(0, worker.into());
         self.unable.truncate(MAX_UNABLE);
+    }
+
+    /// Whether a replay from this copy of the run's streams may do better than those before.
+    pub fn is_worth_trying(&self, copy: Digest) -> bool {
+        self.tried_copies.len() < MAX_TRIED_COPIES && !self.tried_copies.contains(&copy)
+    }
+
+    /// A replay from this copy has failed. Each time counts, as a worker with a new copy may not get to coordinate.
+    pub fn note_tried(&mut self, copy: Digest) {
+        self.tried_copies.push(copy);
+        self.tried_copies.truncate(MAX_TRIED_COPIES);
     }
 
     /// A worker of the last epoch has failed. An input that cannot be read stays the more useful thing to tell.
