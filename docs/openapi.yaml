@@ -234,6 +234,7 @@ paths:
     post:
       operationId: forget
       summary: Declares a worker gone for good, so that no recovery of the catalog waits for it. For an admin.
+      description: While a recovery waits, the token must be made for it. The refusal says how.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:

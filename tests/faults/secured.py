@@ -1,6 +1,8 @@
 """A fleet with mutual TLS, tokens and data roots."""
 
 import contextlib
+import os
+import re
 import shlex
 import ssl
 import urllib.request
@@ -29,6 +31,16 @@ class SecuredFleet(Fleet):
     def protection(self, node):
         roots = ["--allow-data", self.data] if node in self.workers else []
         return ["--tls", self.authority / "machines" / node.host, *roots]
+
+    def forget_in_recovery(self, token, asked, *gone):
+        """Is refused with an admin's `token`, makes the one that the refusal asks for, and tries with that."""
+        words = ["forget", *(it.name for it in gone), "--cluster", ",".join(it.address for it in asked)]
+        variables = os.environ | self.credentials()
+        refusal = baton(*words, env=variables | {"BATON_TOKEN": token}, check=False).stderr
+        advice = re.search(r"`baton (token .*) AUTHORITY`", refusal)
+        assert advice, refusal
+        token = baton(*advice[1].split(), self.authority).stdout.strip()
+        return baton(*words, env=variables | {"BATON_TOKEN": token}, check=False)
 
     def wait_for_member(self, member):
         machine = self.authority / "machines" / member.host

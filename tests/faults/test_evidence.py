@@ -12,7 +12,7 @@ from harness import wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, preloaded, start
-from .test_forgetful_catalog import back_up_running
+from .test_forgetful_catalog import ask, back_up_running
 from .test_large_fleet import call_etcd, write_entries
 
 
@@ -184,6 +184,69 @@ def test_a_drain_whose_request_has_died_halfway_does_not_keep_others_refused(tmp
         assert not listed(fleet, abandoned)["draining"]
         for worker in (abandoned, last):
             assert "fewer than two machines" in fleet.command("drain", worker.name, check=False).stderr
+
+
+def swap_a_drained_worker_for_another(fleet, folder):
+    """The catalog's backup has the first worker as drained. It is back since, and the last has left."""
+    returned, _, leaver = fleet.workers
+    FedRun(fleet, folder / "first").finish()
+    fleet.command("drain", returned.name)
+    returned.kill()
+    back_up_running(fleet.members)
+    returned.start()
+    wait_for("it to be wanted again", lambda: not listed(fleet, returned)["draining"])
+    fleet.command("drain", leaver.name)
+    leaver.kill()
+
+
+def restore_the_catalog(fleet):
+    kill(fleet.members)
+    fleet.members[0].restore()
+    start(fleet.members)
+
+
+def test_a_restored_catalog_does_not_drain_a_worker_that_is_wanted_again(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        swap_a_drained_worker_for_another(fleet, tmp_path)
+        restore_the_catalog(fleet)
+        fleet.width = 2
+        FedRun(fleet, tmp_path / "second").finish()
+        assert not listed(fleet, fleet.workers[0])["draining"]
+
+
+def test_nor_does_it_take_that_worker_for_gone_and_make_do_with_one_machine(namespaces, tmp_path):
+    with Fleet(tmp_path, 3, members=1, network=namespaces) as fleet:
+        returned, last, _ = fleet.workers
+        swap_a_drained_worker_for_another(fleet, tmp_path)
+        fleet.width = 2
+        run = FedRun(fleet, tmp_path / "second")
+        run.advance(1)
+        # It is heard through the other, but cannot mend its own entry.
+        fleet.cut([returned], fleet.members)
+        restore_the_catalog(fleet)
+        wait_for("the recovery", lambda: ask(fleet, [last], "status").returncode == 0)
+        returned.kill()
+
+        def is_refused():
+            cancel = ask(fleet, [last], "cancel", run.id)
+            assert cancel.returncode != 0
+            return "two machines" in cancel.stderr
+
+        wait_for("the refusal", is_refused)
+
+
+def test_a_drain_does_not_count_on_a_machine_that_only_a_restored_catalog_has(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        needed, late, leaver = fleet.workers
+        FedRun(fleet, tmp_path / "run").finish()
+        back_up_running(fleet.members)
+        fleet.command("drain", leaver.name)
+        kill([leaver, late])
+        restore_the_catalog(fleet)
+        wait_for("the recovery to wait", lambda: "baton forget" in ask(fleet, [needed], "status").stderr)
+        assert ask(fleet, [needed], "drain", needed.name, "--no-wait").returncode != 0
+        late.start()
+        assert "fewer than two machines" in fleet.command("drain", needed.name, check=False).stderr
 
 
 @pytest.mark.parametrize("how", ["restore", "wipe"])

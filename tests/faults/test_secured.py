@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from harness import BATON, baton
+from harness import BATON, baton, wait_for
 
 from .fleet import kill, start
 from .secured import SecuredFleet
@@ -62,6 +62,6 @@ def test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it(claims, t
         kill(fleet.nodes)
         member.wipe()
         start([member, *others])
-        assert command(admin, others, "forget", taker.name).returncode == 0
+        wait_for("it to be forgotten", lambda: fleet.forget_in_recovery(admin, others, taker).returncode == 0)
         submitted = command(eve, others, "submit", HERE / "witness.yaml", "--data", claims)
         assert "revoked" in submitted.stderr, submitted

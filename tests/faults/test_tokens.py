@@ -15,6 +15,7 @@ from harness.secured import request
 
 from .fleet import kill, start
 from .secured import SecuredFleet
+from .test_forgetful_catalog import back_up_running
 
 DAY_S = 86400
 
@@ -113,3 +114,28 @@ def test_without_a_quorum_an_old_disk_does_not_vouch_for_a_revoked_token(tmp_pat
         sound.start()
         wait_for("the revocation", lambda: status_code(unaware, eve) == 401)
         wait_for("an answer on the word of all three", lambda: status_code(unaware, admin) == 200)
+
+
+@pytest.mark.parametrize("how", ["restore", "wipe"])
+def test_a_revoked_admin_cannot_forget_the_witnesses_of_the_revocation(how, tmp_path):
+    with three_workers(tmp_path) as fleet:
+        unaware, *witnesses = fleet.workers
+        [catalog] = fleet.members
+        mallory, admin = holder(fleet, "mallory", "--admin"), holder(fleet, "root", "--admin")
+        FedRun(admin, fleet.data / "run").finish()
+        back_up_running([catalog])
+        unaware.kill()
+        admin.command("revoke", "mallory")
+        kill(fleet.nodes)
+        getattr(catalog, how)()
+        start([catalog, unaware])
+        refused = mallory.command("forget", *(it.name for it in witnesses), check=False)
+        assert refused.returncode != 0 and "which tokens are revoked" in refused.stderr
+
+        # Whoever can make tokens can end the wait.
+        witnesses[0].start()
+        wait_for("the revocation", lambda: status_code(witnesses[0], mallory) == 401)
+        token = admin.env["BATON_TOKEN"]
+        wait_for("it to be forgotten", lambda: fleet.forget_in_recovery(token, [unaware], witnesses[1]).returncode == 0)
+        wait_for("the recovery", lambda: admin.command("status", check=False).returncode == 0)
+        assert status_code(unaware, mallory) == 401

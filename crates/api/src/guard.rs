@@ -16,6 +16,7 @@ use baton_frontend::Worker;
 use baton_host::Slot;
 use baton_protocol::{
     access::{Clearance, Restrictions},
+    recovery::TermNumber,
     view::Refusal,
 };
 use baton_security::{Bearer, Credentials, now_ms};
@@ -95,7 +96,13 @@ impl Guard {
         let refreshed = self.revoked.refresh().await;
         self.revoked.check(bearer)?;
         bearer.check_expiry(now_ms()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))?;
-        if needs_fresh_list(route) { refreshed } else { Ok(()) }
+        match refreshed {
+            Err(refusal) if !needs_fresh_list(route) => match self.revoked.recovering_term().await? {
+                Some(term) => check_made_in(term, bearer),
+                None => Err(refusal),
+            },
+            refreshed => refreshed,
+        }
     }
 
     /// Serves a request, unless the newest list of revocations has its token.
@@ -127,6 +134,20 @@ impl Guard {
 /// The list is not certain until the catalog has recovered, and that may be waiting for a worker to be forgotten.
 fn needs_fresh_list(route: &str) -> bool {
     route != FORGET
+}
+
+/// Any older token may have been revoked, with only the workers that it would forget to say so. One that names the term
+/// was made after that began, whatever the clocks say, and no revocation is acknowledged until the term has recovered.
+fn check_made_in(term: TermNumber, bearer: &Bearer) -> Result<(), Refusal> {
+    let group = format!("recovery-{term:x}");
+    if bearer.groups.contains(&group) {
+        return Ok(());
+    }
+    Err(Refusal::Forbidden(format!(
+        "the catalog has restarted and cannot tell yet which tokens are revoked, so this needs a new one. \
+         Set BATON_TOKEN to that of `baton token {} --admin --days 1 --groups {group} --dir AUTHORITY`",
+        bearer.name
+    )))
 }
 
 /// Marks a response that took nothing from the catalog, and has no rows or state.

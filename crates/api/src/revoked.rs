@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_frontend::Worker;
 use baton_protocol::{
-    recovery::Revocations,
+    recovery::{Revocations, TermNumber},
     view::{Refusal, Revoke},
 };
 use baton_security::{Bearer, is_valid_name, now_ms};
@@ -79,6 +79,11 @@ impl Revoked {
         let refreshed = self.worker.refresh_revocations().await;
         self.copy_list().await;
         refreshed.map(|()| *self.fresh_at.lock() = Some(began))
+    }
+
+    /// The catalog's term, if the list is uncertain because that has not recovered yet.
+    pub async fn recovering_term(&self) -> Result<Option<TermNumber>, Refusal> {
+        self.worker.recovering_term().await
     }
 
     /// Whether the other workers could bring the list up to date, where the catalog cannot.

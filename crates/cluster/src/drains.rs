@@ -22,11 +22,16 @@ impl Registry {
     /// Lists a worker as asked to hand over its work and its files. Gives `false` if too few machines would stay.
     pub async fn drain(&self, member: &Member) -> Result<bool, Unavailable> {
         loop {
+            // An old list may count on machines that have left.
+            let era = self.recovery.trust().await?.era;
             // This is read before the drain is listed, so whoever finds it listed can still call it off.
             let (member, revision) = self.fleet.entry(member).await?;
             let entry = self.catalog.get(KEY).await?;
             let mut drains: Drains = entry.as_ref().map(parse).transpose()?.unwrap_or_default();
             let members = self.fleet.read_all().await?;
+            if self.catalog.era() != era {
+                continue;
+            }
             drains.retain(|name, life| members.iter().any(|it| it.name == *name && it.life == *life && !it.gone));
             let others = members.iter().filter(|it| !it.draining && !it.gone && it.name != member.name);
             let (unfinished, staying): (Vec<_>, Vec<_>) = others.partition(|it| drains.contains_key(&it.name));

@@ -71,12 +71,7 @@ pub struct Fleet {
 }
 
 /// What one read of the catalog's list has found.
-#[derive(Clone)]
-struct List {
-    members: Arc<[Member]>,
-    /// Whether this process was listed before the read. Until then, a request to drain is one that its predecessor was given.
-    was_listed: bool,
-}
+type List = Arc<[Member]>;
 
 async fn listed(catalog: &dyn Catalog) -> Result<Vec<Member>, Unavailable> {
     let entries = catalog.list(PREFIX).await?;
@@ -142,21 +137,26 @@ impl Fleet {
     }
 
     fn read_list(&self) -> impl Future<Output = Result<List, Unavailable>> + use<> {
-        let (catalog, was_listed) = (self.catalog.clone(), self.is_listed());
-        async move { Ok(List { members: listed(&*catalog).await?.into(), was_listed }) }
+        let catalog = self.catalog.clone();
+        async move { Ok(listed(&*catalog).await?.into()) }
     }
 
     /// `roster` is what that was at before the list was read, if it is known.
-    fn note_list(&self, list: &List, roster: Option<Revision>) -> Arc<[Member]> {
+    fn note_list(&self, list: &[Member], roster: Option<Revision>) -> Arc<[Member]> {
         let (mut noted, before) = (self.roster.lock(), self.known());
-        let members = self.merge(|known| [known, &list.members].concat());
-        if list.was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
+        let members = self.merge(|known| [known, list].concat());
+        if members.iter().any(|member| self.is_asked_to_drain(member)) {
             self.is_draining.store(true, Relaxed);
         }
         self.has_read_list.store(true, Relaxed);
         // A slow answer may have undone a newer one.
         *noted = roster.or(noted.filter(|_| members == before));
         members
+    }
+
+    /// Whether this entry asks this very process to drain. A restored catalog may have that of an earlier one.
+    fn is_asked_to_drain(&self, listed: &Member) -> bool {
+        listed.draining && listed.name == self.me.name && listed.life == self.me.life
     }
 
     /// Only those that the catalog has.
@@ -269,7 +269,7 @@ impl Fleet {
         self.observe_failures(&listed);
         let me = Member {
             failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
-            draining: self.is_draining() || listed.as_ref().is_some_and(|listed| listed.draining),
+            draining: self.is_draining() || listed.as_ref().is_some_and(|listed| self.is_asked_to_drain(listed)),
             gone: self.has_retired(),
             ..self.me.clone()
         };

@@ -18,6 +18,7 @@ use baton_protocol::{
     copies::Member,
     quorum::Quorum,
     recovery::{Term, TermNumber},
+    standing::{Stage, Standings},
 };
 use baton_store::LocalStores;
 use futures::{
@@ -192,6 +193,7 @@ impl Recovery {
     }
 
     /// Gives the catalog the members that it has lost, and takes away those that it has got back though they are gone.
+    /// Those that it has as gone, though they have returned, count again.
     async fn write_members(&self, quorum: &Quorum) -> Result<(), Unavailable> {
         let ((members, standings), listed) = (quorum.findings(), self.fleet.listed().await?);
         let listed = BTreeMap::from_iter(listed.iter().map(|member| (&member.name, member)));
@@ -200,6 +202,7 @@ impl Recovery {
             Some(listed) if member.gone && !listed.gone && listed.life == member.life => {
                 self.fleet.forget(listed).await
             }
+            Some(listed) if listed.gone && !member.gone => self.list_as_returned(listed, &standings).await,
             Some(_) => Ok(()),
         };
         stream::iter(Vec::from_iter(members.iter().map(write)))
@@ -207,6 +210,21 @@ impl Recovery {
             .try_collect::<()>()
             .await?;
         standings::raise(&*self.catalog, &standings).await.map(drop)
+    }
+
+    /// Undoes a departure that the witnesses know to be over. The worker may be unable to, and the others could take
+    /// themselves for a cluster of one machine meanwhile.
+    async fn list_as_returned(&self, member: &Member, found: &Standings) -> Result<(), Unavailable> {
+        loop {
+            // A new departure writes the standing first, so that is read last.
+            let (listed, revision) = self.fleet.entry(member).await?;
+            let standing = standings::read(&*self.catalog).await?.of(&member.name);
+            let has_returned = listed.gone && standing.max(found.of(&member.name)).stage != Stage::Gone;
+            let returned = Member { draining: false, gone: false, ..listed };
+            if !has_returned || self.fleet.swap_entry(&returned, revision).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Makes a request of every witness until enough have answered. Gives `false` if the term needs that no more.
@@ -269,7 +287,7 @@ impl Recovery {
     }
 
     /// Reads the term, and begins another if it is not current.
-    async fn current_term(&self) -> Result<(Term, Option<Revision>, Era), Unavailable> {
+    pub(crate) async fn current_term(&self) -> Result<(Term, Option<Revision>, Era), Unavailable> {
         let unread = |_| Unavailable(format!("{} has not been able to read its disk yet", self.fleet.me.name));
         timeout(TIMEOUT, self.witness.until_read()).await.map_err(unread)?;
         loop {

@@ -8,7 +8,7 @@ use baton_protocol::{
     codec::{seal, unseal},
     copies::{DURABLE_COPIES, Member},
     quorum::Progress,
-    recovery::Revocations,
+    recovery::{Revocations, TermNumber},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
@@ -69,6 +69,12 @@ impl Registry {
             }
         }
         false
+    }
+
+    /// The present term, if its recovery is under way. No revocation has then been acknowledged since it began.
+    pub async fn recovering_term(&self) -> Result<Option<TermNumber>, Unavailable> {
+        let (term, ..) = self.recovery.current_term().await?;
+        Ok((!term.is_recovered).then_some(term.number))
     }
 
     /// Revokes the tokens that were made for `name` up to that moment.

@@ -1,6 +1,9 @@
 //! Revoking tokens. The registry keeps the list, as safely as a run's record.
 
-use baton_protocol::{recovery::Revocations, view::Refusal};
+use baton_protocol::{
+    recovery::{Revocations, TermNumber},
+    view::Refusal,
+};
 
 use crate::{Worker, unavailable};
 
@@ -18,6 +21,11 @@ impl Worker {
     /// Whether it could hear of them all from the other workers, without the catalog.
     pub async fn canvass_revocations(&self) -> bool {
         self.parts.registry.canvass_revocations().await
+    }
+
+    /// See [`Registry::recovering_term`](baton_cluster::Registry::recovering_term).
+    pub async fn recovering_term(&self) -> Result<Option<TermNumber>, Refusal> {
+        self.parts.registry.recovering_term().await.map_err(unavailable)
     }
 
     /// Revokes the tokens that were made for `name` up to that moment.
