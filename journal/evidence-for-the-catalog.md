@@ -155,7 +155,7 @@ These stories are in `crates/sim/tests/stories.rs`. We ran ten seeds of each wit
 | `leaping_clock` | months pass while a run's witnesses are away | 10 of 10 |
 | `old_records` | an old disk or an old catalog, months after a delete | 6 of 10 |
 
-The story `large_fleet` is for point 6, and `impaired_witness` for point 7. The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
+The story `large_fleet` is for point 6, and `impaired_witness` and `unjoined_witness` for point 7. The story `forgotten_witness` has the late order. Three older stories ended with a power cut after which one machine stayed dead
 (`late_witnesses`, `lone_reader` and `lone_submission`), and so did `test_a_saved_version_outlives_any_one_machine` and
 `test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it`. An operator now forgets that machine in them, so their recoveries hear
 just the machines that they heard before, and all their checks are the same.

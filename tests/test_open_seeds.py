@@ -7,8 +7,9 @@ import pytest
 from harness import ROOT
 
 SIMULATE = ROOT / "target/release/examples/simulate"
-# The first seed of that story.
+# The first seeds of those stories.
 HEARD_MEMBER = 3_077_000_000
+UNJOINED_BLANK = 3_080_000_000
 
 
 def play(seed):
@@ -24,11 +25,6 @@ def test_nothing_waits_for_a_lost_member_that_the_recovery_has_heard(seed):
     play(seed)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-coordinator-a-run-waits-beside-a-machine-that-is-left-out")
-def test_a_run_takes_back_a_machine_that_was_left_out_if_it_cannot_save_without_it():
-    play(840586)
-
-
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it")
-def test_a_recovery_does_not_wait_for_a_machine_that_only_its_peers_reach():
-    play(846085)
+@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-power-cut-waits-for-a-dead-machine")
+def test_a_recovery_does_not_wait_for_a_worker_that_has_neither_its_disk_nor_the_catalog():
+    play(UNJOINED_BLANK)

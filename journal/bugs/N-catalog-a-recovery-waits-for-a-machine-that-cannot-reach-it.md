@@ -1,17 +1,23 @@
 # N: After every node has restarted, a machine that cannot reach the catalog holds up every run
 
-**State:** open. **Against:** P24, P43.
+**State:** fixed. **Against:** P24, P43.
 
-**How it showed.** In the simulator's seed 846085 at 48ad35c, with four machines. Two had lost their disks, and then all nodes restarted. One of the others could not
+**Found by.** The simulator.
+
+**How it showed.** In its seed 846085 at 48ad35c, with four machines. Two had lost their disks, and then all nodes restarted. One of the others could not
 reach the catalog from then on. Five minutes later the recovery still waited for its two workers, and named them. No row was lost.
 
-**Cause.** Not traced. Those workers were up, but had not joined the cluster. The wait is that [for a dead machine](N-catalog-a-power-cut-waits-for-a-dead-machine.md),
-but here the evidence was within reach of their peers.
+**Cause.** Two workers talk only if they [share a number](../evidence-of-copies.md#who-answers). The workers that called the witnesses had empty disks, and so
+only the catalog's incarnation. The two that had not reached the catalog had only the origins on their disks. So they refused the callers as strangers. The workers
+that had both left the calls to those before them.
 
-**Fix.** None. To let that machine reach the catalog should end the wait.
+**Fix.** While a worker calls the witnesses, it also goes by the origins of the term that it recovers (`cluster/src/identity.rs`). They come from its catalog, or
+from witnesses that it has heard, and are the ones that it would take once the recovery is over. Who must be heard has not changed, nor what counts as hearing one:
+see point 7 of [the design](../evidence-for-the-catalog.md#why-it-is-safe).
 
-**Test.** That seed in `tests/test_open_seeds.py` is expected to fail.
+**Test.** The story `unjoined_witness`, in which only that worker has a cancel. Its 12 seeds all fail without the fix. Seed 846085 now passes.
 
-**Cost.** None.
+**Cost.** None. A worker that has neither its disk nor the catalog still talks to no one, and is waited for
+[like a dead one](N-catalog-a-power-cut-waits-for-a-dead-machine.md).
 
-**Attempts that failed.** None was made. It was found too late for a change to the recovery to be tested.
+**Attempts that failed.** None.

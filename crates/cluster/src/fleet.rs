@@ -131,6 +131,15 @@ impl Fleet {
         if is_short() { self.read_all().await } else { Ok(self.known()) }
     }
 
+    /// The same, but if the catalog is out of reach, `peer` is asked for the members that this worker does not know of.
+    pub async fn refresh_or_ask(&self, peer: &Member) {
+        if self.refresh().await.is_err()
+            && let Ok(Reply::Members(members)) = self.call(peer, &Request::Members).await
+        {
+            self.remember(&members);
+        }
+    }
+
     /// Reads every member's entry, whether or not the list has changed.
     pub async fn read_all(&self) -> Result<Arc<[Member]>, Unavailable> {
         Ok(self.note_list(&self.read_list().await?, None))

@@ -19,8 +19,12 @@ impl Cluster {
     /// The [origins](baton_protocol::recovery::Term::origins) are on the disk, so they serve while the catalog is away.
     /// A worker with an empty disk has none until the catalog has recovered, and must take part in that recovery. It is
     /// known by the catalog's incarnation. One that has neither its disk nor an answer from the catalog talks to no one.
+    ///
+    /// A witness that has not reached the catalog has only its origins. So whoever calls the witnesses goes by those of the
+    /// term already.
     pub fn ids(&self) -> Vec<u64> {
         let mut ids = self.registry.origins();
+        ids.extend(self.registry.recovery.origins());
         let era = self.registry.era();
         ids.extend((era.changes > 0).then_some(era.incarnation));
         ids.into_iter().collect()

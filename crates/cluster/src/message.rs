@@ -66,6 +66,8 @@ pub enum Request {
     /// For a witness whose [`Request::Promise`] has failed: refuse earlier terms, and give the records after this id to the
     /// caller instead. Gets [`Reply::Evidence`].
     HandOver(Box<Term>, Serial, String),
+    /// Read the list of members for a caller that cannot reach the catalog. Gets [`Reply::Members`].
+    Members,
 }
 
 /// The answer to a [`Request`].
@@ -131,6 +133,8 @@ pub enum Reply {
     Failed(String),
     /// What a witness would have written to the catalog.
     Evidence(Box<Evidence>),
+    /// The members as they are now.
+    Members(Vec<Member>),
 }
 
 impl Rpc for Request {
@@ -180,6 +184,7 @@ impl Cluster {
             Request::ReachesAny(members) => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
             Request::CanKeepFiles => yes_or_no(partial_partitions::can_keep_files(fleet).await),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
+            Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),
             Request::Witness(record) => witness.acknowledge(*record).await,
             Request::Note(members, list) => standings::acknowledge(registry, &members, &list).await,
             Request::CanWitness => yes_or_no(witness.has_sound_disk().await && fleet.refresh().await.is_ok()),

@@ -64,6 +64,8 @@ pub struct Recovery {
     trusted: Mutex<Option<Trust>>,
     /// Set while this worker calls the witnesses: what it is waiting for, once it has had to wait.
     awaited: Shared<Option<Option<String>>>,
+    /// Meanwhile, the origins that the term will have, as far as they are known.
+    origins: Mutex<BTreeSet<u64>>,
 }
 
 /// A reason to believe the catalog's answers, for as long as its era is this one.
@@ -81,8 +83,8 @@ impl Recovery {
         witness: Arc<Witness>,
         registry: Weak<Registry>,
     ) -> Arc<Self> {
-        let (relays, (trusted, awaited)) = (Semaphore::new(RELAYS_AT_ONCE), Default::default());
-        Arc::new(Self { host, catalog, fleet, witness, registry, relays, trusted, awaited })
+        let (relays, (trusted, awaited, origins)) = (Semaphore::new(RELAYS_AT_ONCE), Default::default());
+        Arc::new(Self { host, catalog, fleet, witness, registry, relays, trusted, awaited, origins })
     }
 
     /// Has the catalog recovered, if it needs to be. Otherwise this asks no one.
@@ -105,6 +107,11 @@ impl Recovery {
     pub(crate) fn trusted(&self) -> Option<Trust> {
         let (era, promised) = (self.catalog.era(), self.witness.state.promised());
         self.trusted.lock().clone().filter(|trust| trust.era == era && trust.term.number >= promised)
+    }
+
+    /// The [origins](Term::origins) of the term whose witnesses this worker is calling, if it is.
+    pub(crate) fn origins(&self) -> BTreeSet<u64> {
+        self.origins.lock().clone()
     }
 
     /// The number of the present term, even if its recovery is under way.
@@ -139,6 +146,7 @@ impl Recovery {
                 if let Err(error) = this.recover().await {
                     tracing::warn!(%error, "the catalog's recovery was interrupted");
                 }
+                this.origins.lock().clear();
                 this.awaited.update(|awaited| *awaited = None);
             });
         }
@@ -237,6 +245,7 @@ impl Recovery {
             if found.number != term.number || found.is_recovered {
                 return Ok(false);
             }
+            self.origins.lock().clone_from(&term.origins);
             let standings = standings::read(&*self.catalog).await?;
             quorum.list(&self.fleet.refresh().await?, &standings, &found);
             failed.drain(..).for_each(|name: String| _ = called.remove(&name));

@@ -25,6 +25,16 @@ fn a_machine_that_passes_only_small_packets_is_left_out() {
 }
 
 #[test]
+fn a_worker_without_the_catalog_learns_which_machines_could_keep_its_files() {
+    check("unjoined_writer", 12, ("runs that saved with a worker which had not read the list of members", 6));
+}
+
+#[test]
+fn workers_with_empty_disks_hear_a_witness_that_has_not_reached_the_catalog() {
+    check("unjoined_witness", 12, ("recoveries in which empty disks heard a witness without the catalog", 12));
+}
+
+#[test]
 fn the_coordinator_relays_the_files_that_a_worker_cannot_reach() {
     let summary = sweep(first_seed_of("unreached_copies")..first_seed_of("unreached_copies") + 12, None);
     assert!(summary.failures.is_empty(), "{summary}");

@@ -34,7 +34,7 @@ impl Executor {
         while let Err(error) = store.put_reporting(run, name, contents.clone(), &mut report).await {
             report(error);
             sleep(RETRY).await;
-            let _ = self.fleet.refresh().await;
+            self.fleet.refresh_or_ask(&self.start.worker_group[self.start.coordinator]).await;
         }
         if has_failed {
             self.send(self.start.coordinator, Body::Obstacle(None));

@@ -54,6 +54,7 @@ mod stalled_disks;
 mod twin_drains;
 mod twin_submissions;
 mod unenrolled_coordinator;
+mod unjoined_worker;
 mod unknown_witness;
 mod unreached_copies;
 mod wrong_mtu;
@@ -159,6 +160,9 @@ const STORIES: &[(&str, Story)] = &[
     ("cancelled_planning", |cluster, seed| cancelled_planning::story(cluster, seed).boxed()),
     ("long_list", |cluster, seed| long_list::story(cluster, seed).boxed()),
     ("heard_member", |cluster, seed| old_files::after_a_member_was_heard(cluster, seed).boxed()),
+    ("unjoined_writer", |cluster, seed| unjoined_worker::in_a_run(cluster, seed).boxed()),
+    ("unjoined_witness", |cluster, seed| unjoined_worker::in_a_recovery(cluster, seed).boxed()),
+    ("unjoined_blank", |cluster, seed| unjoined_worker::without_a_disk(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
