@@ -15,7 +15,7 @@ import oracle
 from faults.fleet import Fleet, kill, start
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.postgres import make_certificate
-from harness.s3 import KEY, S3, SECRET, TOKEN, Proxy
+from harness.s3 import KEY, PAGES, S3, SECRET, TOKEN, Proxy
 
 
 @pytest.fixture(scope="module")
@@ -129,7 +129,8 @@ class StalledRun:
         proxy.fault = lambda *_: fault if cluster.command("status", self.id, check=False).returncode == 0 else None
         cluster.submit(workflow, f"s3://{self.bucket}/data", "--id", self.id)
         proxy.fault = lambda *_: fault
-        self.status = cluster.wait_for_status(self.id, "a reason", lambda it: f"Refused{fault}" in (it["reason"] or ""))
+        cause = f"{PAGES[fault][0]} Not Found" if fault in PAGES else f"Refused{fault}"
+        self.status = cluster.wait_for_status(self.id, "a reason", lambda it: cause in (it["reason"] or ""))
         assert self.status["saved_version"] == 0
 
     def results(self, check=True):
@@ -142,7 +143,7 @@ def other_sales(data):
     return original[:30] + bytes([original[30] ^ 1]) + original[31:]
 
 
-@pytest.mark.parametrize("fault", [503, 403])
+@pytest.mark.parametrize("fault", [503, 403, "no_route", "no_bucket"])
 def test_an_outage_costs_only_time_and_a_stream_is_waited_for(fault, s3, proxy, cluster, tmp_path):
     run = StalledRun(s3, proxy, cluster, tmp_path, fault)
     assert TOKEN not in json.dumps(run.status)
@@ -312,6 +313,38 @@ def test_a_folder_is_never_read_in_part(s3, proxy, tmp_path):
         environment = Processes(**proxy.environment).env
         assert cause in baton("check", workflow, "--data", f"s3://{bucket}/data", env=environment, check=False).output
         s3.client.delete_object(Bucket=bucket, Key=f"data/{key}")
+
+
+def test_a_gateways_page_is_not_the_end_of_a_listing(s3, proxy, cluster, tmp_path):
+    bucket, workflow, faults = s3.new_bucket(), tmp_path / "all.yaml", ["maintenance"]
+    for number in range(3):
+        s3.client.put_object(Bucket=bucket, Key=f"t/{number}.csv", Body=b"id\n1\n")
+    workflow.write_text("inputs: {t: t/}\nloop: {iterations: 1}\nsinks: {t: {from: t}}")
+
+    def fault(_, path):
+        if "continuation-token" in path:
+            return faults and faults.pop()
+        return "short_page" if "list-type" in path else None
+
+    proxy.fault = fault
+    cluster.run(workflow, f"s3://{bucket}", tmp_path / "got")
+    assert not faults and len(pq.read_table(tmp_path / "got/sinks/t")) == 3
+
+
+def test_a_gateways_page_does_not_pass_for_the_end_of_a_batch(s3, proxy, cluster, tmp_path):
+    bucket, workflow = s3.new_bucket(), tmp_path / "stream.yaml"
+    for key in ("t/1/a.csv", "t/1/_SUCCESS", "t/2/a.csv"):
+        s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
+    workflow.write_text("inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}")
+    proxy.fault = lambda _, path: "maintenance" if path.endswith("2/_SUCCESS") else None
+    run = cluster.submit(workflow, f"s3://{bucket}")
+    cluster.wait_for_status(run, "batch 2", lambda it: "t/2" in (it["reason"] or "") or it["phase"] == "finished")
+    wait_for("two looks", lambda: sum(fault == "maintenance" for _, _, fault, _ in proxy.log) >= 2)
+    proxy.fault = lambda *_: None
+    for key in ("t/2/b.csv", "t/2/_SUCCESS"):
+        s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
+    cluster.command("results", run, "--follow", "--out", tmp_path / "got")
+    assert len(pq.read_table(tmp_path / "got/sinks/t")) == 3
 
 
 def test_tls_is_checked_and_plain_http_must_be_asked_for(s3, proxy, tmp_path):

@@ -18,6 +18,12 @@ from .command import wait_for
 from .postgres import reserve_port
 
 KEY, SECRET, TOKEN = "AKIANEVERSHOWTHIS", "never-show-this-secret", "never-show-this-token"
+# What a gateway may answer by itself, or a store that has started without its disk.
+PAGES = {
+    "no_route": (404, b"404 page not found"),
+    "no_bucket": (404, b"<Error><Code>NoSuchBucket</Code></Error>"),
+    "maintenance": (200, b"<html><body>Back soon</body></html>"),
+}
 
 
 class S3:
@@ -109,10 +115,14 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             # As S3 does, it quotes the request.
             body = f"<Error><Code>Refused{fault}</Code><Request>{self.headers}</Request></Error>".encode()
             status, headers = fault, [("Content-Length", len(body))]
+        elif fault and fault in PAGES:
+            status, body = PAGES[fault]
+            headers = [("Content-Length", len(body)), ("Last-Modified", self.date_time_string()), ("ETag", '"page"')]
         else:
             kept = {k: v for k, v in self.headers.items() if fault != "ignore_conditions" or k.lower() != "if-match"}
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.s3.port)) as server:
-                server.request(self.command, self.path, headers=kept)
+                path = self.path + ("&max-keys=2" if fault == "short_page" else "")
+                server.request(self.command, path, headers=kept)
                 answer = server.getresponse()
                 status, headers, body = answer.status, answer.getheaders(), answer.read()
         self.server.log.append((self.command, self.path, fault, len(body)))

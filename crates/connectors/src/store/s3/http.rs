@@ -70,6 +70,7 @@ impl HttpService for Service {
     /// again like any other failure.
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (parts, body) = request.into_parts();
+        let asks_for_listing = parts.uri.query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
         let request = self.0.request(parts.method, parts.uri.to_string()).headers(parts.headers);
         let request = request.body(body.as_bytes().cloned().unwrap_or_default());
         let silent = || HttpError::new_boxed(HttpErrorKind::Unknown, "it has long answered no request".into());
@@ -85,10 +86,20 @@ impl HttpService for Service {
         }
         let body = Bytes::from(chunks.concat());
         FETCHED_BYTES.fetch_add(body.len() as u64, Relaxed);
+        if asks_for_listing && status.is_success() && !is_listing(&body) {
+            return Err(HttpError::new_boxed(HttpErrorKind::Request, "its answer is no listing".into()));
+        }
         let mut response = HttpResponse::new(if status.is_success() { body } else { code_of(&body) }.into());
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }
+}
+
+/// `object_store` would take any other XML, such as a gateway's own page, for the last page of a listing.
+fn is_listing(body: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(body);
+    let has_token = text.split_once("<NextContinuationToken>").is_some_and(|(_, token)| !token.starts_with('<'));
+    text.contains("</ListBucketResult>") && (has_token || !text.contains("<IsTruncated>true"))
 }
 
 /// Only the code of an error, such as `AccessDenied`. The rest may quote the request, with its key and session token.

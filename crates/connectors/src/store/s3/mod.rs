@@ -7,7 +7,7 @@ mod object;
 mod pending;
 mod silence;
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -117,8 +117,17 @@ impl Store for Prefix {
         }
     }
 
+    /// A gateway's own page would pass for any object, so a listing must have it too.
     fn exists(&self, path: &str) -> Result<bool> {
-        Ok(self.head(path)?.is_some())
+        if self.head(path)?.is_none() {
+            return Ok(false);
+        }
+        let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+        match self.find(folder) {
+            Ok(Found::Folder(entries)) => Ok(entries.iter().any(|entry| entry.name == name)),
+            Ok(Found::File(_)) | Err(InputError::Missing { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// A listing has no versions, and one object that has none says nothing of the others. So each is asked for its own.
@@ -185,7 +194,7 @@ fn parse_key(path: &str, key: &str) -> Result<Path> {
 }
 
 fn stat(path: &str, object: ObjectMeta) -> Result<Stat> {
-    let tag = object.e_tag.ok_or_else(|| InputError::path(path, "has no ETag, so a change to it would not show"))?;
+    let tag = object.e_tag.ok_or_else(|| outage(path, "it gave no ETag, so a change to the object would not show"))?;
     let revision = Revision::Object { tag, version: object.version };
     Ok(Stat { bytes: object.size, revision, real_place: None })
 }
@@ -195,12 +204,23 @@ fn request_error(path: &str, error: &Error) -> InputError {
     if let Error::InvalidPath { source } = error {
         return InputError::path(path, format!("holds an object whose name cannot be read; rename it: {source}"));
     }
-    let causes = || std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    let status = causes().find_map(|error| error.downcast_ref::<object_store::RetryError>()?.status());
-    // The outer errors repeat the inner ones, with a count of milliseconds that would make each status differ.
-    let cause = causes().last().expect("an error is its own first cause");
-    if status.is_some_and(|status| !status.is_server_error() && ![408, 429].contains(&status.as_u16())) {
+    let status = causes(error).find_map(|error| error.downcast_ref::<object_store::RetryError>()?.status());
+    let cause = first_cause(error);
+    if status.is_some_and(|status| !status.is_server_error() && ![404, 408, 429].contains(&status.as_u16())) {
         return InputError::denied(path, cause);
     }
+    outage(path, cause)
+}
+
+fn outage(path: &str, cause: impl Display) -> InputError {
     InputError::Io { path: path.into(), cause: format!("the object store: {cause}"), transient: true }
+}
+
+fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+}
+
+/// The outer errors repeat it, with a count of milliseconds that would make each status differ.
+fn first_cause(error: &Error) -> &dyn std::error::Error {
+    causes(error).last().expect("an error is its own first cause")
 }
