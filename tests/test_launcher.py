@@ -83,6 +83,14 @@ def test_down_ends_frozen_nodes(catalog, tmp_path):
         assert not cluster.processes.alive()
 
 
+def test_no_node_outlives_an_up_that_could_not_write_it_down(tmp_path):
+    # The draft of cluster.json cannot be made, as on a full disk. A kill at that moment comes to the same.
+    (tmp_path / ".cluster.json.new").mkdir()
+    with Processes() as processes:
+        assert "cannot write" in baton("up", "--dir", tmp_path, "--workers", 2, env=processes.env, check=False).stderr
+        wait_for("the catalog to end", lambda: not processes.alive())
+
+
 def test_a_cluster_grows_and_a_worker_drains(tmp_path):
     with Cluster(tmp_path / "cluster", 2) as cluster:
         run = FedRun(cluster, tmp_path)

@@ -370,3 +370,24 @@ def test_secrets_are_in_no_log_answer_or_readable_file(tmp_path):
     others = [file for file in cluster.folder.rglob("*") if file.is_file() and file not in secret_files]
     everything = "".join(said) + "".join(file.read_bytes().decode(errors="replace") for file in others)
     assert " TRACE " in everything and not [secret for secret in secrets if secret in everything]
+
+
+def test_an_authority_that_lacks_its_certificate_keeps_its_keys(tmp_path):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        keys = {file: file.read_bytes() for file in cluster.authority.glob("*.key")}
+        cluster.ca.unlink()
+        baton("certs", "--dir", cluster.authority, "another.example")
+        assert len(keys) == 2 and all(file.read_bytes() == key for file, key in keys.items())
+        cluster.analyst("anna").command("status")
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-security-empty-folders-lift-every-revocation")
+def test_a_token_stays_revoked_on_empty_folders_under_the_same_authority(tmp_path):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        eve = cluster.analyst("eve")
+        cluster.command("revoke", "eve")
+        baton("down", "--dir", cluster.folder)
+        for node in cluster.nodes():
+            shutil.rmtree(node["dir"])
+        cluster.up()
+        assert eve.command("status", check=False).returncode == 1

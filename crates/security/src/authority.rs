@@ -51,13 +51,16 @@ impl Authority {
 
     /// The authority in `dir`, which is founded if there is none.
     pub fn open_or_found(dir: &Path) -> Result<Self> {
-        // The certificate comes last, so an authority that anyone may have come to trust is never written over.
-        let certificate = Files::in_folder(dir).authority;
-        if !certificate.exists() {
-            let (key, token_key) = (KeyPair::generate_for(CURVE)?, KeyPair::generate_for(&rcgen::PKCS_ED25519)?);
-            write(&dir.join(TOKEN_KEY), &token_key.serialize_pem(), SECRET)?;
-            write(&dir.join(CA_KEY), &key.serialize_pem(), SECRET)?;
-            write(&certificate, &authority_params(&key).self_signed(&key)?.pem(), PUBLIC)?;
+        // The certificate comes last. If it alone is missing, it is made again: a key is never written over.
+        let authority = Self { dir: dir.to_owned() };
+        if !authority.ca_file().exists() {
+            for (name, algorithm) in [(TOKEN_KEY, &rcgen::PKCS_ED25519), (CA_KEY, CURVE)] {
+                if !dir.join(name).exists() {
+                    write(&dir.join(name), &KeyPair::generate_for(algorithm)?.serialize_pem(), SECRET)?;
+                }
+            }
+            let key = authority.key(CA_KEY)?;
+            write(&authority.ca_file(), &authority_params(&key).self_signed(&key)?.pem(), PUBLIC)?;
         }
         Self::open(dir)
     }

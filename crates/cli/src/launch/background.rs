@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::{self, PipeReader, Write},
     net::TcpListener,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use baton_security::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
-    Node, Role, Settings,
+    Node, Parent, Role, Settings,
     cluster_file::{self, ClusterFile, Started},
     ports::{self, Ports},
     process::{Process, ProcessState},
@@ -104,9 +105,12 @@ impl Background {
             let mut nodes = interrupt.unless(async { Ok(self.dead_nodes(role).await) }).await?;
             nodes.extend(new.iter().filter(|node| node.role == role).cloned());
             count += nodes.len();
+            // Nobody could stop a node whose pid is not in the file.
+            let (gate, mut opener) = io::pipe()?;
             let started: Result<Vec<Started>> =
-                nodes.into_iter().map(|node| self.start(node, &settings, &host)).collect();
+                nodes.into_iter().map(|node| self.start(node, &settings, &host, &gate)).collect();
             self.file.write(&self.root)?;
+            opener.write_all(&[0])?;
             let waits = stream::iter(started?)
                 .map(|started| wait_until_ready(started, &settings, &transport, credentials.as_ref()));
             interrupt.unless(waits.buffer_unordered(ASKED_AT_ONCE).try_collect::<()>()).await?;
@@ -220,7 +224,7 @@ impl Background {
         dead
     }
 
-    fn start(&mut self, mut node: Node, settings: &Settings, host: &str) -> Result<Started> {
+    fn start(&mut self, mut node: Node, settings: &Settings, host: &str, gate: &PipeReader) -> Result<Started> {
         if !wait_for(Duration::from_secs(2), || ports::is_free(&node.address)) {
             // Workers tell the catalog where they are, but nobody could tell them of the catalog's move.
             if node.role == Role::Catalog {
@@ -229,6 +233,7 @@ impl Background {
             node.address = Ports::open(&self.root, host)?.take(1)?;
         }
         let mut command = node.command(settings)?;
+        Parent::hold(&mut command, gate.try_clone()?);
         // SAFETY: `setsid` is safe between fork and exec. It keeps the terminal's signals from the node.
         unsafe {
             command.current_dir(&self.root).pre_exec(|| {

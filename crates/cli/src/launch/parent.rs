@@ -2,6 +2,7 @@
 //!
 //! It inherits a socket that is already listening, so everyone can connect at once and nobody polls. Its standard
 //! input is a pipe that the parent never writes to, and whose end tells that the parent is gone, even by SIGKILL.
+//! A node that is to outlive its parent waits instead until that has written down its pid.
 
 use std::{
     io,
@@ -22,6 +23,9 @@ pub struct Parent {
     /// The cluster's temporary folder, to be removed if the parent cannot
     #[arg(long, hide = true, requires = "listen_fd")]
     scratch: Option<PathBuf>,
+    /// Begin only once there is something to read on standard input
+    #[arg(long, hide = true)]
+    held: bool,
 }
 
 impl Parent {
@@ -40,8 +44,16 @@ impl Parent {
         }
     }
 
+    /// The parent's side: the node does nothing until a byte is written to `gate`, and ends if none ever is.
+    pub fn hold(command: &mut Command, gate: io::PipeReader) {
+        command.arg("--held").stdin(gate);
+    }
+
     /// The node's side: from now on it ends with its parent, if it has one. Gives the inherited socket.
     pub fn attach(&self) -> io::Result<Option<TcpListener>> {
+        if self.held {
+            wait_at_gate()?;
+        }
         let (Some(fd), Some(scratch)) = (self.listen_fd, self.scratch.clone()) else { return Ok(None) };
         // The kernel ends only a node that is already frozen when its parent dies. This wakes one that is just
         // freezing.
@@ -63,5 +75,21 @@ impl Parent {
         let listener = unsafe { TcpListener::from_raw_fd(fd) };
         listener.set_nonblocking(true)?;
         Ok(Some(listener))
+    }
+}
+
+/// It leaves the byte where it is, for the other nodes.
+fn wait_at_gate() -> io::Result<()> {
+    let mut gate = libc::pollfd { fd: libc::STDIN_FILENO, events: libc::POLLIN, revents: 0 };
+    // SAFETY: it is given one entry, and is told so.
+    while unsafe { libc::poll(&mut gate, 1, -1) } == -1 {
+        let error = io::Error::last_os_error();
+        if error.kind() != io::ErrorKind::Interrupted {
+            return Err(error);
+        }
+    }
+    match gate.revents & libc::POLLIN {
+        0 => Err(io::Error::other("`baton up` ended before it had written down this node")),
+        _ => Ok(()),
     }
 }
