@@ -242,7 +242,8 @@ def test_a_queued_run_names_the_stalled_disks_too(sound, cache, tmp_path):
 def test_a_run_whose_turn_comes_still_names_the_stalled_disks(cache, tmp_path):
     def has_begun_and_paused(status):
         assert waits_for_disks(status), (status["phase"], status["reason"])
-        return status["epoch"] > 0
+        # Its epoch is not shown before two disks have it.
+        return bool(status["workers"])
 
     fleet = Fleet(tmp_path, 3, members=1, **stallable_disks(cache))
     for worker in fleet.workers:

@@ -99,7 +99,8 @@ impl Registry {
                 continue;
             }
             match &entry.record {
-                Some(record) if record.term > entry.term => self.recovery.doubt(),
+                // The term is then read again. If it is still an earlier one, another begins, past the record's.
+                Some(record) if record.term > entry.term => self.witness.state.raise_promise(record.term),
                 Some(record) if record.term < entry.term => drop(self.swap(&entry, record.clone()).await?),
                 record => {
                     record.iter().for_each(|record| self.witness.see(record.clone()));

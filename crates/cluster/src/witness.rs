@@ -419,13 +419,11 @@ pub(crate) fn is_behind(record: Option<&RunRecord>, other: &RunRecord) -> bool {
     record.is_none_or(|record| record.age() < other.age())
 }
 
-/// Whether `new` tells a client something that must not be taken back. A new epoch or reason is not worth an fsync.
+/// Whether `new` tells a client something that must not be taken back. A new reason is not worth an fsync.
 pub(crate) fn is_news(old: Option<&RunRecord>, new: &RunRecord) -> bool {
     let is_same_run = |old: &RunRecord| old.facts.submission == new.facts.submission;
     let acknowledges_more = |old: &RunRecord| (old.acknowledged + 1..=old.saved_version()).contains(&new.acknowledged);
-    old.is_none_or(|old| {
-        (old.age() < new.age() && !old.has_gist_of(new)) || (is_same_run(old) && acknowledges_more(old))
-    })
+    old.is_none_or(|old| (old.age() < new.age() && new.adds_to(old)) || (is_same_run(old) && acknowledges_more(old)))
 }
 
 fn keep_newer(records: &mut BTreeMap<String, RunRecord>, record: RunRecord) {

@@ -368,7 +368,7 @@ impl RunRecord {
         (self.term, self.sequence)
     }
 
-    /// Whether the two agree in all that must never be taken back. A new epoch or reason is not among that.
+    /// Whether the two agree in all that must never be taken back, apart from their epochs. A reason is not among that.
     pub fn has_gist_of(&self, other: &Self) -> bool {
         let gist = |it: &Self| {
             let ending = it.phase.has_ended().then_some(it.phase);
@@ -377,12 +377,17 @@ impl RunRecord {
         gist(self) == gist(other) && self.batches == other.batches
     }
 
+    /// Whether the other lacks something of this record that must never be taken back, given that it is not the later one.
+    pub fn adds_to(&self, other: &Self) -> bool {
+        !other.has_gist_of(self) || other.attempts() < self.attempts()
+    }
+
     /// Whether a witness that has this record must write it to a catalog that has `found`.
     ///
     /// A worker learns that the catalog has gone back only from the answer to a write, so that one write may land. No
     /// one is ever told of it. It is one step past the old record, and so at most as new as anything that was lost.
     pub fn supersedes(&self, found: Option<&Self>) -> bool {
-        found.is_none_or(|found| found.age() < self.age() || (found.age() == self.age() && !found.has_gist_of(self)))
+        found.is_none_or(|found| found.age() < self.age() || (found.age() == self.age() && self.adds_to(found)))
     }
 
     /// The run as clients see it.

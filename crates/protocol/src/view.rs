@@ -151,6 +151,7 @@ impl RunStatus {
             self.reason = Some(watermark.reason("a version") + if watermark.lacks_witnesses { advice } else { "" });
         }
         self.saved_version = self.saved_version.min(watermark.version);
+        self.epoch = self.epoch.min(watermark.attempts);
         self
     }
 }

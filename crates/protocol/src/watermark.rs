@@ -1,8 +1,8 @@
 //! Which versions a reader may be shown.
 //!
 //! A commit is in the catalog before the run's witnesses have it, and a catalog that goes back may lose it in between. So
-//! a version, a pause, a resume or an end is shown only once two witnesses have it, and the run's **high watermark** in
-//! the catalog says so, as in Kafka. A worker that cannot reach two witnesses shows the run up to its watermark. That is never
+//! a version, an epoch, a pause, a resume or an end is shown only once two witnesses have it, and the run's **high watermark**
+//! in the catalog says so, as in Kafka. A worker that cannot reach two witnesses shows the run up to its watermark. That is never
 //! less than any client has seen, and no recovery can take it back.
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,9 @@ pub struct HighWatermark {
     pub version: Version,
     /// Whether it says that the run has finished, failed or been cancelled.
     pub has_ended: bool,
+    /// See [`RunRecord::attempts`].
+    #[serde(default)]
+    pub attempts: u64,
     /// Its count of orders, and whether it was [held](RunRecord::held).
     #[serde(default)]
     steering: (u64, bool),
@@ -44,15 +47,17 @@ impl HighWatermark {
             submission,
             version,
             has_ended,
+            attempts: record.attempts(),
             steering,
             withholds_order: false,
             lacks_witnesses: false,
         }
     }
 
-    /// Whether the record has a version or an end that this lacks.
+    /// Whether the record has a version, an end or an epoch that this lacks.
     pub fn is_behind(&self, record: &RunRecord) -> bool {
         (self.version, self.has_ended) < (record.saved_version(), record.phase.has_ended())
+            || self.attempts < record.attempts()
     }
 
     /// Whether the record has nothing that a client may be told and this lacks.
@@ -85,6 +90,9 @@ impl HighWatermark {
         let whole = Self::at(record);
         let nothing = Self { age: (0, 0), version: 0, has_ended: false, steering: (0, false), ..whole };
         let watermark = watermark.filter(|watermark| watermark.submission == whole.submission).unwrap_or(nothing);
+        // An epoch alone must not keep a run from saying why it has paused. No client has seen more than the record has.
+        let watermark =
+            if watermark.age.0 >= term { watermark } else { Self { attempts: whole.attempts, ..watermark } };
         let withholds_order = watermark.age < record.age() && watermark.steering.1 != record.held;
         let shown = if watermark.is_behind(record) { (watermark.age.0 >= term).then_some(watermark)? } else { whole };
         Some(Self { withholds_order, ..shown })

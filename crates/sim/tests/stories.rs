@@ -431,3 +431,13 @@ fn disks_that_are_only_slow_end_no_epoch() {
 fn two_drains_at_once_leave_two_machines() {
     check("twin_drains", 20, ("drains that were refused for another", 20));
 }
+
+#[test]
+fn a_record_of_an_unknown_term_begins_a_later_one() {
+    check("stray_record", 5, ("runs that went on from a record of an unknown term", 5));
+}
+
+#[test]
+fn an_epoch_that_was_shown_outlives_the_catalog() {
+    check("lost_epochs", 12, ("epochs without a version that outlived the catalog", 6));
+}

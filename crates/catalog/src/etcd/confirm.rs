@@ -82,6 +82,7 @@ impl Client {
             // Whichever of the two is sound, the second had every write that was done when this read began.
             if let Some(((entries, had), seen)) = second.value.map(|it| it.ok_or_else(full)).transpose()?
                 && Some((had, seen.incarnation)) == claim
+                && self.is_of_most(seen.incarnation, &patience).await
             {
                 self.note(&seen);
                 return Ok(entries);
@@ -133,21 +134,22 @@ impl Client {
             return Ok(has_written);
         }
         let (now, writes) = (json!({ "request_range": { "key": encode(&swap.revision_key) } }), writes(&claim.answer));
-        let transaction = &json!({ "success": [now, as_of(&now, writes)] });
+        let transaction = &json!({ "success": [now, as_of(&now, writes), read_stamp()] });
+        let claimed = ObservedStamp::of(&claim.answer).incarnation();
         let ask = |member| {
             unless_out_of_step(async move {
                 let answer = Gateway::call(member, "kv/txn", transaction).await?;
                 let at = |operation| Some(answers::revisions(&answer, operation)?.pop().map(|entry| entry.revision));
-                at(0).zip(at(1)).ok_or_else(|| member.damaged(false))
+                let (now, then) = at(0).zip(at(1)).ok_or_else(|| member.damaged(false))?;
+                Ok((now, then, ObservedStamp::of(&answer).incarnation() == claimed))
             })
         };
         let second = self.members.ask_another(claim.from, deadline, ask).await?;
         // A member that has skipped a write counts too few, and would be confirmed by the time before that write.
-        let stamp = ObservedStamp::of(&claim.answer).stamp;
-        let is_behind = stamp.is_some_and(|it| it.incarnation == before.incarnation) && writes < before.writes;
+        let is_behind = claimed == Some(before.incarnation) && writes < before.writes;
         match second.value {
-            Some((now, then)) if now == Some(swap.revision) || (then == claim.revision && has_written) => Ok(true),
-            Some((_, then)) if then == claim.revision && !is_behind => Ok(false),
+            Some((now, then, _)) if now == Some(swap.revision) || (then == claim.revision && has_written) => Ok(true),
+            Some((_, then, is_same_catalog)) if then == claim.revision && is_same_catalog && !is_behind => Ok(false),
             _ => {
                 self.members.take_next_pair(second.from);
                 Err(dissent(claim.from, second.from))

@@ -56,6 +56,10 @@ impl Members {
         self.gateways.len()
     }
 
+    pub fn all(&self) -> &[Gateway] {
+        &self.gateways
+    }
+
     pub async fn ask<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
         &'a self,
         patience: impl Into<Patience>,

@@ -63,6 +63,11 @@ impl ObservedStamp {
         Self { stamp, term, cluster, revision: number(&pair["mod_revision"]) }
     }
 
+    /// That of the stamp, even if it has ended at an election since.
+    pub fn incarnation(&self) -> Option<u64> {
+        self.stamp.map(|stamp| stamp.incarnation)
+    }
+
     /// The stamp, unless there has been an election since it was written.
     pub fn current(&self) -> Option<Stamp> {
         self.stamp.filter(|stamp| stamp.term == self.term)

@@ -8,6 +8,7 @@ pub(crate) mod gateway;
 pub(crate) mod incarnation;
 mod patience;
 pub(crate) mod record;
+mod strangers;
 
 use std::time::Duration;
 
@@ -75,13 +76,15 @@ impl Client {
     }
 
     /// For a write that could take effect twice if it were sent twice: a late copy of a removal would remove the
-    /// key's next life, and a late copy of a creation would bring it back. It goes to a member that has just answered.
+    /// key's next life, and a late copy of a creation would bring it back. It goes to a member that has just answered,
+    /// and has shown that it is one of ours, as such a write would succeed in any catalog.
     async fn send_once<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
         deadline: Instant,
         write: impl FnOnce(&'a Gateway) -> F,
     ) -> Result<T, Unavailable> {
-        let member = self.members.ask(deadline, Gateway::probe).await?.from;
+        let probe = &json!({ "success": [read_stamp()] });
+        let (member, _) = self.ask_own(deadline.into(), |member| member.call("kv/txn", probe)).await?;
         let answer = timeout_at(deadline, write(member)).await;
         let answer =
             answer.map_err(|_| Unavailable::no_quorum(format!("{} did not answer in time", member.address)))?;
@@ -139,11 +142,10 @@ impl Catalog for Client {
     }
 
     async fn revisions(&self, prefix: &str) -> Result<Vec<(String, Revision)>, Unavailable> {
-        let transaction = &json!({ "success": [{ "request_range": range(REVISIONS, prefix) }] });
+        let transaction = &json!({ "success": [{ "request_range": range(REVISIONS, prefix) }, read_stamp()] });
         let read = |patience: Patience| async move {
-            let answer =
-                self.members.ask(patience.clone(), |member| member.call_with(&patience, "kv/txn", transaction));
-            answer.await.map(|answer| answers::revisions(&answer.value, 0).unwrap_or_default())
+            let answer = self.ask_own(patience.clone(), |member| member.call_with(&patience, "kv/txn", transaction));
+            answer.await.map(|(_, answer)| answers::revisions(&answer, 0).unwrap_or_default())
         };
         let entries = self.list_times.time(range(REVISIONS, prefix), read).await?;
         Ok(entries.into_iter().map(|entry| (entry.key, entry.revision)).collect())

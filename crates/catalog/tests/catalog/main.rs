@@ -13,3 +13,4 @@ mod outage;
 mod partition;
 mod restore;
 mod slow;
+mod strangers;

@@ -34,6 +34,7 @@ mod lone_reader;
 mod lone_submission;
 mod long_dead;
 mod long_list;
+mod lost_epochs;
 mod new_scheduler;
 mod old_files;
 mod old_records;
@@ -51,6 +52,7 @@ mod shifting_witnesses;
 mod silent_fleet;
 mod slow_planning;
 mod stalled_disks;
+mod stray_record;
 mod twin_drains;
 mod twin_submissions;
 mod unenrolled_coordinator;
@@ -163,6 +165,8 @@ const STORIES: &[(&str, Story)] = &[
     ("unjoined_writer", |cluster, seed| unjoined_worker::in_a_run(cluster, seed).boxed()),
     ("unjoined_witness", |cluster, seed| unjoined_worker::in_a_recovery(cluster, seed).boxed()),
     ("unjoined_blank", |cluster, seed| unjoined_worker::without_a_disk(cluster, seed).boxed()),
+    ("stray_record", |cluster, seed| stray_record::story(cluster, seed).boxed()),
+    ("lost_epochs", |cluster, seed| lost_epochs::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

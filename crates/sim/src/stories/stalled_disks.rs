@@ -130,7 +130,7 @@ pub async fn only_slow(cluster: Arc<Cluster>, seed: u64) {
     }
 }
 
-fn set(cluster: &Cluster, nodes: &[NodeId], health: DriveHealth) {
+pub fn set(cluster: &Cluster, nodes: &[NodeId], health: DriveHealth) {
     nodes.iter().for_each(|&node| cluster.world.drives.lock()[node].health = health);
 }
 
