@@ -112,7 +112,9 @@ def test_a_refused_run_leaves_the_output_that_it_was_to_replace(cluster, tmp_pat
     assert run("SELECT 2 AS x") == (0, [[2]])
 
 
-@pytest.mark.parametrize(("own", "code"), [("decisions.csv", 0), ("reviewed/monday.xlsx", 0), ("2024-01.parquet", 1)])
+@pytest.mark.parametrize(
+    ("own", "code"), [("decisions.csv", 0), ("reviewed/monday.xlsx", 0), ("2024-01.parquet", 1), ("old/a.parquet", 1)]
+)
 def test_overwriting_leaves_the_users_files_in_a_tables_folder(own, code, cluster, tmp_path):
     def run(value):
         path = tmp_path / "replacing.yaml"
@@ -126,6 +128,14 @@ def test_overwriting_leaves_the_users_files_in_a_tables_folder(own, code, cluste
     file.write_text("mine")
     assert run(2) == (code, [[1]] if code else [[2]])
     assert file.read_text() == "mine"
+
+
+def test_a_file_that_overwriting_has_left_does_not_stop_the_next_run(cluster, tmp_path):
+    path, note = tmp_path / "renamed.yaml", tmp_path / "out/sinks/first/note.txt"
+    for sink in ("first", "second", "second"):
+        path.write_text(f"loop: {{iterations: 1}}\nsteps: {{s: SELECT 1 AS x}}\nsinks: {{{sink}: {{from: s}}}}")
+        cluster.command("run", path, "--data", tmp_path, "--out", tmp_path / "out", "--overwrite")
+        note.touch()
 
 
 def test_a_proxy_in_the_environment_is_not_used(cluster):

@@ -376,6 +376,7 @@ def test_structs_that_share_only_some_names_lose_no_field_where_they_meet(cluste
         "lag(pair, 1, other) OVER (ORDER BY n) = pair",
         "(SELECT count(*) FROM (SELECT pair FROM t UNION SELECT other FROM t)) = 1",
         "CAST(other AS STRUCT<a INT, b TEXT>) = {a: 2, b: NULL}",
+        "CASE WHEN n = 2 THEN {y: 250, x: n, memo: 1} ELSE {x: 7, y: 100, note: 0} END = {x: 2, y: 250, note: 1}",
     ]
     assert_all_true(cluster, tmp_path, PAIRS, conditions)
 

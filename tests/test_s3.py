@@ -338,13 +338,29 @@ def test_a_gateways_page_does_not_pass_for_the_end_of_a_batch(s3, proxy, cluster
     workflow.write_text("inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}")
     proxy.fault = lambda _, path: "maintenance" if path.endswith("2/_SUCCESS") else None
     run = cluster.submit(workflow, f"s3://{bucket}")
-    cluster.wait_for_status(run, "batch 2", lambda it: "t/2" in (it["reason"] or "") or it["phase"] == "finished")
+    status = cluster.wait_for_status(
+        run, "batch 2", lambda it: "t/2" in (it["reason"] or "") or it["saved_version"] > 1
+    )
+    assert status["saved_version"] < 2
     wait_for("two looks", lambda: sum(fault == "maintenance" for _, _, fault, _ in proxy.log) >= 2)
     proxy.fault = lambda *_: None
     for key in ("t/2/b.csv", "t/2/_SUCCESS"):
         s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
     cluster.command("results", run, "--follow", "--out", tmp_path / "got")
     assert len(pq.read_table(tmp_path / "got/sinks/t")) == 3
+
+
+def test_a_gateways_page_is_not_pinned_as_a_file_of_a_batch(s3, proxy, cluster, tmp_path):
+    bucket, workflow, faults = s3.new_bucket(), tmp_path / "stream.yaml", ["maintenance"]
+    for key in ("t/1/a.csv", "t/1/_SUCCESS"):
+        s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
+    workflow.write_text("inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}")
+    run = cluster.submit(workflow, f"s3://{bucket}")
+    proxy.fault = lambda method, path: method == "HEAD" and path.endswith("2/a.csv") and faults and faults.pop()
+    for key in ("t/2/a.csv", "t/2/_SUCCESS"):
+        s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
+    cluster.command("results", run, "--follow", "--out", tmp_path / "got")
+    assert not faults and len(pq.read_table(tmp_path / "got/sinks/t")) == 2
 
 
 def test_tls_is_checked_and_plain_http_must_be_asked_for(s3, proxy, tmp_path):

@@ -379,6 +379,9 @@ def test_an_authority_that_lacks_its_certificate_keeps_its_keys(tmp_path):
         baton("certs", "--dir", cluster.authority, "another.example")
         assert len(keys) == 2 and all(file.read_bytes() == key for file, key in keys.items())
         cluster.analyst("anna").command("status")
+        for file in cluster.authority.glob("ca.*"):
+            file.unlink()
+        assert "remove both" in baton("certs", "--dir", cluster.authority, "another.example", check=False).stderr
 
 
 @pytest.mark.xfail(strict=False, reason="a known issue: N-security-empty-folders-lift-every-revocation")

@@ -15,4 +15,5 @@ would pass for rows of the new run, so the command refuses the folder before it 
 
 **Cost.** That refusal. A link in place of a table's folder is now refused too, where it was removed.
 
-**Attempts that failed.** None.
+**Attempts that failed.** An independent tester showed that the first fix overlooked `.parquet` files in subfolders, and that a file which it had kept in the folder of a
+renamed sink stopped the next run. Both are mended, with tests beside that one.

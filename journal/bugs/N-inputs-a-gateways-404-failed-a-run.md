@@ -14,4 +14,4 @@
 
 **Cost.** A run whose whole bucket has been deleted waits, as it does for a missing mount, where it had failed.
 
-**Attempts that failed.** None.
+**Attempts that failed.** An independent tester showed that the first fix also waited if a store said `NoSuchKey` of a folder such as `_delta_log/`. That now means that it is empty.

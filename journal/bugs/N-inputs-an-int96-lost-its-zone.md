@@ -12,6 +12,7 @@
 
 **Test.** The two INT96 columns in New York's zone in `tests/harness/types.py`, which `tests/test_types.py` passes through a run.
 
-**Cost.** Such a column is now `timestamptz` in PostgreSQL. It no longer has the type of an INT96 from Spark itself, which names no zone.
+**Cost.** Such a column is now `timestamptz` in PostgreSQL. It no longer has the type of an INT96 from Spark itself, which names no zone,
+so a folder with both kinds of file is refused.
 
 **Attempts that failed.** None.

@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first each missing key was made on its own. An independent tester showed that a new authority then kept the old `tokens.key`, and so took
+the old tokens. That key without `ca.key` is now refused.

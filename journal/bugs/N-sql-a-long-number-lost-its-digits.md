@@ -9,11 +9,12 @@
 
 **Cause.** DataFusion reads every number that is no integer of 64 bits as a `DOUBLE`. The digits were gone before the cast to a decimal could keep them.
 
-**Fix.** Such a whole number is a decimal. A fraction stays a `DOUBLE`, but carries its digits to a cast that makes a decimal of it (`sql/src/query/long_numbers.rs`).
-Once it has become a column's value, it is only that `DOUBLE`.
+**Fix.** Such a number stays a `DOUBLE`, but carries its digits to where it meets a decimal (`sql/src/query/long_numbers.rs`). A whole number that is a column's value
+by itself, as in `VALUES`, is a decimal. A fraction that has become a column's value is only that `DOUBLE`, which is its documented type.
 
 **Test.** `tests/cases/sql/long_numbers.yaml`.
 
-**Cost.** A `DOUBLE` that is compared with such a whole number now follows the rule for decimals, so NaN is an error there. `1e20` is still a `DOUBLE`.
+**Cost.** A `DOUBLE` that is compared with such a column of whole numbers follows the rule for decimals, so NaN is an error there.
 
-**Attempts that failed.** None was built. A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.
+**Attempts that failed.** At first every long whole number was a decimal. An independent tester showed that `x < 1000000000000000000000000` then failed the run for any
+`DOUBLE`, and that rows, structs and the default of `lag` still lost digits. A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.

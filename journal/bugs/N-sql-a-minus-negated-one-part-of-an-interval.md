@@ -8,10 +8,11 @@
 
 **Cause.** DataFusion puts the minus in front of the interval's text, where it belongs to the first part alone.
 
-**Fix.** The interval is put in parentheses first, so its value is negated (`sql/src/query/rewrite.rs`).
+**Fix.** The interval is read first, and then all its parts are negated (`sql/src/query/rewrite.rs`).
 
 **Test.** `tests/cases/sql/negated_intervals.yaml`.
 
 **Cost.** None.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first it was only put in parentheses. An independent tester showed that it was then no constant, so a series of dates with the step
+`-INTERVAL '1 day'` gave timestamps. `INTERVAL -'1 hour 30 minutes'` had the bug too.

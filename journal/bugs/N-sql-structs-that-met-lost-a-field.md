@@ -15,4 +15,5 @@ of `lag`. Comparisons and joins saw that NULL too.
 
 **Cost.** None.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first all fields went by place if one name differed. An independent tester showed that `{id, amount, note}` and `{amount, id, memo}` then swapped
+their values. Now a name that both have keeps its value, and only the others go by their order.

@@ -54,7 +54,13 @@ impl Authority {
         // The certificate comes last. If it alone is missing, it is made again: a key is never written over.
         let authority = Self { dir: dir.to_owned() };
         if !authority.ca_file().exists() {
-            for (name, algorithm) in [(TOKEN_KEY, &rcgen::PKCS_ED25519), (CA_KEY, CURVE)] {
+            // A new authority must not take the tokens of an old one.
+            ensure!(
+                dir.join(CA_KEY).exists() || !dir.join(TOKEN_KEY).exists(),
+                "{} has {TOKEN_KEY} but no {CA_KEY}; put that back, or remove both to make a new authority",
+                dir.display()
+            );
+            for (name, algorithm) in [(CA_KEY, CURVE), (TOKEN_KEY, &rcgen::PKCS_ED25519)] {
                 if !dir.join(name).exists() {
                     write(&dir.join(name), &KeyPair::generate_for(algorithm)?.serialize_pem(), SECRET)?;
                 }

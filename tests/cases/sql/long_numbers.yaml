@@ -15,7 +15,15 @@ steps:
   casts: >
     SELECT id FROM claims
     WHERE amount = CAST(1234567890123456.78 AS DECIMAL(20, 2)) AND amount = TRY_CAST(1234567890123456.78 AS DECIMAL(20, 2))
-  in_a_list: SELECT id FROM claims WHERE [amount] = [1234567890123456.78]
+  in_a_list: SELECT id FROM claims WHERE [amount] = [1234567890123456.78] AND [amount] = TRY_CAST([1234567890123456.78] AS DECIMAL(20, 2)[])
+  in_a_row: >
+    SELECT id FROM claims
+    WHERE (amount, id) = (1234567890123456.78, 2) AND {a: amount} = {a: 1234567890123456.78}
+  lagged: SELECT max(before) = 1234567890123456.78 AS same FROM (SELECT lag(amount, 5, 1234567890123456.78) OVER (ORDER BY id) AS before FROM claims)
+  no_limit: >
+    SELECT id FROM claims
+    WHERE share < 1000000000000000000000000 AND share * 1e30 > 100000000000000000000 AND id < 3
+      AND coalesce(share / 1e20, 99999999999999999999) > 0
   doubles: SELECT id FROM claims WHERE share = 0.10000000000000001 AND share * 3.14159265358979323846 < 1
   constants: >
     SELECT count(*) OVER (ORDER BY max(account) RANGE 99999999999999999999 PRECEDING) AS n,
@@ -30,6 +38,9 @@ sinks:
   cents: {from: cents}
   casts: {from: casts}
   in_a_list: {from: in_a_list}
+  in_a_row: {from: in_a_row}
+  lagged: {from: lagged}
+  no_limit: {from: no_limit}
   doubles: {from: doubles}
   constants: {from: constants}
 ---
@@ -48,5 +59,8 @@ expect:
   sinks/cents: [[1, 2]]
   sinks/casts: [[1, 2]]
   sinks/in_a_list: [[1, 2]]
+  sinks/in_a_row: [[1, 2]]
+  sinks/lagged: [[1, true]]
+  sinks/no_limit: [[1, 2]]
   sinks/doubles: [[1, 2]]
   sinks/constants: [[1, 1, 3.0]]

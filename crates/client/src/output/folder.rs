@@ -51,13 +51,15 @@ impl Folder {
         Ok(names.map(|name| name.to_string_lossy().into_owned()).collect())
     }
 
-    /// Whether `name` is anything but a folder that holds only such folders.
-    pub fn has_files_in(&self, name: &str) -> Result<bool, Error> {
-        fn has_files(path: &Path) -> bool {
-            let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
-            !path.symlink_metadata().is_ok_and(|it| it.is_dir()) || entries.any(|entry| has_files(&entry.path()))
+    /// Whether `name` is a file whose name `counts`, or a folder with such a file at any depth. A link is a file.
+    pub fn has_files_in(&self, name: &str, counts: fn(&str) -> bool) -> Result<bool, Error> {
+        fn has_files(path: &Path, counts: fn(&str) -> bool) -> bool {
+            if !path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+                return counts(&path.file_name().unwrap_or_default().to_string_lossy());
+            }
+            fs::read_dir(path).into_iter().flatten().flatten().any(|entry| has_files(&entry.path(), counts))
         }
-        Ok(has_files(&self.entry(name)?))
+        Ok(has_files(&self.entry(name)?, counts))
     }
 
     /// Opens a file for reading, if it is there.

@@ -109,7 +109,11 @@ impl Output {
                 let is_replaced = self.replaced.iter().flat_map(Owner::tables).any(|table| table == (kind, &name));
                 let has_others = match is_replaced {
                     true => table::has_strange_files(&folder, &name)?,
-                    false => folder.has_files_in(&name)?,
+                    // What an earlier replacement has left alone must not stop this one.
+                    false if self.replaced.is_some() && folder.existing(&name).is_ok() => {
+                        folder.has_files_in(&name, table::is_read_as_rows)?
+                    }
+                    false => folder.has_files_in(&name, |_| true)?,
                 };
                 if has_others {
                     return Err(taken(self.root.path(), "other files under sinks/ or state/"));

@@ -174,7 +174,12 @@ fn file_name(first: Version, last: Version) -> String {
 /// Whether the folder of the table `name` has files that would pass for its rows, though no run wrote them.
 pub fn has_strange_files(parent: &Folder, name: &str) -> Result<bool, Error> {
     let Some(folder) = parent.existing(name)? else { return Ok(false) };
-    Ok(folder.names()?.iter().any(|name| is_read_as_rows(name) && !is_file_name(name)))
+    for name in folder.names()?.iter().filter(|name| !is_file_name(name)) {
+        if folder.has_files_in(name, is_read_as_rows)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Removes the files of the table `name`. Its folder stays if the user has put anything else there.
@@ -184,7 +189,7 @@ pub fn remove(parent: &Folder, name: &str) -> Result<(), Error> {
     if folder.names()?.is_empty() { parent.remove(name) } else { Ok(()) }
 }
 
-fn is_read_as_rows(name: &str) -> bool {
+pub fn is_read_as_rows(name: &str) -> bool {
     name.ends_with(".parquet") && !name.starts_with('.')
 }
 

@@ -37,7 +37,13 @@ pub fn with_names_of(from: &DataType, to: &DataType, by_name: ByName) -> DataTyp
             Map(entries.as_ref().clone().with_data_type(Struct(pair)).into(), *is_sorted)
         }
         (Struct(from), Struct(to)) if goes_by_place(from, to, by_name) => {
-            Struct(from.iter().zip(to).map(|(from, to)| child(from, to).with_name(to.name())).collect())
+            // A name that both have keeps its value, wherever it stands.
+            let mut others = to.iter().filter(|field| from.find(field.name()).is_none());
+            let field = |it: &FieldRef| match to.find(it.name()).map(|(_, to)| to).or_else(|| others.next()) {
+                Some(to) => child(it, to).with_name(to.name()).into(),
+                None => it.clone(),
+            };
+            Struct(from.iter().map(field).collect())
         }
         (Struct(from), Struct(to)) => {
             let field = |it: &FieldRef| to.find(it.name()).map_or_else(|| it.clone(), |(_, to)| child(it, to).into());

@@ -96,11 +96,11 @@ impl Site<'_, '_> {
             {
                 return Err(number_for_timestamp());
             }
-            Cast(it) if let Some(exact) = from_digits(&it.expr, it.field.data_type()) => {
+            Cast(it) if let Some(exact) = from_digits(&it.expr, it.field.data_type(), df::cast) => {
                 self.cast(&exact, it.field.data_type(), by_name)?
             }
-            TryCast(it) if let Some(Cast(exact)) = from_digits(&it.expr, it.field.data_type()) => {
-                try_cast(self.expr(&exact.expr)?, in_plan(it.field.data_type()))?
+            TryCast(it) if let Some(exact) = from_digits(&it.expr, it.field.data_type(), df::try_cast) => {
+                try_cast(self.expr(&exact)?, in_plan(it.field.data_type()))?
             }
             Cast(it) => self.cast(&it.expr, it.field.data_type(), by_name)?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,

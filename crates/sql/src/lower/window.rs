@@ -19,6 +19,7 @@ use crate::{
         expr::*,
         fields::{ByName, with_names_of},
     },
+    query::from_digits,
     sql_error::SqlError,
     types::storable,
 };
@@ -88,7 +89,13 @@ impl Site<'_, '_> {
         } else if params.filter.is_some() || params.distinct {
             return Err(SqlError::unsupported(&format!("`{name}` with FILTER or DISTINCT")).near(name));
         } else {
-            window_function(name, &self.exprs(&params.args)?, ignores_nulls, &data_type)
+            let mut arguments = params.args.clone();
+            if let [_, _, default] = &mut arguments[..]
+                && let Some(exact) = from_digits(default, &data_type, df::cast)
+            {
+                *default = exact;
+            }
+            window_function(name, &self.exprs(&arguments)?, ignores_nulls, &data_type)
                 .map_err(|sql_error| sql_error.near(name))?
         };
         if let WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Ntile(_) =

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use arrow::compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config};
 use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
 use super::{
@@ -65,10 +66,19 @@ impl VisitorMut for Rewriter {
                 *expr = ast::Expr::Identifier(Ident::with_span(*span, name.replace('$', "@")));
             }
             // DataFusion would put the minus into the text, where it negates only the first of several parts.
-            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: interval }
-                if matches!(**interval, ast::Expr::Interval(_)) =>
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: operand }
+                if let ast::Expr::Interval(interval) = &**operand =>
             {
-                **interval = ast::Expr::Nested(take(interval).into());
+                match negated(interval) {
+                    Some(constant) => *expr = ast::Expr::Interval(constant),
+                    None => **operand = ast::Expr::Nested(take(operand).into()),
+                }
+            }
+            ast::Expr::Interval(interval)
+                if let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: value } = &*interval.value
+                    && let Some(constant) = negated(&ast::Interval { value: value.clone(), ..interval.clone() }) =>
+            {
+                *interval = constant;
             }
             // In brackets DataFusion does not see the columns of an outer query.
             ast::Expr::Array(list) => {
@@ -111,6 +121,18 @@ impl VisitorMut for Rewriter {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// As a constant, by which a series knows that its step is whole days.
+fn negated(interval: &ast::Interval) -> Option<ast::Interval> {
+    let ast::Expr::Value(written) = &*interval.value else { return None };
+    let amount = written.value.clone().into_string().unwrap_or_else(|| written.value.to_string());
+    let text = interval.leading_field.iter().fold(amount, |amount, unit| format!("{amount} {unit}"));
+    let parts = parse_interval_month_day_nano_config(&text, IntervalParseConfig::new(IntervalUnit::Second)).ok()?;
+    let parts = parts.checked_neg()?;
+    let text = format!("{} months {} days {} nanoseconds", parts.months, parts.days, parts.nanoseconds);
+    let value = ast::Expr::value(ast::Value::SingleQuotedString(text)).into();
+    Some(ast::Interval { value, leading_field: None, ..interval.clone() })
 }
 
 fn opposite(comparison: &ast::BinaryOperator) -> Option<ast::BinaryOperator> {

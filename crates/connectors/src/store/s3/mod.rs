@@ -106,14 +106,15 @@ impl Store for Prefix {
             return Ok(Vec::new());
         }
         let (store, folder) = (self.store()?, parse_key(path, location)?);
-        match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>())
-            .map_err(|error| request_error(path, &error))
-        {
+        match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>()) {
             Ok(objects) => {
                 Ok(objects.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
             }
-            Err(InputError::Denied { .. }) => Ok(Vec::new()),
-            Err(error) => Err(error),
+            Err(error) if is_absent(&error) => Ok(Vec::new()),
+            Err(error) => match request_error(path, &error) {
+                InputError::Denied { .. } => Ok(Vec::new()),
+                error => Err(error),
+            },
         }
     }
 
@@ -131,13 +132,20 @@ impl Store for Prefix {
     }
 
     /// A listing has no versions, and one object that has none says nothing of the others. So each is asked for its own.
-    fn stat(&self, _: &str, files: &[String]) -> Result<Vec<Stat>> {
+    /// A gateway's own page would pass for that answer, so the listing must have the same size.
+    fn stat(&self, folder: &str, files: &[String]) -> Result<Vec<Stat>> {
+        let (store, key) = (self.store()?, self.key(folder)?);
+        let listing = wait(async move { store.list_with_delimiter(Some(&key)).await });
+        let listing = listing.map_err(|error| request_error(folder, &error))?.objects;
+        let sizes = BTreeMap::from_iter(listing.into_iter().map(|object| (object.location, object.size)));
         let mut requests = Vec::new();
         for path in files {
             let (store, key, path) = (self.store()?, self.key(path)?, path.clone());
+            let listed = sizes.get(&key).copied();
             requests.push(async move {
                 match store.head(&key).await {
-                    Ok(object) => stat(&path, object),
+                    Ok(object) if Some(object.size) == listed => stat(&path, object),
+                    Ok(_) => Err(InputError::unsettled(&path, "it was listed with another size just now")),
                     Err(Error::NotFound { .. }) => Err(InputError::unsettled(&path, "it was removed just now")),
                     Err(error) => Err(request_error(&path, &error)),
                 }
@@ -223,4 +231,10 @@ fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'stat
 /// The outer errors repeat it, with a count of milliseconds that would make each status differ.
 fn first_cause(error: &Error) -> &dyn std::error::Error {
     causes(error).last().expect("an error is its own first cause")
+}
+
+/// Whether the store itself says so. A gateway that has lost its store answers 404 too, as does a store without its disk.
+fn is_absent(error: &Error) -> bool {
+    let cause = first_cause(error).to_string();
+    ["NoSuchKey", "NoSuchVersion"].iter().any(|code| cause.ends_with(code))
 }

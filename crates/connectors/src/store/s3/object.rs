@@ -9,7 +9,7 @@ use bytes::Bytes;
 use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
 use parking_lot::Mutex;
 
-use super::{Pending, first_cause, request_error, wait};
+use super::{Pending, is_absent, request_error, wait};
 use crate::{File, InputError, error::Result, file::Revision, store::Handle};
 
 /// A read that goes on from an earlier one fetches this many times as much as that did.
@@ -84,7 +84,7 @@ impl Pin {
         }
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
-            Error::NotFound { .. } if is_removed(&error) => {
+            Error::NotFound { .. } if is_absent(&error) => {
                 InputError::changed(&self.path, 0, "it is no longer in the bucket")
             }
             Error::Precondition { .. } => overwritten(),
@@ -117,10 +117,4 @@ impl Pin {
             }
         }
     }
-}
-
-/// A gateway that has lost its store answers 404 too, and so does a store that has lost its disk.
-fn is_removed(error: &Error) -> bool {
-    let cause = first_cause(error).to_string();
-    ["NoSuchKey", "NoSuchVersion"].iter().any(|code| cause.ends_with(code))
 }
