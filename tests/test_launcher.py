@@ -175,6 +175,7 @@ def test_an_interrupted_run_clears_up_even_a_frozen_worker(stop, tmp_path):
         os.kill(*pids_with("worker-1", run.processes), signal.SIGSTOP)
         os.killpg(run.parent.pid, stop)
         assert run.parent.wait(240) in (128 + stop, -stop)
+    assert stop in (signal.SIGHUP, signal.SIGKILL) or not list(run.scratch.iterdir())
     # A node that is just executing its remover does not show among the processes.
     wait_for("the folder to go", lambda: not list(run.scratch.iterdir()), timeout=10)
 
