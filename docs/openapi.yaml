@@ -210,7 +210,7 @@ paths:
   /v1/addresses:
     get:
       operationId: addresses
-      summary: "Where every worker is. None of them is called, so this is cheap in a fleet of any size."
+      summary: "Where every worker is, but for those that were drained or forgotten. None of them is called, so this is cheap in a fleet of any size."
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/WorkerAddress"}}}}}
         default: {$ref: "#/components/responses/Refused"}

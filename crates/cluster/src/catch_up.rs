@@ -27,7 +27,7 @@ const LONGEST_SPREAD: Duration = Duration::from_secs(300);
 pub(crate) async fn run(registry: Arc<Registry>) {
     let Registry { fleet, witness, .. } = &*registry;
     witness.until_enrolled().await;
-    let members = fleet.known().len();
+    let members = fleet.size();
     let guessed_records = witness.kept_ids().await.len() * members / WANTED_COPIES;
     let mut spread = (TIME_PER_MEMBER + TIME_PER_RECORD.mul_f64(guessed_records as f64)) * members as u32;
     loop {

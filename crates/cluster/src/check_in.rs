@@ -55,7 +55,7 @@ pub(crate) async fn run(registry: Arc<Registry>) {
         done_as.take_if(|_| pauses.is_power_of_two() || pauses % PAUSES_PER_READ == 0);
         let _ = stay_checked_in(&registry, &mut done_as).await;
         pauses = if done_as == before { pauses + 1 } else { 1 };
-        let spread = PAUSE_PER_MEMBER * (fleet.host.runtime.random() % fleet.known().len() as u64) as u32;
+        let spread = PAUSE_PER_MEMBER * (fleet.host.runtime.random() % fleet.size() as u64) as u32;
         sleep(PAUSE + spread).await;
     }
 }

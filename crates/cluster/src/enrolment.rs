@@ -46,7 +46,7 @@ pub(crate) async fn run(registry: Arc<Registry>) {
             is_catching_up = true;
             registry.fleet.host.spawn(catch_up::run(registry.clone()));
         }
-        let pause = PAUSE.max(PAUSE_PER_MEMBER * registry.fleet.known().len() as u32);
+        let pause = PAUSE.max(PAUSE_PER_MEMBER * registry.fleet.size() as u32);
         sleep(if stay_enrolled(&registry, &mut application, &mut noted_in).await.is_ok() { pause } else { RETRY })
             .await;
     }
@@ -120,7 +120,7 @@ async fn enrol(registry: &Registry, term: &Term, application: &mut Application) 
     let order = format!("{}{}", fleet.me.name, began.elapsed().as_millis());
     match registry.attest(term.number, &order, &request, MAX_ASKED).await {
         Ok(()) => Ok(()),
-        Err(shortfall) if fleet.known().len() > MAX_ASKED && began.elapsed() < SEARCH_TIME => Err(shortfall.into()),
+        Err(shortfall) if fleet.size() > MAX_ASKED && began.elapsed() < SEARCH_TIME => Err(shortfall.into()),
         Err(_) => tell_all(registry, &request, application).await,
     }
 }

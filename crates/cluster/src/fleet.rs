@@ -16,6 +16,7 @@ use baton_net::{Cause, Link, NetError, Peers, peer_id};
 use baton_protocol::{
     backoff::{BackedOff, Backoff, Failures},
     copies::Member,
+    standing::Standings,
 };
 use baton_store::LocalStores;
 use parking_lot::Mutex;
@@ -50,6 +51,8 @@ pub struct Fleet {
     pub(crate) last_roll_call: Mutex<Option<RollCall>>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
+    /// For [`Fleet::has_left`] alone.
+    pub(crate) standings: Mutex<Standings>,
     /// What [`ROSTER`] was at, before they were read.
     roster: Mutex<Option<Revision>>,
     /// Until then, the members that are known say nothing of the list's length.
@@ -91,6 +94,7 @@ impl Fleet {
             peers,
             catalog,
             last_roll_call: Mutex::default(),
+            standings: Mutex::default(),
             roster: Mutex::default(),
             has_read_list: false.into(),
             list_reads: SharedReads::new(),

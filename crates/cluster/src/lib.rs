@@ -7,6 +7,7 @@
 //! | files | what they hold |
 //! | --- | --- |
 //! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
+//! | `departures` | which of them have left, and no longer count |
 //! | `roll_call` | whether a worker that reaches no other machine is the last one, or only cut off |
 //! | `sound_disks` | whether enough machines have disks that answer |
 //! | `identity`, `drains` | which cluster this worker belongs to; who may leave it |
@@ -28,6 +29,7 @@ mod attest;
 mod catch_up;
 mod check_in;
 mod crash_log;
+mod departures;
 mod drains;
 mod enrolled;
 mod enrolment;

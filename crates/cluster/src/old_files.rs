@@ -138,7 +138,7 @@ async fn keep_stock(cluster: &Cluster, term: TermNumber) {
             if let Ok(absent) = check_in::absent(&cluster.registry, term).await {
                 old_files.with_stock(|stock| stock.absent = Some(absent));
             }
-            inquire_at = Instant::now() + INQUIRY_GAP_PER_MEMBER * cluster.fleet.known().len() as u32;
+            inquire_at = Instant::now() + INQUIRY_GAP_PER_MEMBER * cluster.fleet.size() as u32;
         }
         // A recovered run should not have to wait for a member that has none of its files.
         for record in cluster.registry.witness.recall_recovered().await {

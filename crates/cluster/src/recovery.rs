@@ -161,11 +161,11 @@ impl Recovery {
         let members = self.fleet.known();
         let before = Vec::from_iter(members.iter().take_while(|member| member.name != self.fleet.me.name));
         for member in &before {
-            if !member.gone
+            if !self.fleet.has_left(member)
                 && let Ok(Ok(Reply::Awaited(reason))) =
                     timeout(DELEGATE_TIMEOUT, self.fleet.call(member, &Request::Recover)).await
             {
-                let able = before.iter().filter(|it| !it.gone && !self.fleet.is_suspect(it));
+                let able = before.iter().filter(|it| !self.fleet.has_left(it) && !self.fleet.is_suspect(it));
                 let machines = BTreeSet::from_iter(able.map(|it| &it.machine));
                 if reason.is_some() && machines.len() < CALLING_MACHINES && !machines.contains(&self.fleet.me.machine) {
                     break;

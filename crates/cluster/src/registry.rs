@@ -154,7 +154,7 @@ impl Registry {
 
     /// Whether the fleet is so small that each worker may read every record when it starts, and in a recovery.
     pub(crate) fn lists_all_records(&self) -> bool {
-        self.fleet.known().len() <= MAX_LISTING_MEMBERS
+        self.fleet.size() <= MAX_LISTING_MEMBERS
     }
 
     /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that

@@ -76,7 +76,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         if !inventory.is_empty() {
             recheck_suspects(&cluster).await;
         }
-        if inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * cluster.fleet.known().len() as u32 {
+        if inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * cluster.fleet.size() as u32 {
             inquire(&cluster, &inventory).await;
             inquired_at = Instant::now();
         }

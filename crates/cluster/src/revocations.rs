@@ -44,10 +44,10 @@ impl Registry {
     /// As in a [recovery](baton_protocol::quorum), one may be absent only if the others have caught up.
     pub async fn canvass_revocations(&self) -> bool {
         let members = self.fleet.known();
-        if members.len() > MAX_CANVASSED {
+        let mut unheard = Vec::from_iter(members.iter().filter(|member| !member.gone));
+        if unheard.len() > MAX_CANVASSED {
             return false;
         }
-        let mut unheard = Vec::from_iter(members.iter().filter(|member| !member.gone));
         let (mut unsure, mut blank) = (unheard.clone(), Vec::new());
         let copies = machines(unheard.iter().copied()).min(DURABLE_COPIES);
         let is_known = |other: &Member| other.gone || members.iter().any(|member| member.name == other.name);

@@ -46,7 +46,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
             {
                 old_files::put(&cluster, Request::Put(record.run.clone(), record.submission_file(), bytes)).await;
             }
-            sleep(PAUSE_PER_MEMBER * cluster.fleet.known().len() as u32).await;
+            sleep(PAUSE_PER_MEMBER * cluster.fleet.size() as u32).await;
         }
     }
 }
@@ -54,7 +54,8 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
 /// Whether this worker is one of the run's first two replicas that answer, of which one may have a full disk.
 async fn is_due_to_keep(cluster: &Cluster, record: &RunRecord, are_available: &mut BTreeMap<String, bool>) -> bool {
     let members = cluster.fleet.known();
-    let order = replicas(&members, &record.run, 0);
+    let mut order = replicas(&members, &record.run, 0);
+    order.retain(|member| !cluster.fleet.has_left(member));
     let own = order.iter().take(CARING_REPLICAS).position(|member| member.name == cluster.fleet.me.name);
     let Some(own) = own else { return false };
     let mut ahead = 0;

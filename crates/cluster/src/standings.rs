@@ -67,6 +67,7 @@ impl Registry {
             state.edit(|state| state.note(&members, &standings)).await;
         }
         standings.merge(&state.peek(|state| state.standings.clone()).await);
+        self.fleet.note_standings(&standings);
         Ok(standings)
     }
 }

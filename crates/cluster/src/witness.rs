@@ -228,8 +228,12 @@ impl Witness {
         *self.progress.lock()
     }
 
+    /// A process catches up once. In a fleet that has shrunk, it may have been trying in both ways.
     pub(crate) fn note_progress(&self, progress: Progress) {
-        *self.progress.lock() = progress;
+        let mut noted = self.progress.lock();
+        if *noted == Progress::FromDisk {
+            *noted = progress;
+        }
     }
 
     pub(crate) fn note_obstacle(&self, obstacle: Option<String>) {
@@ -387,7 +391,9 @@ impl Witness {
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.
     pub async fn read_disk(&self) {
-        self.fleet.remember(&self.state.read_disk(&self.read_back).await.members);
+        let state = self.state.read_disk(&self.read_back).await;
+        self.fleet.remember(&state.members);
+        self.fleet.note_standings(&state.standings);
         let recall = |record: RunRecord| {
             self.state.raise_promise(record.term);
             self.see(record);

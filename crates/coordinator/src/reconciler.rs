@@ -33,11 +33,11 @@ const RETRY: Duration = Duration::from_millis(200);
 
 pub(crate) async fn run(service: Arc<CoordinatorService>) {
     service.fleet.until_listed().await;
-    let mut rounds = Rounds { due: None };
+    let mut rounds = Rounds { due: None, has_begun: false };
     loop {
         let pause = match rounds.make(&service).await {
-            Ok(()) => PAUSE_PER_MEMBER * service.fleet.known().len() as u32,
-            Err(_) => RETRY.max(PAUSE_PER_MEMBER * service.fleet.known().len() as u32 / 8),
+            Ok(()) => PAUSE_PER_MEMBER * service.fleet.size() as u32,
+            Err(_) => RETRY.max(PAUSE_PER_MEMBER * service.fleet.size() as u32 / 8),
         };
         sleep(up_to(&service, pause)).await;
     }
@@ -49,12 +49,12 @@ pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
     let (fleet, mut companion) = (&service.fleet, None::<Member>);
     loop {
         sleep(GLANCE_GAP).await;
-        let members = fleet.known();
-        if members.len() <= QUICK_MEMBERS {
+        if fleet.size() <= QUICK_MEMBERS {
             continue;
         }
-        let had_companion = companion.is_some();
-        let others = Vec::from_iter(members.iter().filter(|it| !it.draining && it.machine != fleet.me.machine));
+        let (members, had_companion) = (fleet.known(), companion.is_some());
+        let staying = members.iter().filter(|it| !it.draining && !fleet.has_left(it));
+        let others = Vec::from_iter(staying.filter(|it| it.machine != fleet.me.machine));
         let any = || others.get(fleet.host.runtime.random() as usize % others.len().max(1)).map(|&it| it.clone());
         let Some(member) = companion.take().or_else(any) else { continue };
         if fleet.is_available(&member).await {
@@ -73,7 +73,7 @@ pub(crate) async fn look_around_during<T>(fleet: &Arc<Fleet>, call: impl Future<
     if let Ok(answer) = timeout(GLANCE_GAP, &mut call).await {
         return answer;
     }
-    if fleet.known().len() <= QUICK_MEMBERS {
+    if fleet.size() <= QUICK_MEMBERS {
         let looking = fleet.clone();
         fleet.host.spawn(async move { _ = reaches_second_machine(&looking).await });
     }
@@ -113,7 +113,7 @@ async fn must_look(fleet: &Fleet) -> bool {
     let members = fleet.known();
     let (before, after) = members.split_at(members.partition_point(|member| member.name < fleet.me.name));
     let neighbour = after.iter().chain(before).rfind(|it| !it.gone && !it.draining && it.machine != fleet.me.machine);
-    let is_its_turn = (fleet.host.runtime.random() as usize % members.len()) < LOOKING_MEMBERS;
+    let is_its_turn = (fleet.host.runtime.random() as usize % fleet.size()) < LOOKING_MEMBERS;
     match neighbour.filter(|_| !is_its_turn) {
         Some(neighbour) => timeout(ROLL_CALL_GAP, fleet.is_available(neighbour)).await != Ok(true),
         None => true,
@@ -123,21 +123,23 @@ async fn must_look(fleet: &Fleet) -> bool {
 /// When this worker next reads every record.
 struct Rounds {
     due: Option<Instant>,
+    has_begun: bool,
 }
 
 impl Rounds {
     async fn make(&mut self, service: &Arc<CoordinatorService>) -> Result<(), Unavailable> {
         service.fleet.stay_registered().await?;
-        let members = service.fleet.refresh().await?;
-        let after =
-            |entries: usize| Instant::now() + up_to(service, PAUSE_PER_ENTRY * (entries * members.len()) as u32);
+        let (fleet, members) = (&service.fleet, service.fleet.refresh().await?);
+        let after = |entries: usize| Instant::now() + up_to(service, PAUSE_PER_ENTRY * (entries * fleet.size()) as u32);
         // After a power cut all start at once, and none knows yet how many records there are.
-        let may_begin =
-            members.len() <= EAGER_MEMBERS || members[..3].iter().any(|first| first.name == service.fleet.me.name);
+        let mut first = members.iter().filter(|member| !fleet.has_left(member)).take(3);
+        let may_begin = fleet.size() <= EAGER_MEMBERS || first.any(|member| member.name == fleet.me.name);
         // Until it has read the records, a worker cannot answer for a run without the catalog. So not a round later.
-        let due = *self.due.get_or_insert_with(|| after(if may_begin { 0 } else { GUESSED_ENTRIES }));
-        if Instant::now() >= due {
+        let due = *self.due.get_or_insert_with(|| after(GUESSED_ENTRIES));
+        // It may have learnt only since then who has left.
+        if Instant::now() >= due || (may_begin && !self.has_begun) {
             self.due = Some(after(reconcile(service).await?));
+            self.has_begun = true;
         }
         sleep(GLANCE_GAP).await;
         Ok(())

@@ -223,7 +223,7 @@ async fn ask_in_turn(
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
     let mut has_partial_partition = !fleet.partial_partitions.names().is_empty();
     let (definition, mut unable) = (&submission.definition, Vec::new());
-    untried.retain(|member| blocklist.against(&member.name) < FAILURES_TO_BLOCK);
+    untried.retain(|member| !member.gone && blocklist.against(&member.name) < FAILURES_TO_BLOCK);
     let backed_off = fleet.backed_off();
     let failures = |member: &Member| backed_off.failures(&member.machine);
     // The run depends on this machine anyway, for as long as this worker coordinates it.

@@ -27,15 +27,16 @@ impl Worker {
         self.parts.registry.origins()
     }
 
-    /// How many workers this one has heard of. It asks no one.
+    /// How many workers this one has heard of that have not left. It asks no one.
     pub fn members(&self) -> usize {
-        self.parts.fleet.known().len()
+        self.parts.fleet.size()
     }
 
-    /// Where every worker is. Unlike [`Worker::workers`] it calls none of them, so every follower of a run may ask.
+    /// Where every worker is that is not gone. Unlike [`Worker::workers`] it calls none of them, so every follower may ask.
     pub async fn worker_addresses(&self) -> Result<Vec<WorkerAddress>, Refusal> {
         let members = self.parts.fleet.refresh().await.map_err(unavailable)?;
-        Ok(members.iter().map(|it| WorkerAddress { host: it.host.clone(), address: it.address.clone() }).collect())
+        let present = members.iter().filter(|member| !member.gone);
+        Ok(present.map(|it| WorkerAddress { host: it.host.clone(), address: it.address.clone() }).collect())
     }
 
     /// Every worker, by name.

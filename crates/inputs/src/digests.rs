@@ -38,6 +38,7 @@ pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, omitted: &[Str
     let fleet = &root.inputs.fleet;
     let mut helpers = fleet.known().to_vec();
     helpers.retain(|member| !member.draining && !baton_store::LocalStores::is_suspect(&**fleet, member));
+    helpers.retain(|member| !fleet.has_left(member));
     let (mut left, mut pinned) = (listed, Vec::new());
     // The second round gives the files of those who failed to those who did not.
     for _ in 0..2 {

@@ -97,7 +97,8 @@ impl AdmissionQueue {
 
     fn admit(&self) {
         let members = self.fleet.known();
-        let absent = members.iter().filter(|member| is_passed_over(&self.fleet, member));
+        let others = members.iter().filter(|member| member.name != self.fleet.me.name);
+        let absent = others.filter(|member| member.gone || self.fleet.is_suspect(member));
         let absent: BTreeSet<_> = absent.map(|member| member.name.clone()).collect();
         self.scheduler.update(|scheduler| scheduler.admit(self.now(), &members, &absent));
     }
@@ -156,7 +157,7 @@ async fn clear_suspects(queue: &AdmissionQueue) {
 /// A run that waits has no workers to tell it of stalled disks. The scheduler looks once for all, however many wait.
 async fn watch_disks(queue: &AdmissionQueue) {
     let fleet = &queue.fleet;
-    let is_other = |member: &&Member| member.machine != fleet.me.machine && !member.draining && !member.gone;
+    let is_other = |member: &&Member| member.machine != fleet.me.machine && !member.draining && !fleet.has_left(member);
     loop {
         if queue.scheduler.peek(Scheduler::is_idle) {
             queue.lack_of_disks.update(|lack| *lack = None);

@@ -21,7 +21,7 @@ const SMALL_RUN_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// How long a run waits for a worker of its placement before it takes another, if there are plenty.
 pub fn time_limit(fleet: &Fleet, policy: &Policy, demand: &Demand) -> Duration {
-    let has_plenty = fleet.known().len() >= CHOOSY_FROM_WORKERS.max(demand.workers.saturating_mul(4));
+    let has_plenty = fleet.size() >= CHOOSY_FROM_WORKERS.max(demand.workers.saturating_mul(4));
     let is_small = demand.bytes <= policy.small_bytes;
     if has_plenty && is_small { SMALL_RUN_TIMEOUT } else { Duration::MAX }
 }
@@ -76,6 +76,7 @@ pub(crate) async fn ask_scheduler(fleet: &Fleet, request: &Request) -> Option<Re
     fleet.call(scheduler, request).await.ok()
 }
 
+/// Whether `member` is not to be the scheduler.
 pub(crate) fn is_passed_over(fleet: &Fleet, member: &Member) -> bool {
-    member.name != fleet.me.name && fleet.is_suspect(member)
+    fleet.has_left(member) || (member.name != fleet.me.name && fleet.is_suspect(member))
 }

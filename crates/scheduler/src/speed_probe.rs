@@ -18,7 +18,7 @@ const SPEED_PROBES: u32 = 8;
 pub(crate) async fn report_speed_probes(fleet: Arc<Fleet>) {
     let mut lately = None;
     loop {
-        let members = fleet.known().len();
+        let members = fleet.size();
         let gap = SPEED_PROBE_GAP.max(SPEED_PROBE_GAP_PER_MEMBER * members as u32);
         if members < CHOOSY_FROM_WORKERS {
             sleep(gap * SPEED_PROBES).await;

@@ -441,3 +441,13 @@ fn a_record_of_an_unknown_term_begins_a_later_one() {
 fn an_epoch_that_was_shown_outlives_the_catalog() {
     check("lost_epochs", 12, ("epochs without a version that outlived the catalog", 6));
 }
+
+#[test]
+fn tombstones_are_copied_to_new_disks_however_many_workers_have_left() {
+    check("former_replicas", 3, ("tombstones that outlasted their disks", 18));
+}
+
+#[test]
+fn a_small_fleet_does_not_wait_for_the_many_workers_that_have_left() {
+    check("former_members", 2, ("small fleets that did not wait for their former members", 2));
+}

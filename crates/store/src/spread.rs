@@ -168,10 +168,10 @@ impl Store {
         }
     }
 
-    /// The replicas in order, but for those that have just failed, which come last.
+    /// The replicas in order, but for those that have just failed or are gone, which come last.
     pub(crate) fn likely_replicas<'a>(&self, members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
         let mut order = replicas(members, run, group);
-        order.sort_by_cached_key(|member| self.local_stores.is_suspect(member));
+        order.sort_by_cached_key(|member| (member.gone, self.local_stores.is_suspect(member)));
         order
     }
 }

@@ -10,6 +10,7 @@ mod blank_workers;
 mod cancelled_planning;
 mod congestion;
 mod cut_off_worker;
+mod departed_members;
 mod drained_coordinator;
 mod failed_fsync;
 mod flaky_witnesses;
@@ -167,6 +168,8 @@ const STORIES: &[(&str, Story)] = &[
     ("unjoined_blank", |cluster, seed| unjoined_worker::without_a_disk(cluster, seed).boxed()),
     ("stray_record", |cluster, seed| stray_record::story(cluster, seed).boxed()),
     ("lost_epochs", |cluster, seed| lost_epochs::story(cluster, seed).boxed()),
+    ("former_replicas", |cluster, seed| departed_members::and_new_disks(cluster, seed).boxed()),
+    ("former_members", |cluster, seed| departed_members::and_a_power_cut(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
