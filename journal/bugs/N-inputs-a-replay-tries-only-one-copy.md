@@ -17,8 +17,8 @@ came to an end. One epoch after another failed in its reads, under the same coor
 
 **Fix.** The record lists the copies from which a replay has failed (`tried_copies`), by the identity of the streams' folders. A worker that has the
 batch in another copy ends the pause, forgets that it was unable to read, and so is the first to try to coordinate (`offer_own_copy` in
-`coordinator/src/pauses.rs`). A coordinator whose unconfirmed copy the others keep failing to read gives the run to one of them (`note` in
-`coordinator/src/unreadable.rs`). As before, a replay is saved only if it has the digest in the record.
+`coordinator/src/pauses.rs`). A coordinator whose unconfirmed copy another fails to read
+[reads it alone](N-inputs-a-lone-right-copy-is-never-tried.md). As before, a replay is saved only if it has the digest in the record.
 
 It assumes that one machine's copy is right in all the batches that cannot be compared. Batches of several copies are not mixed. After eight replays
 in vain the run only waits for the vote, or for `baton resume`, which empties the list.
@@ -28,4 +28,5 @@ All three fail without the fix.
 
 **Cost.** Up to eight replays in vain, where there was one. The run's record has one more field.
 
-**Attempts that failed.** The list alone did not mend the second form, as no replay ended there.
+**Attempts that failed.** The list alone did not mend the second form, as no replay ended there. Giving the run to a worker that could not read
+mended it only if two machines had the right copy.

@@ -1,6 +1,7 @@
 """A finished run's files are lost while most machines are down or lack the data. Its readers get it, or the reason."""
 
 import shutil
+import time
 from contextlib import contextmanager
 
 import pyarrow as pa
@@ -157,6 +158,43 @@ def test_a_replay_finds_the_right_copy_also_if_its_workers_share_out_each_batch(
         for worker in up[stale:]:
             mount(worker, shutil.copytree(run.data, tmp_path / f"copy-of-{worker.name}"))
         start(up)
+        assert_is_read(run, fleet.workers[0])
+
+
+def start_with_own_copies(fleet, run, cents):
+    """Only the first workers are up, each with these cents in its fourth batch. `None` leaves the batch right."""
+    kill(fleet.workers)
+    for worker, first in zip(fleet.workers, cents, strict=False):
+        mount(worker, copy := shutil.copytree(run.data, run.folder / f"copy-of-{worker.name}"))
+        if first is not None:
+            set_cents(copy / "days/4", first)
+    start(fleet.workers[: len(cents)])
+
+
+@pytest.mark.parametrize(
+    "cents", [[1000, None], [1000, 1000, None], [1000, 2000, None]], ids=["one", "alike", "unlike"]
+)
+def test_a_replay_finds_a_right_copy_that_only_one_machine_has(cents, tmp_path):
+    """An epoch needs a second machine, so one with a stale copy must be in it."""
+    with lost_run(tmp_path, 5) as (fleet, run, _):
+        start_with_own_copies(fleet, run, cents)
+        assert_is_read(run, fleet.workers[0])
+
+
+def test_a_replay_comes_to_rest_if_all_copies_are_stale_and_differ(tmp_path):
+    with lost_run(tmp_path, 5) as (fleet, run, _):
+        for worker in fleet.workers:
+            worker.variables = {"BATON_SPLIT_BYTES": "16"}
+        start_with_own_copies(fleet, run, [1000, 2000])
+        wait_until_told(run, fleet.workers[0], "came out differently")
+
+        def is_at_rest():
+            epoch = fleet.status(run.id)["epoch"]
+            time.sleep(5)
+            return fleet.status(run.id)["epoch"] == epoch
+
+        wait_for("the last epoch", is_at_rest)
+        start(fleet.workers[2:])
         assert_is_read(run, fleet.workers[0])
 
 

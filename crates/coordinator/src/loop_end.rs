@@ -25,6 +25,7 @@ use tokio::time::sleep;
 use crate::{
     hindrances::Hindrances,
     lease::Lease,
+    old_batches,
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
     unreadable,
     work_stealing::SplitPool,
@@ -248,7 +249,8 @@ impl LoopEnd {
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
         });
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
-        executor.open_version(open, share_out_batches(executor, version, &batches)).await?;
+        let sole_reader = old_batches::are_read_alone(lease).then_some(executor.start.coordinator);
+        executor.open_version(open, share_out_batches(executor, version, &batches, sole_reader)).await?;
         if !last {
             pin_ahead(executor, lease, submission, &self.batches, version);
         }

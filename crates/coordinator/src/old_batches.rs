@@ -10,6 +10,8 @@ use baton_protocol::{Digest, Version, copies::Member, pause::Condition};
 use baton_submission::Submission;
 use parking_lot::Mutex;
 
+use crate::lease::Lease;
+
 type Pinned = Vec<Result<Option<Vec<File>>, InputError>>;
 
 /// How one epoch has come by them.
@@ -69,6 +71,12 @@ impl OldBatches {
     pub fn unconfirmed(&self) -> Option<Unconfirmed> {
         self.first_unconfirmed.lock().clone()
     }
+}
+
+/// Whether the coordinator reads the batches without help. No other machine may have its copy, and an epoch cannot leave
+/// them all out. It shares the work until one has failed to read, as they may all have the same storage.
+pub(crate) fn are_read_alone(lease: &Lease) -> bool {
+    lease.old_batches.unconfirmed().is_some() && !lease.record().retry_status.unable.is_empty()
 }
 
 /// Names this worker's copy of a run's streams. Workers that share their storage give the same name.

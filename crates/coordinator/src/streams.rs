@@ -12,7 +12,7 @@ use baton_host::Turn;
 use baton_inputs::{Asking, DataRoot, InputScope, StoreTrust, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
-    Digest, Version,
+    Digest, Rank, Version,
     balance::{Job, Slack, balance},
     pause::Condition,
     record::RunRecord,
@@ -268,15 +268,20 @@ pub(crate) fn pin_ahead(
 
 /// Tells the workers what a version will read once it opens.
 fn announce(executor: &Arc<Executor>, version: Version, batches: &[Vec<File>]) {
-    for (rank, work) in share_out_batches(executor, version, batches).into_iter().enumerate() {
+    for (rank, work) in share_out_batches(executor, version, batches, None).into_iter().enumerate() {
         if !work.stages.is_empty() {
             executor.send(rank, Body::ReadAhead(version, work));
         }
     }
 }
 
-/// Each worker's splits of the streams' batches.
-pub(crate) fn share_out_batches(executor: &Executor, version: Version, batches: &[Vec<File>]) -> Vec<Work> {
+/// Each worker's splits of the streams' batches. A `sole_reader` gets them all.
+pub(crate) fn share_out_batches(
+    executor: &Executor,
+    version: Version,
+    batches: &[Vec<File>],
+    sole_reader: Option<Rank>,
+) -> Vec<Work> {
     let worker_group = &executor.start.worker_group;
     let threads: usize = worker_group.iter().map(|member| member.threads).sum();
     let mut capacities = executor.start.capacities.clone();
@@ -297,7 +302,7 @@ pub(crate) fn share_out_batches(executor: &Executor, version: Version, batches: 
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
         for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities, Slack::Small)) {
             // The largest split goes to another worker in each version, so versions that overlap even each other out.
-            let rank = (rank + version as usize) % worker_group.len();
+            let rank = sole_reader.unwrap_or((rank + version as usize) % worker_group.len());
             work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));
         }
     }

@@ -41,18 +41,12 @@ pub(crate) async fn note_lack(lease: &Lease, lacks_input: bool) {
 /// Breaks if this worker coordinates no longer.
 pub(crate) async fn note(lease: &Lease, worker_group: &[Member], unable: &Member, cause: &str) -> ControlFlow<()> {
     let service = &lease.service;
-    // A replay has taken a batch from this worker's copy alone, and finds no one else who can read that.
-    let doubts_own_copy =
-        lease.old_batches.unconfirmed().is_some() && !lease.record().retry_status.is_worth_replacing(&unable.name);
-    let resigns = doubts_own_copy || unable.name == service.fleet.me.name;
+    let resigns = unable.name == service.fleet.me.name;
     if resigns {
         sleep(RESIGNING_GAP).await;
     }
     let change = |record: &mut RunRecord| {
         record.retry_status.note_unable(&unable.name, cause);
-        if doubts_own_copy {
-            record.retry_status.unable = vec![service.fleet.me.name.clone()];
-        }
         record.report(record.retry_status.phase(), record.retry_status.reason());
         record.coordinator.take_if(|_| resigns);
     };
