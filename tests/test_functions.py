@@ -615,6 +615,36 @@ def test_rounding_keeps_every_digit_of_an_integer(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, columns, conditions)
 
 
+def test_a_written_half_is_rounded_away_from_zero(cluster, tmp_path):
+    casts = {
+        "CAST(1.005 AS DECIMAL(10, 2))": "1.01",
+        "TRY_CAST(-1.005 AS DECIMAL(50, 2))": "-1.01",
+        "CAST([1.005, 2] AS DECIMAL(10, 2)[])[1]": "1.01",
+        "CAST(1.0049 AS DECIMAL(10, 2))": "1.00",
+        "CAST(2.5 AS DECIMAL(10, 0))": "3",
+        "CAST(-0.5 AS DECIMAL(10, 0))": "-1",
+        "CAST(x AS DECIMAL(10, 2))": "1.00",
+    }
+    conditions = [f"CAST({cast} AS VARCHAR) = '{text}'" for cast, text in casts.items()]
+    assert_all_true(cluster, tmp_path, {"x": [1.005]}, [*conditions, "TRY_CAST(99.995 AS DECIMAL(4, 2)) IS NULL"])
+
+
+def test_a_number_without_a_unit_is_seconds_in_any_interval(cluster, tmp_path):
+    casts = ["'3'::INTERVAL", "INTERVAL '3'", "CAST(three AS INTERVAL)", "TRY_CAST(three AS INTERVAL)"]
+    casts += ["CAST([three] AS INTERVAL[])[1]", "CAST('1 day ' || three AS INTERVAL) - '1 day'::INTERVAL"]
+    conditions = [f"{cast} = INTERVAL '3 seconds'" for cast in casts]
+    assert_all_true(cluster, tmp_path, {"three": ["3"]}, [*conditions, "TRY_CAST('x' || three AS INTERVAL) IS NULL"])
+
+
+def test_trim_drops_no_part_of_its_call(cluster, tmp_path):
+    conditions = ["trim(s, 'a') = 'x'", "trim(LEADING concat('a', 'b') FROM s) = 'xa'", "trim(BOTH s, 'a') = 'x'"]
+    assert_all_true(cluster, tmp_path, {"s": ["axa"]}, conditions)
+    (tmp_path / "out").rename(tmp_path / "taken")
+    for call in ("trim(s, 'a', 'x')", "trim(LEADING s, 'a')", "trim(TRAILING (s), 'a')"):
+        query = f"SELECT {call} AS v FROM t"
+        assert "is not supported" in refusal(cluster, tmp_path, **copy_of("t.parquet", query))
+
+
 def test_a_float_is_infinite_only_if_its_number_was(cluster, tmp_path):
     conditions = [
         "TRY_CAST(x * 1e300 AS FLOAT) IS NULL AND TRY_CAST(-1e300 AS FLOAT) IS NULL",

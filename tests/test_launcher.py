@@ -91,6 +91,18 @@ def test_no_node_outlives_an_up_that_could_not_write_it_down(tmp_path):
         wait_for("the catalog to end", lambda: not processes.alive())
 
 
+def test_a_copy_of_a_folder_does_not_command_the_original(tmp_path):
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        (tmp_path / "copy").mkdir()
+        shutil.copy(cluster.folder / "cluster.json", tmp_path / "copy")
+        for command in ("up", "down"):
+            assert "is a copy of" in baton(command, "--dir", tmp_path / "copy", check=False).stderr
+        cluster.folder.rename(tmp_path / "moved")
+        assert "stopped 3 nodes" in baton("down", "--dir", tmp_path / "moved").stdout
+        (tmp_path / "moved").rename(cluster.folder)
+        assert "stopped 0 nodes" in baton("down", "--dir", tmp_path / "copy").stdout
+
+
 def test_a_cluster_grows_and_a_worker_drains(tmp_path):
     with Cluster(tmp_path / "cluster", 2) as cluster:
         run = FedRun(cluster, tmp_path)

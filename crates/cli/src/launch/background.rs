@@ -65,7 +65,17 @@ impl Background {
         let root = fs::canonicalize(dir).with_context(|| format!("cannot use {}; check --dir", dir.display()))?;
         let _lock = File::open(&root)?;
         _lock.lock().with_context(|| format!("cannot lock {}", root.display()))?;
-        Ok(Self { file: ClusterFile::read(&root)?.unwrap_or_default(), root, _lock })
+        let file = ClusterFile::read(&root)?.unwrap_or_default();
+        // A copy of the file names the original's processes.
+        let mut others = file.nodes.iter().filter_map(|started| started.process.folder_other_than(&root));
+        if let Some(original) = others.find(|other| other.join(cluster_file::NAME).exists()) {
+            bail!(
+                "{} is a copy of {}, whose nodes are running; give that as --dir, or stop them first",
+                root.display(),
+                original.display()
+            );
+        }
+        Ok(Self { file, root, _lock })
     }
 
     /// What to give as `--cluster`.

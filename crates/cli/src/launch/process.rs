@@ -1,6 +1,10 @@
 //! A process that is not our child, as Linux's `/proc` shows it.
 
-use std::fs;
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +52,14 @@ impl Process {
             tokio::time::sleep(std::time::Duration::from_millis(2)).await;
         }
         self.state()
+    }
+
+    /// The folder that it works in, if it is alive and that is not `folder` under any name.
+    pub fn folder_other_than(&self, folder: &Path) -> Option<PathBuf> {
+        let link = PathBuf::from(format!("/proc/{}/cwd", self.pid));
+        let identity = |path| fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
+        let is_other = identity(&*link)? != identity(folder)? && !self.state().is_over();
+        fs::read_link(&link).ok().filter(|_| is_other)
     }
 
     /// Sends a signal to it and to any process that it has started.

@@ -30,7 +30,8 @@ use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
 use baton_types::{
     add_intervals, cast_to_text, correct_cast_to_zone, first_instants, floats_to_decimals, is_date_to_instant,
-    is_float_to_decimal, is_zoned_sum, keeping_infinities, may_overflow_a_float, to_narrow_floats,
+    is_float_to_decimal, is_text_to_interval, is_zoned_sum, keeping_infinities, may_overflow_a_float,
+    texts_to_intervals, to_narrow_floats,
 };
 pub(crate) use cheap::is_short_search;
 pub(crate) use control::{choose, logic, rows_equal_to};
@@ -149,6 +150,11 @@ impl Call<'_> {
                 if is_float_to_decimal(&arguments[0].data_type(), self.data_type, is_try) =>
             {
                 return self.dispatch(vec![floats_to_decimals(&array()?, self.data_type, is_try)?.into()], rows);
+            }
+            Function::Cast | Function::TryCast
+                if is_text_to_interval(&arguments[0].data_type(), self.data_type, is_try) =>
+            {
+                return self.dispatch(vec![texts_to_intervals(&array()?, self.data_type, is_try)?.into()], rows);
             }
             Function::Cast | Function::TryCast
                 if may_overflow_a_float(&arguments[0].data_type(), self.data_type, is_try) =>

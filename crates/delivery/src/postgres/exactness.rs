@@ -25,8 +25,8 @@ const COLUMNS: &str = "\
 
 /// Each of these can be cast to each.
 const NUMBERS: [&str; 6] = ["int2", "int4", "int8", "float4", "float8", "numeric"];
-/// These keep a value's text, or the JSON that it spells.
-const VERBATIM: [&str; 4] = ["text", "character varying", "json", "jsonb"];
+/// These keep a value's text.
+const VERBATIM: [&str; 3] = ["text", "character varying", "json"];
 
 /// A column of the table that might change the sink's values.
 pub struct DoubtfulColumn {
@@ -59,6 +59,11 @@ impl DoubtfulColumn {
         let name = field.name();
         let complaint =
             format!("the column \"{name}\" of {table} is {theirs}, which would change a value: make it {ours}");
+        // It keeps the JSON that a text spells, but only the last of two equal keys.
+        if theirs == "jsonb" {
+            let query = any_value(&format!("{} <> {}", count_of_keys("value"), count_of_keys("value::jsonb::text")));
+            return Ok(Some(Self { position, query, complaint }));
+        }
         let item = if let DataType::List(item) = field.data_type() { item.data_type() } else { field.data_type() };
         // The session's time zone would stand in for the missing one, and the value would seem to come back.
         let has_zone = matches!(their_item, "timestamptz" | "timetz");
@@ -73,8 +78,7 @@ impl DoubtfulColumn {
             _ => "::text",
         };
         let is_changed = format!("value::{theirs}{by_way_of}::{ours} IS DISTINCT FROM value::{ours}");
-        let query = format!("SELECT EXISTS (SELECT FROM unnest($1::text[]) value WHERE {is_changed})");
-        Ok(Some(Self { position, query, complaint }))
+        Ok(Some(Self { position, query: any_value(&is_changed), complaint }))
     }
 
     /// Fails if the column has changed a value in these lines of a `COPY`.
@@ -89,4 +93,17 @@ impl DoubtfulColumn {
         });
         if is_changed.await? { Err(RetryableFailure::Other(self.complaint.clone())) } else { Ok(()) }
     }
+}
+
+fn any_value(condition: &str) -> String {
+    format!("SELECT EXISTS (SELECT FROM unnest($1::text[]) value WHERE {condition})")
+}
+
+/// Each key of a JSON text has a colon that is outside the strings. The backslashes go first, in pairs and before quotes.
+fn count_of_keys(json: &str) -> String {
+    let unescaped = format!(r#"replace(replace({json}, E'\\\\', ''), E'\\"', '')"#);
+    format!(
+        r#"(SELECT sum(length(part) - length(replace(part, ':', '')))
+            FROM unnest(string_to_array({unescaped}, '"')) WITH ORDINALITY parts(part, place) WHERE place % 2 = 1)"#
+    )
 }

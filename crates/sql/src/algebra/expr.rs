@@ -9,7 +9,8 @@ use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
 use baton_types::{
     correct_cast_to_zone, first_instants, floats_to_decimals, is_count_of_ticks, is_date_to_instant,
-    is_float_to_decimal, may_overflow_a_float, to_narrow_floats, unlisted_offsets,
+    is_float_to_decimal, is_text_to_interval, may_overflow_a_float, texts_to_intervals, to_narrow_floats,
+    unlisted_offsets,
 };
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
@@ -157,6 +158,12 @@ fn is_past_its_zones_list(known: &ScalarValue) -> bool {
 }
 
 fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Result<ScalarValue> {
+    if is_text_to_interval(&known.data_type(), to, false) {
+        return cast_constant(
+            &ScalarValue::try_from_array(&texts_to_intervals(&known.to_array()?, to, false)?, 0)?,
+            to,
+        );
+    }
     if may_overflow_a_float(&known.data_type(), to, false) {
         return cast_constant(&ScalarValue::try_from_array(&to_narrow_floats(&known.to_array()?, to, false)?, 0)?, to);
     }

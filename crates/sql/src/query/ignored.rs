@@ -46,6 +46,32 @@ pub fn refuse_misleading_tokens(sql: &str, tokens: &[TokenWithSpan]) -> Result<(
             return Err(SqlError::unsupported("a comment that begins with `/*!`"));
         }
     }
+    refuse_trim_with_side_and_comma(tokens)
+}
+
+/// The parser drops the side from `trim(LEADING text, characters)`.
+fn refuse_trim_with_side_and_comma(tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
+    // For each open bracket, whether it follows `trim` and begins with a side.
+    let mut has_side = vec![];
+    let mut last_two = [&Token::EOF; 2];
+    for TokenWithSpan { token, span } in tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))) {
+        match (last_two, token) {
+            (_, Token::LParen | Token::LBracket | Token::LBrace) => has_side.push(false),
+            (_, Token::RParen | Token::RBracket | Token::RBrace) => _ = has_side.pop(),
+            ([Token::Word(name), Token::LParen], Token::Word(side))
+                if name.keyword == Keyword::TRIM && matches!(side.keyword, Keyword::LEADING | Keyword::TRAILING) =>
+            {
+                has_side.pop();
+                has_side.push(true);
+            }
+            (_, Token::Comma) if has_side.last() == Some(&true) => {
+                let cause = "`trim` with LEADING or TRAILING and a comma is not supported";
+                return Err(SqlError::new(cause, "use `ltrim` or `rtrim`").at(*span));
+            }
+            _ => {}
+        }
+        last_two = [last_two[1], token];
+    }
     Ok(())
 }
 
@@ -188,6 +214,9 @@ impl Visitor for Checker {
             Function(function) => check_call(function),
             Cast { kind: _, expr: _, data_type: ast::DataType::Float(Precision(bits)), format: _ } => {
                 refuse([(*bits > FLOAT_BITS, "FLOAT(n) as a name for DOUBLE")], || expr.span())
+            }
+            Trim { trim_where: _, trim_what: _, expr: _, trim_characters: Some(characters) } => {
+                refuse([(characters.len() > 1, "a third argument of `trim`")], || expr.span())
             }
             // The planner would take the number for a constant.
             Rollup(sets) | Cube(sets) | GroupingSets(sets) => {

@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
-use datafusion_common::{DFSchema, Result};
+use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::{
     Expr, ExprSchemable, cast,
     expr::ScalarFunction,
@@ -23,7 +23,7 @@ pub fn keep_digits(syntax: &mut impl VisitMut) {
 
 /// What a cast to `to` must take in place of `value`, if that is such a number, or a list or a struct with one.
 pub fn from_digits(value: &Expr, to: &DataType, cast: fn(Expr, DataType) -> Expr) -> Option<Expr> {
-    if let Some(digits) = carried(value) {
+    if let Some(digits) = carried(value).or_else(|| halfway(value, to)) {
         return to.is_decimal().then(|| cast(lit(digits), to.clone()));
     }
     let Expr::ScalarFunction(ScalarFunction { func, args }) = value else { return None };
@@ -45,6 +45,15 @@ pub fn from_digits(value: &Expr, to: &DataType, cast: fn(Expr, DataType) -> Expr
         (None, _) => part.clone(),
     });
     Some(Expr::ScalarFunction(ScalarFunction::new_udf(func.clone(), parts.collect())))
+}
+
+/// The digits of a short number that is halfway between two values of `to`. Its `DOUBLE` may be a little nearer to zero.
+fn halfway(value: &Expr, to: &DataType) -> Option<String> {
+    let (DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) = to else { return None };
+    let ScalarValue::Float64(Some(number)) = value.as_literal()? else { return None };
+    let digits = number.to_string();
+    let rest = digits.split_once('.')?.1.get(usize::try_from(*scale).ok()?..)?;
+    (rest == "5").then_some(digits)
 }
 
 /// The digits of such a number, with its sign.
