@@ -376,9 +376,29 @@ def test_structs_that_share_only_some_names_lose_no_field_where_they_meet(cluste
         "lag(pair, 1, other) OVER (ORDER BY n) = pair",
         "(SELECT count(*) FROM (SELECT pair FROM t UNION SELECT other FROM t)) = 1",
         "CAST(other AS STRUCT<a INT, b TEXT>) = {a: 2, b: NULL}",
-        "CASE WHEN n = 2 THEN {y: 250, x: n, memo: 1} ELSE {x: 7, y: 100, note: 0} END = {x: 2, y: 250, note: 1}",
+        "{c1: 1, c2: n} = (1, 2)",
     ]
     assert_all_true(cluster, tmp_path, PAIRS, conditions)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT {0} AS v FROM t UNION ALL SELECT {1} FROM t",
+        "SELECT [{0}] AS v FROM t EXCEPT SELECT [{1}] FROM t",
+        "SELECT CASE WHEN n = 2 THEN {0} ELSE {1} END AS v FROM t",
+        "SELECT n FROM t WHERE {0} = {1}",
+        "SELECT n FROM t WHERE {0} IN ({1}, {1})",
+        "SELECT n FROM t WHERE {0} IN (SELECT {1} FROM t)",
+        "SELECT lag({0}, 1, {1}) OVER (ORDER BY n) AS v FROM t",
+        "SELECT 1 AS n FROM (SELECT {0} AS v FROM t) JOIN (SELECT {1} AS v FROM t) USING (v)",
+    ],
+)
+def test_structs_whose_fields_pair_neither_by_name_nor_by_place_are_refused(cluster, tmp_path, query):
+    pq.write_table(pa.table(PAIRS), tmp_path / "t.parquet")
+    query = query.format("{id: n, amount: 100, note: 1}", "{amount: 2.5, id: 8, memo: 1}")
+    said = refusal(cluster, tmp_path, **copy_of("t.parquet", query))
+    assert "at different places" in said and "failed: step" not in said
 
 
 @pytest.mark.parametrize(

@@ -9,12 +9,13 @@
 
 **Cause.** DataFusion reads every number that is no integer of 64 bits as a `DOUBLE`. The digits were gone before the cast to a decimal could keep them.
 
-**Fix.** Such a number stays a `DOUBLE`, but carries its digits to where it meets a decimal (`sql/src/query/long_numbers.rs`). A whole number that is a column's value
-by itself, as in `VALUES`, is a decimal. A fraction that has become a column's value is only that `DOUBLE`, which is its documented type.
+**Fix.** Such a whole number is a decimal, unless it meets a float. A fraction stays a `DOUBLE`, but carries its digits to a cast that makes a decimal of it
+(`sql/src/query/long_numbers.rs`). Once it has become a column's value, it is only that `DOUBLE`, which is its documented type.
 
 **Test.** `tests/cases/sql/long_numbers.yaml`.
 
-**Cost.** A `DOUBLE` that is compared with such a column of whole numbers follows the rule for decimals, so NaN is an error there.
+**Cost.** A `DOUBLE` that is compared with a column or a list of such whole numbers follows the rule for decimals, so NaN is an error there.
 
 **Attempts that failed.** At first every long whole number was a decimal. An independent tester showed that `x < 1000000000000000000000000` then failed the run for any
-`DOUBLE`, and that rows, structs and the default of `lag` still lost digits. A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.
+`DOUBLE`, and that rows, structs and the default of `lag` still lost digits. Next it was a decimal only beside one, and another tester showed that long ids
+then failed or missed in `IN`, `BETWEEN` and `CASE`. A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.

@@ -13,7 +13,8 @@ of `lag`. Comparisons and joins saw that NULL too.
 
 **Test.** `test_structs_that_share_only_some_names_lose_no_field_where_they_meet` in `tests/test_functions.py`, which fails without the fix.
 
-**Cost.** None.
+**Cost.** Structs with a shared name at different places, and other names that differ, are refused. They had lost a field.
 
 **Attempts that failed.** At first all fields went by place if one name differed. An independent tester showed that `{id, amount, note}` and `{amount, id, memo}` then swapped
-their values. Now a name that both have keeps its value, and only the others go by their order.
+their values. Next the shared names kept their values, and another tester showed that the types still went by place, so 2.5 became 2. Such structs are now refused,
+which the test after that one shows.

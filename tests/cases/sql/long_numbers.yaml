@@ -24,6 +24,11 @@ steps:
     SELECT id FROM claims
     WHERE share < 1000000000000000000000000 AND share * 1e30 > 100000000000000000000 AND id < 3
       AND coalesce(share / 1e20, 99999999999999999999) > 0
+  longer: >
+    SELECT id FROM claims
+    WHERE account * 100000 IN (8901410321111851072100000, 7)
+      AND account BETWEEN 89014103211118510722 - 1 AND coalesce(89014103211118510721, 0)
+  bands: SELECT id FROM claims, (VALUES (0.05), (1000000000000000000000000)) b(top) WHERE id = 2 AND id / 20.0 < top
   doubles: SELECT id FROM claims WHERE share = 0.10000000000000001 AND share * 3.14159265358979323846 < 1
   constants: >
     SELECT count(*) OVER (ORDER BY max(account) RANGE 99999999999999999999 PRECEDING) AS n,
@@ -41,6 +46,8 @@ sinks:
   in_a_row: {from: in_a_row}
   lagged: {from: lagged}
   no_limit: {from: no_limit}
+  longer: {from: longer}
+  bands: {from: bands}
   doubles: {from: doubles}
   constants: {from: constants}
 ---
@@ -62,5 +69,7 @@ expect:
   sinks/in_a_row: [[1, 2]]
   sinks/lagged: [[1, true]]
   sinks/no_limit: [[1, 2]]
+  sinks/longer: [[1, 2]]
+  sinks/bands: [[1, 2]]
   sinks/doubles: [[1, 2]]
   sinks/constants: [[1, 1, 3.0]]

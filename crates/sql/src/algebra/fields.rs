@@ -37,19 +37,31 @@ pub fn with_names_of(from: &DataType, to: &DataType, by_name: ByName) -> DataTyp
             Map(entries.as_ref().clone().with_data_type(Struct(pair)).into(), *is_sorted)
         }
         (Struct(from), Struct(to)) if goes_by_place(from, to, by_name) => {
-            // A name that both have keeps its value, wherever it stands.
-            let mut others = to.iter().filter(|field| from.find(field.name()).is_none());
-            let field = |it: &FieldRef| match to.find(it.name()).map(|(_, to)| to).or_else(|| others.next()) {
-                Some(to) => child(it, to).with_name(to.name()).into(),
-                None => it.clone(),
-            };
-            Struct(from.iter().map(field).collect())
+            Struct(from.iter().zip(to).map(|(from, to)| child(from, to).with_name(to.name())).collect())
         }
         (Struct(from), Struct(to)) => {
             let field = |it: &FieldRef| to.find(it.name()).map_or_else(|| it.clone(), |(_, to)| child(it, to).into());
             Struct(from.iter().map(field).collect())
         }
         _ => from.clone(),
+    }
+}
+
+/// A name that both types have, and that going by place would give the value of another field. A row's names are hidden.
+pub fn misplaced_name(from: &DataType, to: &DataType, by_name: ByName) -> Option<String> {
+    use DataType::*;
+    let inside = |from: &FieldRef, to: &FieldRef| misplaced_name(from.data_type(), to.data_type(), by_name);
+    let is_row = |fields: &Fields| fields.iter().enumerate().all(|(place, it)| *it.name() == format!("c{place}"));
+    match (from, to) {
+        (List(from), List(to)) | (Map(from, _), Map(to, _)) => inside(from, to),
+        (Struct(from), Struct(to)) if goes_by_place(from, to, by_name) => {
+            from.iter().zip(to).find_map(|(own, other)| {
+                let is_misplaced = own.name() != other.name() && to.find(own.name()).is_some();
+                if is_misplaced && !is_row(from) && !is_row(to) { Some(own.name().clone()) } else { inside(own, other) }
+            })
+        }
+        (Struct(from), Struct(to)) => from.iter().find_map(|own| inside(own, to.find(own.name())?.1)),
+        _ => None,
     }
 }
 

@@ -13,6 +13,7 @@ use datafusion_expr::{Operator, binary::BinaryTypeCoercer};
 
 use super::{Result, interval::comparable, row::compare};
 use crate::{
+    algebra::fields::{ByName, misplaced_name},
     algebra::{expr::*, instants::unwidened},
     sql_error::SqlError,
     types::type_name,
@@ -46,6 +47,14 @@ pub(super) fn check_cast(from: &DataType, to: &DataType, is_try: bool) -> Result
     }
     let cause = format!("{} cannot be cast to {}", type_name(from), type_name(to));
     Err(SqlError::new(cause, "check the types of the values, or convert with a function").near("cast"))
+}
+
+/// Refuses structs whose fields can be paired neither by name nor by place.
+pub(super) fn check_pairing(from: &DataType, to: &DataType, by_name: ByName) -> Result<()> {
+    let Some(name) = misplaced_name(from, to, by_name) else { return Ok(()) };
+    let cause =
+        format!("two structs have the field `{name}` at different places, and other fields with different names");
+    Err(SqlError::new(cause, "give both the same names, or the same order"))
 }
 
 /// Whether a `CAST` pairs two types that it cannot convert. Arrow's own check pairs fields as `TRY_CAST` does.

@@ -14,7 +14,9 @@ use super::{
     Result, Scope, Site,
     aggregate::unaliased,
     interval,
-    operation::{binary, casts_a_leaf, check_cast, in_list, negative, number_for_timestamp, repeatable, try_cast},
+    operation::{
+        binary, casts_a_leaf, check_cast, check_pairing, in_list, negative, number_for_timestamp, repeatable, try_cast,
+    },
     row::compare,
     subquery::is_of_subqueries,
     trial::try_call,
@@ -192,7 +194,9 @@ impl Site<'_, '_> {
             return self.cast(own, data_type, by_name);
         }
         let data_type = in_plan(data_type);
-        let value = renamed(self.uncast(value)?, &data_type, by_name);
+        let value = self.uncast(value)?;
+        check_pairing(&value.data_type, &data_type, by_name)?;
+        let value = renamed(value, &data_type, by_name);
         check_cast(&value.data_type, &data_type, false)?;
         Ok(cast_pairing(value, &data_type, by_name))
     }

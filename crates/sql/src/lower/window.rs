@@ -11,7 +11,7 @@ use super::{
     aggregate::unaliased,
     frame::fitted_frame,
     interval::comparable,
-    operation::{casts_a_leaf, check_cast, has_misfit, number_for_timestamp},
+    operation::{casts_a_leaf, check_cast, check_pairing, has_misfit, number_for_timestamp},
 };
 use crate::{
     algebra::{
@@ -134,6 +134,7 @@ fn window_function(
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
             if let Some(default) = rest.get(1) {
+                check_pairing(&default.data_type, data_type, ByName::IfAllMatch)?;
                 let given = &with_names_of(&default.data_type, data_type, ByName::IfAllMatch);
                 if casts_a_leaf(given, data_type, false, |from, to| {
                     from.is_numeric() && matches!(to, DataType::Timestamp(..))

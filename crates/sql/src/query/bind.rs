@@ -27,6 +27,7 @@ use datafusion_sql::{
 use super::{
     Query, RuleSetFunction, clocks,
     functions::REGISTRY,
+    long_numbers::beside_floats,
     names::resolve,
     relations::Relations,
     rewrite::rewrite,
@@ -80,7 +81,8 @@ impl Binder {
 /// Restates the comparisons that coercion would get wrong, or refuse.
 fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     expr.transform_up(|part| {
-        let part = shield_constants(part, schema).transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
+        let part = beside_floats(part, schema).transform_data(|part| Ok(shield_constants(part, schema)))?;
+        let part = part.transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
         part.transform_data(|part| clocks::split(part, schema))
     })
 }

@@ -69,7 +69,6 @@ impl Registry {
                 (it.name(), it.aliases())
             }),
             planners: vec![
-                Arc::new(super::long_numbers::WholeNumbers),
                 Arc::new(super::long_sums::LongSums),
                 Arc::new(super::frames::ExactOffsets),
                 Arc::new(super::rows::PaddedRows),

@@ -1,18 +1,13 @@
 //! Keeps the digits of a number that has more of them than a `DOUBLE` holds. DataFusion reads it as one all the same.
 //!
-//! It stays a `DOUBLE`, but carries its digits along for where it meets a decimal. A column could not carry them, so a
-//! whole number that is a column's value by itself becomes a decimal, as it does in a CSV file.
+//! A whole number becomes a decimal, as it does in a CSV file, unless it meets a float. A fraction stays a `DOUBLE`, like
+//! every other, but carries its digits along for where it is cast to a decimal.
 
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
-use datafusion_common::{DFSchema, Result, ScalarValue};
-use datafusion_expr::{
-    Expr, ExprSchemable, cast,
-    expr::ScalarFunction,
-    lit,
-    planner::{ExprPlanner, PlannerResult, RawBinaryExpr},
-};
+use datafusion_common::{DFSchema, ScalarValue, tree_node::Transformed};
+use datafusion_expr::{Expr, ExprSchemable, expr::ScalarFunction, lit};
 use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::{FIRST, bare, calls::disguise};
@@ -32,7 +27,9 @@ pub fn from_digits(value: &Expr, to: &DataType, cast: fn(Expr, DataType) -> Expr
         ("struct", DataType::Struct(fields)) => fields.get(place),
         ("named_struct", DataType::Struct(fields)) => {
             let name = args[place.checked_sub(1)?].as_literal()?.try_as_str()??;
-            fields.find(name).map(|(_, field)| field).or(fields.get(place / 2))
+            let is_named = |name: &Expr| name.as_literal().and_then(|it| fields.find(it.try_as_str()??)).is_some();
+            let by_place = fields.get(place / 2).filter(|_| !args.iter().step_by(2).any(is_named));
+            fields.find(name).map(|(_, field)| field).or(by_place)
         }
         _ => None,
     };
@@ -70,24 +67,33 @@ fn carried(value: &Expr) -> Option<String> {
     }
 }
 
-/// Makes a decimal of a long whole number beside one. A difference of the two would be a `DOUBLE`.
-#[derive(Debug)]
-pub struct WholeNumbers;
-
-impl ExprPlanner for WholeNumbers {
-    fn plan_binary_op(&self, mut it: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        let exact = |value: &Expr, other: &Expr| {
-            let digits = carried(value)?;
-            let data_type = match precision_for(&digits)? {
-                DECIMAL128_MAX_PRECISION => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
-                precision => DataType::Decimal256(precision, 0),
-            };
-            other.get_type(schema).ok()?.is_decimal().then(|| cast(lit(digits), data_type))
-        };
-        it.left = exact(&it.left, &it.right).unwrap_or(it.left);
-        it.right = exact(&it.right, &it.left).unwrap_or(it.right);
-        Ok(PlannerResult::Original(it))
+/// Makes a `DOUBLE` of a long whole number that meets one. Coercion would make a decimal of that, and fail on NaN.
+pub fn beside_floats(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
+    const CHOICES: [&str; 7] = ["coalesce", "nvl", "ifnull", "nullif", "least", "greatest", "make_array"];
+    let mut has_changed = false;
+    let mut meet = |values: Vec<&mut Expr>| {
+        let whole = |value: &Expr| carried(value).filter(|digits| !digits.contains('.'))?.parse::<f64>().ok();
+        let (long, others): (Vec<_>, Vec<_>) = values.into_iter().partition(|value| whole(value).is_some());
+        let has = |is_it: fn(&DataType) -> bool| others.iter().any(|it| it.get_type(schema).is_ok_and(|it| is_it(&it)));
+        if !long.is_empty() && has(DataType::is_floating) && !has(DataType::is_decimal) {
+            long.into_iter().for_each(|value| *value = lit(whole(value).expect("it was picked for that")));
+            has_changed = true;
+        }
+    };
+    match &mut expr {
+        Expr::BinaryExpr(it) => meet(vec![&mut it.left, &mut it.right]),
+        Expr::Between(it) => meet(vec![&mut it.expr, &mut it.low, &mut it.high]),
+        Expr::InList(it) => meet([&mut *it.expr].into_iter().chain(&mut it.list).collect()),
+        Expr::Case(it) => {
+            let (whens, thens): (Vec<_>, Vec<_>) =
+                it.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            meet(it.expr.as_deref_mut().into_iter().chain(whens).collect());
+            meet(it.else_expr.as_deref_mut().into_iter().chain(thens).collect());
+        }
+        Expr::ScalarFunction(call) if CHOICES.contains(&call.name()) => meet(call.args.iter_mut().collect()),
+        _ => {}
     }
+    Transformed::new_transformed(expr, has_changed)
 }
 
 #[derive(Default)]
@@ -111,26 +117,7 @@ impl Numbers {
 impl VisitorMut for Numbers {
     type Break = ();
 
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
-        let mut bodies = vec![&mut *query.body];
-        while let Some(body) = bodies.pop() {
-            match body {
-                ast::SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, right]),
-                ast::SetExpr::Values(values) => {
-                    values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(make_decimal);
-                }
-                _ => {}
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        for item in &mut select.projection {
-            if let ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } = item {
-                make_decimal(expr);
-            }
-        }
         for ast::NamedWindowDefinition(_, window) in &select.named_window {
             if let ast::NamedWindowExpr::WindowSpec(window) = window {
                 self.note_offsets(window);
@@ -140,14 +127,8 @@ impl VisitorMut for Numbers {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        match expr {
-            ast::Expr::Function(ast::Function { over: Some(ast::WindowType::WindowSpec(window)), .. }) => {
-                self.note_offsets(window);
-            }
-            ast::Expr::Array(list) if list.elem.iter().all(|item| digits(item).is_some()) => {
-                list.elem.iter_mut().for_each(make_decimal);
-            }
-            _ => {}
+        if let ast::Expr::Function(ast::Function { over: Some(ast::WindowType::WindowSpec(window)), .. }) = expr {
+            self.note_offsets(window);
         }
         ControlFlow::Continue(())
     }
@@ -156,6 +137,10 @@ impl VisitorMut for Numbers {
         if let Some(digits) = digits(expr).filter(|digits| is_long(digits))
             && !self.offsets.contains(&std::ptr::from_ref(expr))
         {
+            if let Some(data_type) = decimal_for(&digits) {
+                let (kind, digits) = (ast::CastKind::Cast, text(digits.clone()).into());
+                *expr = ast::Expr::Cast { kind, expr: digits, data_type, format: None };
+            }
             disguise(expr, text(digits));
         }
         ControlFlow::Continue(())
@@ -185,20 +170,13 @@ fn is_long(digits: &str) -> bool {
     whole.len() + fraction.len() > f64::DIGITS as usize && !digits.parse().is_ok_and(is_kept)
 }
 
-/// Of the decimal for a whole number.
-fn precision_for(digits: &str) -> Option<u8> {
+/// For a whole number. Where a column of them meets a float, it must have room for 15 places too.
+fn decimal_for(digits: &str) -> Option<ast::DataType> {
     let length = u8::try_from(digits.trim_start_matches('-').len()).ok()?;
-    (!digits.contains('.') && length <= DECIMAL256_MAX_PRECISION).then_some(length.max(DECIMAL128_MAX_PRECISION))
-}
-
-/// If it is a long whole number.
-fn make_decimal(expr: &mut ast::Expr) {
-    if let Some(digits) = digits(bare(expr)).filter(|digits| is_long(digits))
-        && let Some(precision) = precision_for(&digits)
-    {
-        let data_type = ast::DataType::Decimal(ast::ExactNumberInfo::PrecisionAndScale(precision.into(), 0));
-        *expr = ast::Expr::Cast { kind: ast::CastKind::Cast, expr: text(digits).into(), data_type, format: None };
-    }
+    let narrow = DECIMAL128_MAX_PRECISION;
+    let precision = if length <= narrow - 15 { narrow } else { length.max(narrow + 1) };
+    (!digits.contains('.') && precision <= DECIMAL256_MAX_PRECISION)
+        .then(|| ast::DataType::Decimal(ast::ExactNumberInfo::PrecisionAndScale(precision.into(), 0)))
 }
 
 fn text(digits: String) -> ast::Expr {
