@@ -113,7 +113,15 @@ def test_a_refused_run_leaves_the_output_that_it_was_to_replace(cluster, tmp_pat
 
 
 @pytest.mark.parametrize(
-    ("own", "code"), [("decisions.csv", 0), ("reviewed/monday.xlsx", 0), ("2024-01.parquet", 1), ("old/a.parquet", 1)]
+    ("own", "code"),
+    [
+        ("decisions.csv", 0),
+        ("reviewed/monday.xlsx", 0),
+        ("2024-01.parquet", 1),
+        ("old/a.parquet", 1),
+        (".backup/a.parquet", 0),
+        ("export.parquet/note.txt", 1),
+    ],
 )
 def test_overwriting_leaves_the_users_files_in_a_tables_folder(own, code, cluster, tmp_path):
     def run(value):

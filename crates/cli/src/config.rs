@@ -68,6 +68,8 @@ pub struct Config {
     #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]
     #[arg(default_value_t = baton_node::DEFAULT_CATALOG_BYTES, value_parser = parse_catalog_size)]
     pub catalog_bytes: u64,
+    // `eagerly` is off by default. It takes gains that `auto` finds too small, and what they come to was not measured.
+    // It is off as a change of plan has its own cost. Turn it on to test such changes. See journal/planning-again.md.
     /// When a run changes its plan after counting its rows: never, for a clear gain, or for any gain
     #[arg(long, env = "BATON_REPLAN", default_value = "auto", help_heading = NODES)]
     #[arg(value_parser = one_of(&[
@@ -95,8 +97,8 @@ pub struct Config {
     #[arg(help_heading = EXPERIMENTS)]
     pub disabled_rules: DisabledRules,
     // Off by default. It spares a run in which an expression fails the change of plan, a gain that was not measured. It
-    // is off as other runs would pay: calibrate took 8.95 s of processor time against 3.46 s, in a single run. Turn it
-    // on to test that plan. The output is the same. See journal/errors-as-values.md.
+    // is off as other runs would pay: in one early run calibrate took 8.95 s of processor time, against a median of
+    // 3.46 s. Turn it on to test that plan. The output is the same. See journal/errors-as-values.md.
     /// Whether a run starts with the plan that tracks errors, instead of changing to it once an expression has failed
     #[arg(long, env = "BATON_TRACK_ERRORS", default_value = "false", help_heading = EXPERIMENTS)]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]

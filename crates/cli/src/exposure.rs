@@ -15,7 +15,7 @@ pub struct Exposure {
     // Off by default. It encrypts every connection and lets in only known nodes and users. It is off as it needs
     // certificates, and a node listens only on loopback by default. It cost calibrate 3 to 6% more processor time on 4
     // workers, and 12.8 s against 10.0 s on 64. Turn it on for every fleet, and on a host that others use. See
-    // journal/security.md.
+    // journal/security.md, and docs/performance.md for the last figures.
     /// This machine's folder from `baton certs`. Nodes must then show certificates, and clients tokens
     #[arg(long, value_name = "DIR", env = "BATON_TLS")]
     tls: Option<PathBuf>,
@@ -27,7 +27,7 @@ pub struct Exposure {
 pub struct Insecure {
     // Off by default. It lets a fleet do without certificates and tokens, and spares what `--tls` costs. It is off as
     // anyone on the network could then read the claims. Turn it on only on a network that you trust wholly, as for a
-    // test. See journal/security.md.
+    // test. It has no journal entry of its own: journal/security.md has what it spares.
     /// Listen beyond loopback without authentication: anyone on the network can read and change everything
     #[arg(long, env = "BATON_INSECURE", value_name = "BOOLEAN", value_parser = parse_insecure)]
     pub insecure: bool,
@@ -46,7 +46,7 @@ fn parse_insecure(text: &str) -> Result<bool, &'static str> {
 pub struct AllowData {
     // Off by default without `--tls`. It keeps workflows from the worker's other files; its cost was not measured. It
     // is off as only the operator knows where the data is. Turn it on wherever a user may read less than the worker
-    // can. See journal/security.md.
+    // can. journal/security.md tells how the roots are enforced.
     /// Workflows may read only below this folder, s3://bucket/prefix or `synthetic:`. Give it once for each; a secured
     /// worker needs one [default: anywhere]
     #[arg(long, value_name = "ROOT")]

@@ -68,7 +68,7 @@ pub struct WorkerArgs {
     #[command(flatten)]
     exposure: Exposure,
     // Off by default. It lets clients come through a proxy's name; there is no gain to measure. It is off as refusing
-    // unknown names keeps web pages out. Turn it on for a proxy. See journal/bugs/S3-web-pages-could-write-to-etcd.md.
+    // unknown names keeps web pages out. Turn it on for a proxy. It has no journal entry; see docs/security.md.
     /// Further host names by which clients reach a worker without --tls, such as a proxy's, with commas between them
     #[arg(long, value_name = "NAME", env = "BATON_ALLOW_HOST", value_delimiter = ',')]
     allow_host: Vec<String>,

@@ -25,6 +25,9 @@ pub struct UpArgs {
     /// Spread the workers over this many machine labels [default: one each]
     #[arg(long, value_name = "M", value_parser = parse_count)]
     machines: Option<usize>,
+    // Off by default. With three members the catalog outlives the loss of one. It is off as etcd must be installed, and
+    // members on one host fail with it all the same. Turn it on to try a fleet's faults on one host. journal/catalog.md
+    // compares the two.
     /// Run this many etcd members, usually 3 or 5, in place of the embedded catalog
     #[arg(long, value_name = "K", value_parser = parse_count)]
     etcd: Option<usize>,
@@ -38,8 +41,8 @@ pub struct UpArgs {
     #[arg(long, value_name = "HOST")]
     listen: Option<String>,
     // Off by default. It gives the nodes `--tls`, whose gain and cost are told in exposure.rs. It is off so that a
-    // first cluster on loopback needs no token. Turn it on to listen beyond loopback, or on a host that others use. See
-    // journal/security.md.
+    // first cluster on loopback needs no token. Turn it on to listen beyond loopback, or on a host that others use.
+    // journal/security.md has the figures.
     /// Make a certificate authority in DIR/security. Nodes then speak mutual TLS, and clients need tokens
     #[arg(long)]
     secure: bool,

@@ -62,6 +62,10 @@ impl Folder {
         Ok(has_files(&self.entry(name)?, counts))
     }
 
+    pub fn is_link_to_folder(&self, name: &str) -> Result<bool, Error> {
+        self.entry(name).map(|entry| entry.is_symlink() && entry.is_dir())
+    }
+
     /// Opens a file for reading, if it is there.
     pub fn file(&self, name: &str) -> Result<Option<File>, Error> {
         self.open_entry(name, OpenOptions::new().read(true), 0)

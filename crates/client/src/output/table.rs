@@ -174,8 +174,9 @@ fn file_name(first: Version, last: Version) -> String {
 /// Whether the folder of the table `name` has files that would pass for its rows, though no run wrote them.
 pub fn has_strange_files(parent: &Folder, name: &str) -> Result<bool, Error> {
     let Some(folder) = parent.existing(name)? else { return Ok(false) };
-    for name in folder.names()?.iter().filter(|name| !is_file_name(name)) {
-        if folder.has_files_in(name, is_read_as_rows)? {
+    // Readers pass over what is hidden, and follow a link to a folder.
+    for name in folder.names()?.iter().filter(|name| !is_file_name(name) && !name.starts_with('.')) {
+        if is_read_as_rows(name) || folder.is_link_to_folder(name)? || folder.has_files_in(name, is_read_as_rows)? {
             return Ok(true);
         }
     }
