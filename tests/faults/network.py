@@ -1,7 +1,9 @@
 """Where a fleet's nodes live: on loopback, or each in a network namespace of its own, where it can be cut off."""
 
+import errno
 import random
 import shlex
+import socket
 import subprocess
 from pathlib import Path
 
@@ -16,8 +18,16 @@ class Loopback:
     """Needs no privileges. Each fleet has a block of addresses to itself, so ports never clash."""
 
     def __init__(self):
-        self._block = "127.{}.{}".format(*random.SystemRandom().choices(range(1, 255), k=2))
-        self._hosts = 0
+        self._hosts, self._claim = 0, socket.socket(socket.AF_UNIX)
+        while True:
+            self._block = "127.{}.{}".format(*random.SystemRandom().choices(range(1, 255), k=2))
+            # Only one socket on this host can have the name.
+            try:
+                self._claim.bind(f"\0baton-tests-{self._block}")
+                break
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
 
     def add_host(self):
         self._hosts += 1
@@ -27,7 +37,7 @@ class Loopback:
         return []
 
     def close(self):
-        pass
+        self._claim.close()
 
 
 class Namespaces:

@@ -1,6 +1,7 @@
 """The checker can fail: each promise catches a true history that has been tampered with."""
 
 import json
+import random
 import subprocess
 import sys
 
@@ -14,6 +15,7 @@ from . import access, fault_log, promises
 from .check import answer_without_failures
 from .fleet import Fleet
 from .history import History
+from .network import Loopback
 from .trial import under_load
 
 
@@ -221,3 +223,11 @@ def test_a_fault_whose_mending_fails_is_logged_all_the_same(tmp_path):
     with pytest.raises(ZeroDivisionError):
         fault_log.strike(tmp_path / "log", "cut", lambda: True, 0, lambda: 1 / 0)
     assert [fault["outage"] for fault in fault_log.read(tmp_path / "log")] == [True]
+
+
+def test_two_fleets_never_share_a_block_of_addresses(monkeypatch):
+    first = Loopback()
+    host = first.add_host()
+    draws, choices = [host.split(".")[1:3]], random.SystemRandom().choices
+    monkeypatch.setattr(random.SystemRandom, "choices", lambda _, *it, k: draws.pop() if draws else choices(*it, k=k))
+    assert Loopback().add_host() != host
