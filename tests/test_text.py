@@ -263,6 +263,13 @@ def test_a_row_makes_no_line_of_its_own_in_the_error_of_a_command(fleet, tmp_pat
         assert "a\\nforged line" in shown and "\nforged line" not in shown, command
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-cli-a-name-makes-a-line-of-its-own")
+def test_nor_does_the_name_of_a_column(tmp_path):
+    (tmp_path / "t.csv").write_text('"a\nforged line"\n1\n')
+    workflow = write(tmp_path, inputs={"claims": "t.csv"}, **query("SELECT mistyped FROM claims"))
+    assert "\nforged line" not in baton("check", workflow, "--data", tmp_path, check=False).output
+
+
 def test_no_command_lets_a_name_a_row_or_an_error_steer_the_terminal(fleet, tmp_path):
     note, name = HOSTILE + "v" * 70_000, f"{HOSTILE}\nforged line"
     sections = {"name": name, "state": {"seen": {"start": f'SELECT min(note) AS "{HOSTILE}" FROM claims'}}}
