@@ -5,6 +5,31 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
+## Commit 715ab1c1
+
+Four independent testers had an hour: one for this check, and one each for [the core, the clients and connectors, and the operator's tools](bugs/attempts-four-testers.md).
+The host had 4 to 13 runnable threads a core. **No record showed lost data or a wrong answer.** The check found two bugs:
+[an epoch went back](bugs/N-catalog-a-shown-epoch-went-back.md) (P55), and [a row forged a line of an error](bugs/N-cli-a-row-forged-a-line-of-an-error.md) (P98).
+
+There were 34 scenes, with seeds from 282003 to 282501, 284 faults, 781 runs and 194,953 recorded operations. They were the five usual ones, the six of `faults.ordeal`, and five new ones:
+
+| scene | faults |
+| --- | --- |
+| `power` | power cuts that drop what workers have not synced, also with a disk or the catalog emptied |
+| `aimed` | an old or empty catalog over a frozen coordinator or beside a lost machine; rotting disks; drains; a new name at an old address |
+| `odd` | random bytes, hung disks, bad mounts, jumping clocks, blocked TCP and large packets |
+| `together` | two to four faults at once |
+| `three` | those and power cuts, on three machines and five members |
+
+Twenty staged histories ran twice. The checker failed seven more scenes, which were judged by hand and not run again with their seeds:
+
+- Three, for P24 or P45, while the host's own disk stalled for 38 s. The workers of all three fleets logged that, and their statuses named it.
+- One for P45, whose reason was true, and for a `/health` that took 5.4 s.
+- Three for a follower's wait of 5.9 to 9.4 s. These and the `/health` were put down to the load, which is not proven.
+
+Two more scenes ran out of time and have no verdict. Thirteen promises were checked only by comparing all answers with DuckDB's. A failover of PostgreSQL, dropped writes of etcd,
+a second store of inputs and fleets of over 64 workers were not covered, and the old bugs' scripts were not run.
+
 ## Commit 48ad35cb
 
 Each scene ran once, to its end, beside the full CI. The host had up to six times as many runnable threads as cores. **No record showed lost data or a

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 408, 392 are fixed and 16 are open.
+Of these 439, 428 are fixed and 11 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -247,6 +247,7 @@ Independent checks tried to break the fixes:
 | | what happened | state |
 | --- | --- | --- |
 | api | [A worker whose log gave errors served tokens without a trace](N-api-a-log-with-errors-hid-requests.md) | fixed |
+| api | [A revoked admin could forget the workers that knew of the revocation](N-api-a-revoked-admin-forgets-the-witnesses.md) | fixed |
 | api | [Without a catalog quorum, a revoked token can still read a run's status](N-api-a-revoked-token-reads-without-a-quorum.md) | fixed |
 | api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | **open** |
 | api | [Without a quorum, a worker with an old disk vouched for a revoked token](N-api-an-old-disk-vouches-for-a-revoked-token.md) | fixed |
@@ -278,10 +279,11 @@ Independent checks tried to break the fixes:
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
 | catalog | [A recovered run could leave its files on disk for good](N-catalog-a-recovered-run-left-its-originals.md) | fixed |
 | catalog | [A recovered run could lose files if its record advanced during a round of repair](N-catalog-a-recovered-run-lost-files-to-a-slow-repair.md) | fixed |
-| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | **open** |
+| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | fixed |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
 | catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
 | catalog | [After an old backup, a run was lost if its id had been used and deleted nine times](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md) | fixed |
+| catalog | [An epoch that was shown went back](N-catalog-a-shown-epoch-went-back.md) | fixed |
 | catalog | [A stray record of a forgotten term took a finished run back to version 2](N-catalog-a-stray-record-of-a-forgotten-term.md) | fixed |
 | catalog | [A submission was taken to be safe in the catalog too soon](N-catalog-a-submission-was-taken-to-be-safe-too-soon.md) | fixed |
 | catalog | [The catalog could lack pieces of a large submission for good](N-catalog-a-submission-with-pieces-missing.md) | fixed |
@@ -303,6 +305,9 @@ Independent checks tried to break the fixes:
 | catalog | [The scrub of a large catalog took quadratic time](N-catalog-the-scrub-of-a-large-catalog-took-quadratic-time.md) | fixed |
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
 | catalog | [A web page could write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | fixed |
+| catalog | [Workers wrote into another cluster's catalog](N-catalog-workers-wrote-into-another-clusters-catalog.md) | fixed |
+| cli | [A line break in a column's or a file's name makes a line of its own in what a command prints](N-cli-a-name-makes-a-line-of-its-own.md) | **open** |
+| cli | [A line break in a row made a line of its own in a failed run's error](N-cli-a-row-forged-a-line-of-an-error.md) | fixed |
 | client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
 | client | [A command that failed exited with 0 if its stdout was closed](N-client-a-closed-stdout-hides-a-failure.md) | fixed |
 | client | [A command could crash as it ended](N-client-a-command-crashes-as-it-ends.md) | fixed |
@@ -313,11 +318,16 @@ Independent checks tried to break the fixes:
 | client | [Hedges kept each other going, and a command passed its timeout](N-client-hedges-keep-each-other-going.md) | fixed |
 | client | [One machine's clock still ended a follower that reached no other machine](N-client-one-clock-ends-a-follower-that-reaches-no-other.md) | fixed |
 | client | [One worker's wrong clock ended followers and commands](N-client-one-workers-clock-ends-a-command.md) | fixed |
+| client | [`run --overwrite` removed the user's own files from a table's folder](N-client-overwrite-removed-the-users-files.md) | fixed |
 | client | [`to_pandas` dropped the time of day in a `Date64`](N-client-pandas-dropped-the-time-in-a-date64.md) | fixed |
 | client | [`to_polars` and `to_pandas` changed extreme times without a word](N-client-polars-and-pandas-changed-extreme-times.md) | fixed |
+| cluster | [A drain counted on a machine that only a restored catalog still had](N-cluster-a-drain-counts-on-a-restored-list.md) | fixed |
+| cluster | [A restored catalog drained a worker that was wanted again](N-cluster-a-restore-drains-a-wanted-worker.md) | fixed |
+| cluster | [After a restore, one machine acknowledged an order by itself](N-cluster-a-restore-takes-a-returned-worker-for-gone.md) | fixed |
+| cluster | [Workers that had left still counted, so deleted runs came back and a small fleet stood still](N-cluster-departed-workers-still-count.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | console | [The console stopped following a run's delivery when the run ended](N-console-a-finished-runs-delivery-stood-still.md) | fixed |
-| coordinator | [A run stays paused beside a sound machine that was left out](N-coordinator-a-run-waits-beside-a-machine-that-is-left-out.md) | **open** |
+| coordinator | [A run stays paused beside a sound machine that was left out](N-coordinator-a-run-waits-beside-a-machine-that-is-left-out.md) | fixed |
 | coordinator | [With all disks full, a cut was blamed, and the coordinator rotated](N-coordinator-full-disks-are-blamed-on-a-cut.md) | fixed |
 | coordinator | [A coordinator that could not enrol kept a run paused](N-coordinator-one-that-cannot-enrol-keeps-its-run.md) | fixed |
 | coordinator | [The coordinator's list of splits had no bound](N-coordinator-the-list-of-splits-had-no-bound.md) | fixed |
@@ -334,7 +344,9 @@ Independent checks tried to break the fixes:
 | delivery | [A worker that had lost the lease before left it for minutes to one that had no database](N-delivery-a-worker-held-back-for-no-transaction.md) | fixed |
 | delivery | [The index of a new table hid another run's table](N-delivery-an-index-hides-a-table.md) | fixed |
 | delivery | [A run was deleted on the word of a database that had since lost its rows](N-delivery-an-old-report-is-believed.md) | fixed |
+| delivery | [Different structs, maps and nested lists became the same text in PostgreSQL](N-delivery-different-nested-values-had-one-text.md) | fixed |
 | delivery | [Behind several hung hosts, a delivery was never confirmed](N-delivery-hung-hosts-were-waited-for-in-turn.md) | fixed |
+| delivery | [A `jsonb` column dropped a repeated key](N-delivery-jsonb-dropped-a-repeated-key.md) | fixed |
 | delivery | [The lease still went round for ever if other runs were delivered meanwhile](N-delivery-other-commits-kept-the-lease-going-round.md) | fixed |
 | delivery | [Slow logins overlap, so a database with several addresses gets more than five sessions](N-delivery-slow-logins-overlap.md) | **open** |
 | delivery | [Behind a hung host, a database with several addresses gets more than five sessions](N-delivery-spare-logins-pass-the-limit-of-sessions.md) | fixed |
@@ -398,8 +410,12 @@ Independent checks tried to break the fixes:
 | inputs | [A draining worker that takes a submission takes away the vote of its whole machine](N-inputs-a-draining-asker-silences-its-machine.md) | fixed |
 | inputs | [Two of five machines decided on a batch, because the others did not see it](N-inputs-a-few-machines-decided-on-a-batch.md) | fixed |
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
+| inputs | [A few seconds of 404 from a gateway in front of S3 failed a run for good](N-inputs-a-gateways-404-failed-a-run.md) | fixed |
+| inputs | [A gateway's own page ended an S3 listing, and a run finished with rows missing](N-inputs-a-gateways-page-ended-a-listing.md) | fixed |
+| inputs | [A replay cannot use a right copy that only one machine has](N-inputs-a-lone-right-copy-is-never-tried.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
-| inputs | [A replay without a majority tries only its coordinator's copy](N-inputs-a-replay-tries-only-one-copy.md) | **open** |
+| inputs | [A paused stream forgets that most machines have left its store](N-inputs-a-paused-stream-forgets-that-its-store-was-left.md) | fixed |
+| inputs | [A replay without a majority tries only its coordinator's copy](N-inputs-a-replay-tries-only-one-copy.md) | fixed |
 | inputs | [A replay waited for lost machines, and readers of an ended run were not told](N-inputs-a-replay-waits-for-a-majority-in-silence.md) | fixed |
 | inputs | [A run that waited to be planned behind a silent bucket gave no reason](N-inputs-a-run-that-waits-to-be-planned-gives-no-reason.md) | fixed |
 | inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | fixed |
@@ -416,6 +432,7 @@ Independent checks tried to break the fixes:
 | inputs | [One machine decides a submission that arrives before the catalog has recovered](N-inputs-a-vote-before-the-catalog-has-recovered.md) | fixed |
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
+| inputs | [An INT96 timestamp lost the zone that its file names](N-inputs-an-int96-lost-its-zone.md) | fixed |
 | inputs | [A store that most machines have left is believed for a stream while they are down](N-inputs-an-old-store-while-most-are-down.md) | **open** |
 | inputs | [A store that most machines have left is believed, although they are up](N-inputs-an-old-store-while-most-are-up.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
@@ -425,12 +442,15 @@ Independent checks tried to break the fixes:
 | inputs | [Exactly half of the machines were believed on a second store, while all others were down](N-inputs-half-of-the-machines-on-a-second-store.md) | fixed |
 | inputs | [The nanoseconds of an INT96 timestamp were dropped](N-inputs-int96-was-cut.md) | fixed |
 | inputs | [Long whole numbers in a CSV file were rounded to doubles](N-inputs-long-ids-became-doubles.md) | fixed |
+| inputs | [Long whole numbers that end in `.00` were rounded in a CSV file](N-inputs-long-ids-with-a-point-became-one.md) | fixed |
 | inputs | [A submission believed a second store, although the other machines were up](N-inputs-machines-that-were-up-counted-as-down.md) | fixed |
 | inputs | [A file of DuckDB's was refused, as a page had more values than it needed](N-inputs-surplus-values-were-taken-for-damage.md) | fixed |
 | inputs | [The machine that took a submission let half of the fleet win](N-inputs-the-asker-tipped-the-vote.md) | fixed |
 | inputs | [Two inputs over one file could be pinned to different values](N-inputs-twins-pinned-to-different-values.md) | fixed |
 | inputs | [A wrong length in a page's header gave wrong values](N-inputs-wrong-length-of-levels.md) | fixed |
-| launch | [A `baton run` that is killed now and then leaves its temporary folder](N-launch-a-killed-run-leaves-its-folder.md) | **open** |
+| launch | [`down` in a copy of a cluster's folder stopped the original](N-launch-a-copy-of-a-folder-stopped-the-original.md) | fixed |
+| launch | [A `baton run` that is killed now and then leaves its temporary folder](N-launch-a-killed-run-leaves-its-folder.md) | fixed |
+| launch | [A `baton up` that was killed left nodes that `down` did not stop](N-launch-a-killed-up-left-nodes-that-down-missed.md) | fixed |
 | memory | [A long chain of windows is paused for memory that it does not need](N-memory-a-chain-of-windows-claims-too-much.md) | fixed |
 | memory | [A large reply from a sandbox took a worker past its budget](N-memory-a-large-reply-passes-the-budget.md) | fixed |
 | memory | [A small budget counted as 512 MiB, and a run that was being stopped passed the margin](N-memory-a-small-budget-is-not-kept.md) | fixed |
@@ -457,6 +477,7 @@ Independent checks tried to break the fixes:
 | pauses | [A replay that ran out of memory was tried again for ever](N-pauses-a-replay-without-room-retried-for-ever.md) | fixed |
 | pauses | [With a slow catalog, or few survivors of a large fleet, a cut was still called an outage](N-pauses-roll-calls-were-answered-too-late.md) | fixed |
 | protocol | [With `in_flight` above 256, a run got further ahead than promised](N-protocol-a-large-in-flight-runs-further-ahead.md) | fixed |
+| python | [Python could not read a column in the zone `+02` or `-0500`](N-python-could-not-read-a-short-offset.md) | fixed |
 | runtime | [A batch that goes to many sinks is claimed once for each](N-runtime-a-batch-is-claimed-once-for-each-sink.md) | fixed |
 | runtime | [A bundle grew a hundredfold at its relay](N-runtime-a-bundle-grew-at-its-relay.md) | fixed |
 | runtime | [A huge row of a sink can have a healthy worker taken for lost](N-runtime-a-huge-row-of-a-sink-holds-up-heartbeats.md) | fixed |
@@ -472,12 +493,17 @@ Independent checks tried to break the fixes:
 | scheduler | [With a half-cut scheduler, a new run wrongly says `too few workers`](N-scheduler-a-half-cut-one-gives-a-false-reason.md) | fixed |
 | scheduler | [A new scheduler admits a queued small run that does not fit](N-scheduler-a-new-one-admits-what-does-not-fit.md) | fixed |
 | scheduler | [A queued run did not say that too few disks answer](N-scheduler-a-queued-run-hides-stalled-disks.md) | fixed |
-| scheduler | [A run whose turn comes stops naming the stalled disks for a second or two](N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks.md) | **open** |
+| scheduler | [A run whose turn comes stops naming the stalled disks for a second or two](N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks.md) | fixed |
+| security | [`baton certs` wrote over the authority's keys if `ca.pem` was missing](N-security-certs-wrote-over-the-authoritys-keys.md) | fixed |
+| security | [A fleet that starts anew on empty folders takes the tokens that it had revoked](N-security-empty-folders-lift-every-revocation.md) | **open** |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A struct's cast by name is refused for what its positions would pair](N-sql-a-cast-by-name-is-refused-for-its-positions.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |
 | sql | [A query with the 100 levels of parentheses that the docs allow was refused](N-sql-a-hundred-levels-of-parentheses-were-refused.md) | fixed |
-| sql | [A struct that is compared with a row is accepted, and fails the run](N-sql-a-struct-compared-with-a-row-fails-the-run.md) | **open** |
+| sql | [A long number in a query lost digits, so `=` missed its row or took another](N-sql-a-long-number-lost-its-digits.md) | fixed |
+| sql | [`-INTERVAL '1 hour 30 minutes'` was minus 30 minutes](N-sql-a-minus-negated-one-part-of-an-interval.md) | fixed |
+| sql | [A struct that is compared with a row is accepted, and fails the run](N-sql-a-struct-compared-with-a-row-fails-the-run.md) | fixed |
+| sql | [A written half was rounded down in a cast to a decimal](N-sql-a-written-half-was-rounded-down.md) | fixed |
 | sql | [`next` made a number of a date](N-sql-feedback-made-a-number-of-a-date.md) | fixed |
 | sql | [A struct's field and a table's column were taken for one sort key](N-sql-field-and-column-taken-for-one-sort-key.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
@@ -487,9 +513,11 @@ Independent checks tried to break the fixes:
 | sql | [Some rows and named windows were refused](N-sql-rows-and-named-windows-were-refused.md) | fixed |
 | sql | [A rule in the ORDER BY of a union did not see computed columns](N-sql-rule-in-the-order-of-a-union.md) | fixed |
 | sql | [Three ways to name a selected column were refused](N-sql-selected-column-was-refused.md) | fixed |
-| sql | [Some queries within the documented limits are refused as too deep](N-sql-some-queries-within-the-limits-are-too-deep.md) | **open** |
+| sql | [Some queries within the documented limits are refused as too deep](N-sql-some-queries-within-the-limits-are-too-deep.md) | fixed |
 | sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
+| sql | [Structs that shared only some names lost a field where they met](N-sql-structs-that-met-lost-a-field.md) | fixed |
+| sql | [`trim` ignored a part of its call](N-sql-trim-ignored-a-part-of-its-call.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
 | status | [In the first seconds of a disk's stall, a run may blame too few workers](N-status-a-stall-first-blames-too-few-workers.md) | fixed |
 | status | [A run stood still for ever, and said that it was waiting for a later batch](N-status-hides-a-wait-for-witnesses.md) | fixed |
@@ -506,4 +534,7 @@ Independent checks tried to break the fixes:
 | tests | [A test of a large fleet fails on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | **open** |
 | tests | [The simulator demanded that a cancelled run's next states be computed again](N-tests-the-checker-wanted-a-cancelled-runs-next-states.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
+| tests | [Two fleets of the tests could draw the same block of addresses](N-tests-two-fleets-drew-one-block-of-addresses.md) | fixed |
+| types | [A text without a unit was cast to an interval of months](N-types-a-bare-number-was-cast-to-months.md) | fixed |
 | why | [`why` left rows out without a word](N-why-left-rows-out-without-a-word.md) | fixed |
+| why | [`why` showed no threshold if one key was a float and the other a decimal](N-why-missed-a-float-key-beside-a-decimal.md) | fixed |
