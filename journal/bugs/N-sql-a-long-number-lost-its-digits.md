@@ -9,13 +9,14 @@
 
 **Cause.** DataFusion reads every number that is no integer of 64 bits as a `DOUBLE`. The digits were gone before the cast to a decimal could keep them.
 
-**Fix.** Such a whole number is a decimal, unless it meets a float. A fraction stays a `DOUBLE`, but carries its digits to a cast that makes a decimal of it
+**Fix.** Such a whole number is a decimal, unless it meets a float or is a divisor. A fraction stays a `DOUBLE`, but carries its digits to a cast that makes a decimal of it
 (`sql/src/query/long_numbers.rs`). Once it has become a column's value, it is only that `DOUBLE`, which is its documented type.
 
 **Test.** `tests/cases/sql/long_numbers.yaml`.
 
-**Cost.** A `DOUBLE` that is compared with a column or a list of such whole numbers follows the rule for decimals, so NaN is an error there.
+**Cost.** A `DOUBLE` that is compared with a column, a list or a sum of such whole numbers follows the rule for decimals, so NaN is an error there.
 
 **Attempts that failed.** At first every long whole number was a decimal. An independent tester showed that `x < 1000000000000000000000000` then failed the run for any
 `DOUBLE`, and that rows, structs and the default of `lag` still lost digits. Next it was a decimal only beside one, and another tester showed that long ids
-then failed or missed in `IN`, `BETWEEN` and `CASE`. A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.
+then failed or missed in `IN`, `BETWEEN` and `CASE`. A third showed that a quotient by one was cut to four places.
+A decimal for every long fraction would make `share = 0.10000000000000001` false for the `DOUBLE` that prints so.

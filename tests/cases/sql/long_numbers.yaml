@@ -23,7 +23,7 @@ steps:
   no_limit: >
     SELECT id FROM claims
     WHERE share < 1000000000000000000000000 AND share * 1e30 > 100000000000000000000 AND id < 3
-      AND coalesce(share / 1e20, 99999999999999999999) > 0
+      AND coalesce(share / 1e20, 99999999999999999999) > 0 AND id / 18446744073709551616 > 0
   longer: >
     SELECT id FROM claims
     WHERE account * 100000 IN (8901410321111851072100000, 7)

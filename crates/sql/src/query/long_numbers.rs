@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
 use datafusion_common::{DFSchema, ScalarValue, tree_node::Transformed};
-use datafusion_expr::{Expr, ExprSchemable, expr::ScalarFunction, lit};
+use datafusion_expr::{Expr, ExprSchemable, Operator, expr::ScalarFunction, lit};
 use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::{FIRST, bare, calls::disguise};
@@ -70,9 +70,17 @@ fn carried(value: &Expr) -> Option<String> {
 /// Makes a `DOUBLE` of a long whole number that meets one. Coercion would make a decimal of that, and fail on NaN.
 pub fn beside_floats(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
     const CHOICES: [&str; 7] = ["coalesce", "nvl", "ifnull", "nullif", "least", "greatest", "make_array"];
+    let whole = |value: &Expr| carried(value).filter(|digits| !digits.contains('.'))?.parse::<f64>().ok();
+    // A quotient of decimals has only four places.
+    if let Expr::BinaryExpr(it) = &mut expr
+        && it.op == Operator::Divide
+        && let Some(divisor) = whole(&it.right)
+    {
+        *it.right = lit(divisor);
+        return Transformed::yes(expr);
+    }
     let mut has_changed = false;
     let mut meet = |values: Vec<&mut Expr>| {
-        let whole = |value: &Expr| carried(value).filter(|digits| !digits.contains('.'))?.parse::<f64>().ok();
         let (long, others): (Vec<_>, Vec<_>) = values.into_iter().partition(|value| whole(value).is_some());
         let has = |is_it: fn(&DataType) -> bool| others.iter().any(|it| it.get_type(schema).is_ok_and(|it| is_it(&it)));
         if !long.is_empty() && has(DataType::is_floating) && !has(DataType::is_decimal) {
