@@ -139,11 +139,13 @@ def test_overwriting_leaves_the_users_files_in_a_tables_folder(own, code, cluste
 
 
 def test_a_file_that_overwriting_has_left_does_not_stop_the_next_run(cluster, tmp_path):
-    path, note = tmp_path / "renamed.yaml", tmp_path / "out/sinks/first/note.txt"
+    path, note = tmp_path / "renamed.yaml", tmp_path / "out/sinks/first/.backup/a.parquet"
     for sink in ("first", "second", "second"):
         path.write_text(f"loop: {{iterations: 1}}\nsteps: {{s: SELECT 1 AS x}}\nsinks: {{{sink}: {{from: s}}}}")
         cluster.command("run", path, "--data", tmp_path, "--out", tmp_path / "out", "--overwrite")
+        note.parent.mkdir(exist_ok=True)
         note.touch()
+        (note.parent.parent / "note.txt").touch()
 
 
 def test_a_proxy_in_the_environment_is_not_used(cluster):

@@ -388,6 +388,7 @@ def test_structs_that_share_only_some_names_lose_no_field_where_they_meet(cluste
         "SELECT [{0}] AS v FROM t EXCEPT SELECT [{1}] FROM t",
         "SELECT CASE WHEN n = 2 THEN {0} ELSE {1} END AS v FROM t",
         "SELECT n FROM t WHERE {0} = {1}",
+        "SELECT n FROM t WHERE {{'Id': n, 'Amount': 1}} = {{amount: 1, id: 2}}",
         "SELECT n FROM t WHERE {0} IN ({1}, {1})",
         "SELECT n FROM t WHERE {0} IN (SELECT {1} FROM t)",
         "SELECT lag({0}, 1, {1}) OVER (ORDER BY n) AS v FROM t",
@@ -399,6 +400,35 @@ def test_structs_whose_fields_pair_neither_by_name_nor_by_place_are_refused(clus
     query = query.format("{id: n, amount: 100, note: 1}", "{amount: 2.5, id: 8, memo: 1}")
     said = refusal(cluster, tmp_path, **copy_of("t.parquet", query))
     assert "at different places" in said and "failed: step" not in said
+
+
+PERMUTED = "{qty: 1, price: 2.5}", "{price: 3, qty: 4.5}"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT {0} AS v FROM t UNION ALL SELECT {1} FROM t",
+        "SELECT CASE WHEN n = 2 THEN {0} ELSE {1} END AS v FROM t",
+        "SELECT n FROM t WHERE {0} IN (SELECT {1} FROM t)",
+    ],
+)
+def test_fields_in_another_order_are_not_cut_to_each_others_types(cluster, tmp_path, query):
+    pq.write_table(pa.table(PAIRS), tmp_path / "t.parquet")
+    assert "at different places" in refusal(cluster, tmp_path, **copy_of("t.parquet", query.format(*PERMUTED)))
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-structs-in-another-order-can-be-refused")
+def test_such_fields_get_their_common_type(cluster, tmp_path):
+    assert_all_true(cluster, tmp_path, PAIRS, ["(CASE WHEN n = 2 THEN {1} ELSE {0} END).qty = 4.5".format(*PERMUTED)])
+
+
+def test_a_half_and_a_width_are_read_as_they_are_written(cluster, tmp_path):
+    conditions = [
+        "CAST(-(1.005) AS DECIMAL(10, 2)) = -1.01",
+        "date_bin('900', TIMESTAMP '2024-01-01 02:20:00') = TIMESTAMP '2024-01-01 02:15:00'",
+    ]
+    assert_all_true(cluster, tmp_path, PAIRS, conditions)
 
 
 @pytest.mark.parametrize(

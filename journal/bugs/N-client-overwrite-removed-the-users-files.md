@@ -13,7 +13,7 @@ would pass for rows of the new run, so the command refuses the folder before it 
 
 **Test.** `tests/test_client.py::test_overwriting_leaves_the_users_files_in_a_tables_folder`.
 
-**Cost.** That refusal. A link in place of a table's folder is now refused too, where it was removed.
+**Cost.** That refusal. A link in place of a table's folder is now refused too, where it was removed, and so is a link to a folder in it.
 
 **Attempts that failed.** An independent tester showed that the first fix overlooked `.parquet` files in subfolders, and that a file which it had kept in the folder of a
 renamed sink stopped the next run. Another found a folder named like such a file, a hidden backup and a linked one. All are mended, and all but the link have tests.

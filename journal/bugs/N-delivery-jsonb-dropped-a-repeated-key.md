@@ -12,6 +12,6 @@
 
 **Test.** `tests/test_postgres.py::test_a_table_that_would_change_a_value_gets_a_reason_in_its_place`.
 
-**Cost.** The values of a `jsonb` column are sent twice, as those of other doubtful types are. It was not timed. Delivery also waits if both values of the key are the same.
+**Cost.** The values of a `jsonb` column are sent twice, as those of other doubtful types are. In one run on a loaded host, 100,000 documents of 20 keys took 9.3 s against 3.0 s. Delivery also waits if both values of the key are the same.
 
 **Attempts that failed.** None.

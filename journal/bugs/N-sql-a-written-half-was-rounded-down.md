@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts that failed.** None.
+**Attempts that failed.** An independent tester showed that the first fix missed `-(1.005)`. A number inside a `CASE` is a `DOUBLE` by the time of the cast, and is rounded as one.

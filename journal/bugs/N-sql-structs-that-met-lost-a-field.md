@@ -16,5 +16,5 @@ of `lag`. Comparisons and joins saw that NULL too.
 **Cost.** Structs with a shared name at different places, and other names that differ, are refused. They had lost a field.
 
 **Attempts that failed.** At first all fields went by place if one name differed. An independent tester showed that `{id, amount, note}` and `{amount, id, memo}` then swapped
-their values. Next the shared names kept their values, and another tester showed that the types still went by place, so 2.5 became 2. Such structs are now refused,
+their values. Next the shared names kept their values, and another tester showed that the types still went by place, so 2.5 became 2. Such structs are now refused, whatever the case of the names,
 which the test after that one shows.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a cast copies its texts. It was not timed.
 
-**Attempts that failed.** None.
+**Attempts that failed.** An independent tester showed that the first fix missed `date_bin('900', ts)`. `test_a_half_and_a_width_are_read_as_they_are_written` has it.

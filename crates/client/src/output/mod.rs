@@ -107,12 +107,9 @@ impl Output {
             let Some(folder) = self.root.existing(kind)? else { continue };
             for name in folder.names()? {
                 let is_replaced = self.replaced.iter().flat_map(Owner::tables).any(|table| table == (kind, &name));
-                let has_others = match is_replaced {
-                    true => table::has_strange_files(&folder, &name)?,
-                    // What an earlier replacement has left alone must not stop this one.
-                    false if self.replaced.is_some() && folder.existing(&name).is_ok() => {
-                        folder.has_files_in(&name, table::is_read_as_rows)?
-                    }
+                // What an earlier replacement has left alone must not stop this one.
+                let has_others = match is_replaced || self.replaced.is_some() && folder.existing(&name).is_ok() {
+                    true => table::has_strange_files(&folder, &name, is_replaced)?,
                     false => folder.has_files_in(&name, |_| true)?,
                 };
                 if has_others {

@@ -171,11 +171,11 @@ fn file_name(first: Version, last: Version) -> String {
     format!("{first:012}-{last:012}.parquet")
 }
 
-/// Whether the folder of the table `name` has files that would pass for its rows, though no run wrote them.
-pub fn has_strange_files(parent: &Folder, name: &str) -> Result<bool, Error> {
+/// Whether the folder of the table `name` would still have files that pass for its rows, after any replacement.
+pub fn has_strange_files(parent: &Folder, name: &str, is_replaced: bool) -> Result<bool, Error> {
     let Some(folder) = parent.existing(name)? else { return Ok(false) };
     // Readers pass over what is hidden, and follow a link to a folder.
-    for name in folder.names()?.iter().filter(|name| !is_file_name(name) && !name.starts_with('.')) {
+    for name in folder.names()?.iter().filter(|name| !(name.starts_with('.') || is_replaced && is_file_name(name))) {
         if is_read_as_rows(name) || folder.is_link_to_folder(name)? || folder.has_files_in(name, is_read_as_rows)? {
             return Ok(true);
         }
@@ -190,7 +190,7 @@ pub fn remove(parent: &Folder, name: &str) -> Result<(), Error> {
     if folder.names()?.is_empty() { parent.remove(name) } else { Ok(()) }
 }
 
-pub fn is_read_as_rows(name: &str) -> bool {
+fn is_read_as_rows(name: &str) -> bool {
     name.ends_with(".parquet") && !name.starts_with('.')
 }
 

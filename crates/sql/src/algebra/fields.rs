@@ -47,7 +47,7 @@ pub fn with_names_of(from: &DataType, to: &DataType, by_name: ByName) -> DataTyp
     }
 }
 
-/// A name that both types have, and that going by place would give the value of another field. A row's names are hidden.
+/// A name that both types have, and that would get the value or the type of another field. A row's names are hidden.
 pub fn misplaced_name(from: &DataType, to: &DataType, by_name: ByName) -> Option<String> {
     use DataType::*;
     let inside = |from: &FieldRef, to: &FieldRef| misplaced_name(from.data_type(), to.data_type(), by_name);
@@ -56,11 +56,17 @@ pub fn misplaced_name(from: &DataType, to: &DataType, by_name: ByName) -> Option
         (List(from), List(to)) | (Map(from, _), Map(to, _)) => inside(from, to),
         (Struct(from), Struct(to)) if goes_by_place(from, to, by_name) => {
             from.iter().zip(to).find_map(|(own, other)| {
-                let is_misplaced = own.name() != other.name() && to.find(own.name()).is_some();
+                let is_alike = |it: &FieldRef| it.name().eq_ignore_ascii_case(own.name());
+                let is_misplaced = !is_alike(other) && to.iter().any(is_alike);
                 if is_misplaced && !is_row(from) && !is_row(to) { Some(own.name().clone()) } else { inside(own, other) }
             })
         }
-        (Struct(from), Struct(to)) => from.iter().find_map(|own| inside(own, to.find(own.name())?.1)),
+        (Struct(fields), Struct(wanted)) => fields.iter().find_map(|own| {
+            let other = wanted.find(own.name())?.1;
+            // Coercion has then taken the two for one type, and the cast would cut this field to fit.
+            let is_cut = from.equals_datatype(to) && !own.data_type().equals_datatype(other.data_type());
+            if is_cut && matches!(by_name, ByName::IfAllMatch) { Some(own.name().clone()) } else { inside(own, other) }
+        }),
         _ => None,
     }
 }

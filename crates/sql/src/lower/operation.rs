@@ -52,9 +52,10 @@ pub(super) fn check_cast(from: &DataType, to: &DataType, is_try: bool) -> Result
 /// Refuses structs whose fields can be paired neither by name nor by place.
 pub(super) fn check_pairing(from: &DataType, to: &DataType, by_name: ByName) -> Result<()> {
     let Some(name) = misplaced_name(from, to, by_name) else { return Ok(()) };
-    let cause =
-        format!("two structs have the field `{name}` at different places, and other fields with different names");
-    Err(SqlError::new(cause, "give both the same names, or the same order"))
+    let cause = format!(
+        "two structs have the field `{name}` at different places, and differ in their other names or in its type"
+    );
+    Err(SqlError::new(cause, "write the fields of both in the same order"))
 }
 
 /// Whether a `CAST` pairs two types that it cannot convert. Arrow's own check pairs fields as `TRY_CAST` does.

@@ -47,6 +47,9 @@ pub fn from_digits(value: &Expr, to: &DataType, cast: fn(Expr, DataType) -> Expr
 /// The digits of a short number that is halfway between two values of `to`. Its `DOUBLE` may be a little nearer to zero.
 fn halfway(value: &Expr, to: &DataType) -> Option<String> {
     let (DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) = to else { return None };
+    if let Expr::Negative(value) = value {
+        return halfway(value, to).map(negated);
+    }
     let ScalarValue::Float64(Some(number)) = value.as_literal()? else { return None };
     let digits = number.to_string();
     let rest = digits.split_once('.')?.1.get(usize::try_from(*scale).ok()?..)?;
@@ -56,15 +59,17 @@ fn halfway(value: &Expr, to: &DataType) -> Option<String> {
 /// The digits of such a number, with its sign.
 fn carried(value: &Expr) -> Option<String> {
     match value {
-        Expr::Negative(value) => {
-            carried(value).map(|digits| digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned))
-        }
+        Expr::Negative(value) => carried(value).map(negated),
         Expr::ScalarFunction(call) if call.name() == FIRST => match call.args[1].as_literal()?.try_as_str() {
             Some(digits) => digits.map(str::to_owned),
             None => carried(&call.args[0]),
         },
         _ => None,
     }
+}
+
+fn negated(digits: String) -> String {
+    digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned)
 }
 
 /// Makes a `DOUBLE` of a long whole number that meets one. Coercion would make a decimal of that, and fail on NaN.

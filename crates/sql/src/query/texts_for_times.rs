@@ -27,7 +27,7 @@ pub fn shield_constants(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> 
     if let Expr::ScalarFunction(call) = &mut expr
         && !matches!(call.name(), "named_struct" | "get_field")
     {
-        let meets_a_time = matches!(call.name(), "nullif" | "least" | "greatest" | "nvl2")
+        let meets_a_time = matches!(call.name(), "nullif" | "least" | "greatest" | "nvl2" | "date_bin")
             && call.args.iter().any(|argument| argument.get_type(schema).is_ok_and(|it| it.is_temporal()));
         for argument in &mut call.args {
             if let Expr::Literal(known, _) = argument
