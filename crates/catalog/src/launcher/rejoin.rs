@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -94,10 +95,20 @@ impl Launcher {
                     return Ok(());
                 }
                 quorum_at = Instant::now();
+            } else if self.are_voters_running().await {
+                quorum_at = Instant::now();
             }
             ensure!(quorum_at.elapsed() < LOOK_AROUND_AFTER, "the quorum was lost while this member caught up");
             ensure!(began.elapsed() < CATCH_UP_WITHIN, "this member did not catch up in time");
             sleep(POLL).await;
         }
+    }
+
+    /// Whether a majority, without this member, have been running ever since they had a quorum. They are then only slow, or
+    /// out of touch. To begin again would not help them, and on a slow machine no attempt might ever get to its end.
+    async fn are_voters_running(&self) -> bool {
+        let reports = join_all(self.peers.others().map(|other| self.peers.report(other))).await;
+        let running = reports.iter().flatten().filter(|it| it.stage != Stage::Learning && it.incarnation.is_some());
+        running.count() > self.peers.len() / 2
     }
 }

@@ -7,7 +7,7 @@ use libc::{SIGCONT, SIGKILL, SIGSTOP};
 use tokio::time::sleep;
 
 use crate::{
-    cluster::{Cluster, DISKS, Disk, send},
+    cluster::{Cluster, DISKS, Disk, send, until},
     load::{HEAD, Load},
 };
 
@@ -215,4 +215,27 @@ async fn a_launcher_brings_back_an_etcd_that_crashed() {
         }
     }
     load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_learner_keeps_its_progress_while_the_voters_are_only_held_up() {
+    let mut cluster = Cluster::etcd(3).await;
+    // On a busy host the launchers may be held up too, and the learner then rightly begins again.
+    for _ in 0..5 {
+        cluster.kill(&[0]).await;
+        cluster.start(0);
+        let learner = until("the learner starts", async || cluster.etcd_of(0)).await;
+        let all = Vec::from_iter([1, 2].into_iter().filter_map(|member| cluster.etcd_of(member)).chain([learner]));
+        // SAFETY: the call takes no pointer. It may fail, as the learner may be gone.
+        let signal = |signal| all.iter().for_each(|&etcd| _ = unsafe { libc::kill(etcd as i32, signal) });
+        signal(SIGSTOP);
+        sleep(Duration::from_secs(7)).await;
+        let has_stayed = cluster.etcd_of(0) == Some(learner);
+        signal(SIGCONT);
+        cluster.start_all().await;
+        if has_stayed {
+            return;
+        }
+    }
+    panic!("the learner has given up every time");
 }
