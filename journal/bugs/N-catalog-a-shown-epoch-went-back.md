@@ -16,7 +16,7 @@ So a number that no one was shown can still be used again. That cannot make one 
 
 **Cost.** For each epoch, one fsync on each witness and one write to the catalog. A status waits up to 2 s for them, and then shows the epoch before.
 `test_a_run_whose_turn_comes_still_names_the_stalled_disks` now tells by the run's `workers` that it has begun.
+The stories `last_witness`, and those of a congested network and of copies on workers that are cut off, count epochs in the catalog, as a status could hide one.
 
 **Attempts that failed.** To refuse the status if the catalog has no watermark of its present term, as for a version. A run without witnesses then no
-longer said why it had paused (the story `last_witness`). So the catalog's number is still shown while no two witnesses have taken the run's record since
-its submission or the catalog's last start. If the catalog loses its writes in just that time, the number can go back.
+longer said why it had paused (the story `last_witness`). So [one case is left](N-catalog-an-epoch-is-shown-without-a-watermark.md).

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
-use super::start_machines;
+use super::{epochs_begun, start_machines};
 use crate::{
     cluster::{Cluster, name},
     data::{Arriving, DAYS},
@@ -43,7 +43,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     }
     let status = run.status().await;
     let on_purpose = world.counts.lock().get("changes of plan").copied().unwrap_or(0);
-    if status.epoch > 1 + on_purpose {
+    if epochs_begun(&cluster) > 1 + on_purpose {
         world.violate(RULE, format!("an epoch was lost, besides {on_purpose} for changes of plan: {status:?}"));
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
-use super::{absent_replicas::has_head, finish_stream, start_machines};
+use super::{absent_replicas::has_head, epochs_begun, finish_stream, start_machines};
 use crate::{
     checks::{pauses, queue},
     clients::ask,
@@ -48,7 +48,7 @@ pub async fn with_a_copy(cluster: Arc<Cluster>, seed: u64) {
     let epoch = run.status().await.epoch;
     sleep(LONG).await;
     let status = run.status().await;
-    if status.epoch != epoch {
+    if epochs_begun(&cluster) != epoch {
         world.violate(queue::RULE, format!("it has been tried again in vain since epoch {epoch}: {status:?}"));
     }
     if status.coordinator.is_none() {

@@ -124,7 +124,7 @@ async fn order(cluster: &Cluster, control: Control) {
     in_time(cluster, "an order", give).await.expect("the run has not ended");
 }
 
-fn record(cluster: &Cluster) -> RunRecord {
+pub fn record(cluster: &Cluster) -> RunRecord {
     serde_json::from_slice(&cluster.world.catalog.lock().entries["runs/run"].value).expect("it holds a record")
 }
 

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join;
 use tokio::time::sleep;
 
-use super::start_machines;
+use super::{epochs_begun, start_machines};
 use crate::{
     checks::pauses,
     clients::{ask, forget},
@@ -42,7 +42,7 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
             sleep(wait).await;
             let answer = ask(&cluster, 1, async |worker| worker.status("run").await).await;
             world.report(pauses::check_stalled(answer.as_ref(), true));
-            epochs.push(answer.and_then(Result::ok).map(|status| (status.epoch, status.saved_version)));
+            epochs.push(answer.and_then(Result::ok).map(|status| (epochs_begun(&cluster), status.saved_version)));
         }
         if epochs[0] == epochs[1] && epochs[0].is_some_and(|(_, saved)| saved == 0) {
             world.count("runs that were paused for lack of witnesses");

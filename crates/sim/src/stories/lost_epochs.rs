@@ -44,3 +44,42 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     }
     finish_stream(&cluster, &stream, &run, 3).await;
 }
+
+/// The catalog restarts, and all disks but one stall before the run has a watermark again. It goes through some
+/// epochs, and then the power fails, and that disk and the catalog are lost.
+pub async fn without_a_watermark(cluster: Arc<Cluster>, seed: u64) {
+    let world = &cluster.world;
+    start_machines(&cluster, 3).await;
+    let (stream, run) = stream_up_to(&cluster, seed, 2).await;
+    sleep(Duration::from_secs(5)).await;
+    let coordinator = in_time(&cluster, "a status", run.status()).await.coordinator;
+    let mut stalled = cluster.nodes();
+    let sound = stalled.remove(stalled.iter().position(|&node| Some(name(node)) == coordinator).unwrap_or(0));
+    world.catalog.lock().restart();
+    in_time(&cluster, "the recovery", async {
+        while world.catalog.lock().recovered_term().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    })
+    .await;
+    set(&cluster, &stalled, DriveHealth::Stalled);
+    for _ in 0..3 {
+        sleep(Duration::from_secs(1)).await;
+        cluster.kill(sound);
+        cluster.start(sound);
+    }
+    sleep(Duration::from_secs(15)).await;
+    // A refusal would keep the rule too.
+    let before = run.status_at(sound).await.map_or(0, |status| status.epoch);
+
+    cluster.nodes().into_iter().for_each(|node| cluster.cut_power(cluster.machine(node)));
+    set(&cluster, &cluster.nodes(), DriveHealth::Sound);
+    world.drives.lock()[sound].replace(Default::default());
+    lose_catalog(world);
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    let after = in_time(&cluster, "a status", run.status()).await.epoch;
+    if after < before {
+        world.violate(RULE, format!("it was {before}, and is {after}"));
+    }
+    finish_stream(&cluster, &stream, &run, 3).await;
+}

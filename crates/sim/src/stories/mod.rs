@@ -170,6 +170,7 @@ const STORIES: &[(&str, Story)] = &[
     ("lost_epochs", |cluster, seed| lost_epochs::story(cluster, seed).boxed()),
     ("former_replicas", |cluster, seed| departed_members::and_new_disks(cluster, seed).boxed()),
     ("former_members", |cluster, seed| departed_members::and_a_power_cut(cluster, seed).boxed()),
+    ("lone_epochs", |cluster, seed| lost_epochs::without_a_watermark(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
@@ -188,6 +189,11 @@ async fn start_machines(cluster: &Cluster, machines: usize) {
     let nodes = Vec::from_iter((0..machines).map(|machine| cluster.add(machine)));
     join_all(nodes.into_iter().map(|node| cluster.request(node, |worker| async move { worker.ready().await }.boxed())))
         .await;
+}
+
+/// How many epochs the run has begun, by the catalog. A status leaves out those that two witnesses do not have.
+fn epochs_begun(cluster: &Cluster) -> u64 {
+    handovers::record(cluster).attempts()
 }
 
 /// Runs so many short runs to their ends.
