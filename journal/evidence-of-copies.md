@@ -14,7 +14,8 @@ this below the calls covers every message at once, where a check in each reply w
 A cluster needs no configured name. A worker knows it by a few random numbers, and two workers talk if they share one
 (`cluster/identity.rs`). The origins of the cluster are on each disk, and serve while the catalog is away. The catalog's
 incarnation serves a worker with an empty disk, which must take part in a recovery before there is an origin to learn.
-A worker that calls the witnesses also goes by the origins that its recovery has found so far, as a witness that cannot reach the catalog has no other number.
+A worker that calls the witnesses also goes by the origins of those that it has heard, as a witness that cannot reach the catalog has no other number.
+It does not go by the catalog's before that has recovered, as the catalog may be a copy.
 
 ## What a disk vouches for
 

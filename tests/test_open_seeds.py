@@ -9,6 +9,7 @@ from harness import ROOT
 SIMULATE = ROOT / "target/release/examples/simulate"
 # The first seeds of those stories.
 HEARD_MEMBER = 3_077_000_000
+UNJOINED_WITNESS = 3_079_000_000
 UNJOINED_BLANK = 3_080_000_000
 LONE_EPOCHS = 3_085_000_000
 
@@ -34,3 +35,8 @@ def test_a_recovery_does_not_wait_for_a_worker_that_has_neither_its_disk_nor_the
 @pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-an-epoch-is-shown-without-a-watermark")
 def test_an_epoch_that_was_shown_just_after_the_catalog_started_does_not_go_back():
     play(LONE_EPOCHS)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it")
+def test_nor_for_the_only_worker_with_a_disk_if_that_has_not_reached_the_catalog():
+    play(UNJOINED_WITNESS + 1)

@@ -3,12 +3,13 @@
 import base64
 import contextlib
 import json
+import shutil
 import subprocess
 
 import pytest
 
 import oracle
-from harness import wait_for
+from harness import baton, wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, preloaded, start
@@ -247,6 +248,102 @@ def test_a_drain_does_not_count_on_a_machine_that_only_a_restored_catalog_has(tm
         assert ask(fleet, [needed], "drain", needed.name, "--no-wait").returncode != 0
         late.start()
         assert "fewer than two machines" in fleet.command("drain", needed.name, check=False).stderr
+
+
+def restore_and_recover(fleet, asked):
+    restore_the_catalog(fleet)
+    wait_for("the recovery", lambda: ask(fleet, [asked], "status").returncode == 0)
+
+
+def test_nor_on_one_that_has_begun_to_drain_since(namespaces, tmp_path):
+    with Fleet(tmp_path, 3, members=1, network=namespaces) as fleet:
+        needed, heir, leaver = fleet.workers
+        FedRun(fleet, tmp_path / "run").finish()
+        back_up_running(fleet.members)
+        # So the drain cannot end, and the recovery must hear its worker.
+        heir.kill()
+        fleet.command("drain", leaver.name, "--no-wait")
+        wait_for("it to drain", lambda: fleet.metric("baton_worker_draining") == 1)
+        fleet.cut([leaver], fleet.members)
+        heir.start()
+        restore_and_recover(fleet, needed)
+        refused = baton(
+            "drain", needed.name, "--no-wait", "--cluster", needed.address, check=False, binary=fleet.binary
+        )
+        assert "fewer than two machines" in refused.stderr
+
+
+SILENT = pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-a-drain-of-a-silent-worker-after-a-restore")
+
+
+@pytest.mark.parametrize("is_silent", [False, pytest.param(True, marks=SILENT)], ids=["answers", "silent"])
+def test_a_drain_holds_although_a_restored_catalog_lists_an_earlier_process(is_silent, namespaces, tmp_path):
+    with Fleet(tmp_path, 3, members=1, network=namespaces) as fleet:
+        asked, _, leaver = fleet.workers
+        FedRun(fleet, tmp_path / "run").finish()
+        back_up_running(fleet.members)
+        leaver.kill()
+        leaver.start()
+        wait_for("it to join again", lambda: fleet.metric("baton_worker_joined") == 3)
+        # It answers its peers, but cannot mend its own entry.
+        fleet.cut([leaver], fleet.members)
+        restore_and_recover(fleet, asked)
+        if is_silent:
+            leaver.pause()
+        baton("drain", leaver.name, "--no-wait", "--cluster", asked.address, binary=fleet.binary)
+        fleet.mend()
+
+        def has_settled():
+            worker = listed(fleet, leaver)
+            return worker["drained"] or not worker["draining"]
+
+        wait_for("it to read its entry", has_settled)
+        assert listed(fleet, leaver)["drained"]
+
+
+@contextlib.contextmanager
+def on_a_copy_of_the_catalog(live, folder):
+    """Another fleet with empty workers, of other names. Its catalog is a backup of that of `live`."""
+    copy = with_an_embedded_catalog(Fleet(folder, 3, spares=3, members=1))
+    del copy.workers[:3]
+    copy.addresses = ",".join(worker.address for worker in copy.workers)
+    back_up_running(live.members)
+    shutil.copytree(live.members[0].dir.with_suffix(".old"), copy.members[0].dir, dirs_exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        stack.push(copy)
+        start(copy.nodes)
+        yield copy
+
+
+def with_an_embedded_catalog(fleet):
+    [catalog] = fleet.members
+    catalog.arguments = ["catalog"]
+    for worker in fleet.workers:
+        worker.arguments = [it.replace("etcd://", "embedded://") for it in worker.arguments]
+    return fleet
+
+
+def test_empty_workers_on_a_copy_of_the_catalog_do_not_join_the_live_cluster(tmp_path):
+    with with_an_embedded_catalog(Fleet(tmp_path / "live", 3, members=1)) as live:
+        FedRun(live, tmp_path / "run").finish()
+        with on_a_copy_of_the_catalog(live, tmp_path / "copy") as copy:
+
+            def members():
+                return len(live.command("status", "--workers", "--json").stdout.splitlines())
+
+            wait_for("the copy to wait, or to join", lambda: copy.logged("baton forget") or members() > 3)
+            assert members() == 3
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster")
+def test_nor_do_they_reach_it_once_they_have_forgotten_its_workers(tmp_path):
+    with with_an_embedded_catalog(Fleet(tmp_path / "live", 3, members=1)) as live:
+        FedRun(live, tmp_path / "run").finish()
+        with on_a_copy_of_the_catalog(live, tmp_path / "copy") as copy:
+            wait_for("the copy to wait", lambda: copy.logged("baton forget"))
+            copy.command("forget", *(worker.name for worker in live.workers))
+            wait_for("its recovery", lambda: all(ask(copy, [it], "status").returncode == 0 for it in copy.workers))
+            assert not any(listed(copy, worker)["up"] for worker in live.workers)
 
 
 @pytest.mark.parametrize("how", ["restore", "wipe"])

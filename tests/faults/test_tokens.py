@@ -131,6 +131,7 @@ def test_a_revoked_admin_cannot_forget_the_witnesses_of_the_revocation(how, tmp_
         start([catalog, unaware])
         refused = mallory.command("forget", *(it.name for it in witnesses), check=False)
         assert refused.returncode != 0 and "which tokens are revoked" in refused.stderr
+        assert "only an admin" in holder(fleet, "eve").command("forget", witnesses[0].name, check=False).stderr
 
         # Whoever can make tokens can end the wait.
         witnesses[0].start()

@@ -140,6 +140,7 @@ fn needs_fresh_list(route: &str) -> bool {
 /// was made after that began, whatever the clocks say, and no revocation is acknowledged until the term has recovered.
 fn check_made_in(term: TermNumber, bearer: &Bearer) -> Result<(), Refusal> {
     let group = format!("recovery-{term:x}");
+    Caller(Some(bearer.clone())).must_be_admin("declare a worker gone")?;
     if bearer.groups.contains(&group) {
         return Ok(());
     }

@@ -5,15 +5,25 @@
 //!
 //! A request may die between those two writes. So one that it stands in the way of calls it off: it writes that member's
 //! entry as it is, which makes the second write fail, and then takes the drain off the list.
+//!
+//! A restored catalog has old entries until each worker has renewed its own. So the workers are asked too.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_catalog::Unavailable;
 use baton_protocol::copies::{DURABLE_COPIES, Member};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
 
-use crate::{Registry, machines, registry::parse};
+use crate::{Registry, Reply, Request, machines, registry::parse};
 
 const KEY: &str = "drains";
+/// The entry of a worker that has not answered by then is believed.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const ASKED_AT_ONCE: usize = 8;
 
 /// By name, the [`Member::life`] that was asked to drain. A worker that starts again is wanted again.
 type Drains = BTreeMap<String, u64>;
@@ -24,6 +34,8 @@ impl Registry {
         loop {
             // An old list may count on machines that have left.
             let era = self.recovery.trust().await?.era;
+            let (renewed, leaving) = tokio::join!(self.renew_entry(member), self.find_draining(member));
+            renewed?;
             // This is read before the drain is listed, so whoever finds it listed can still call it off.
             let (member, revision) = self.fleet.entry(member).await?;
             let entry = self.catalog.get(KEY).await?;
@@ -34,6 +46,7 @@ impl Registry {
             }
             drains.retain(|name, life| members.iter().any(|it| it.name == *name && it.life == *life && !it.gone));
             let others = members.iter().filter(|it| !it.draining && !it.gone && it.name != member.name);
+            let others = others.filter(|it| !leaving.contains(&it.name));
             let (unfinished, staying): (Vec<_>, Vec<_>) = others.partition(|it| drains.contains_key(&it.name));
             if machines(staying.iter().chain(&unfinished).copied()) < DURABLE_COPIES {
                 return Ok(false);
@@ -52,6 +65,46 @@ impl Registry {
             if is_written && may_begin && self.fleet.swap_entry(&Member { draining: true, ..member }, revision).await? {
                 return Ok(true);
             }
+        }
+    }
+
+    /// Replaces the entry of an earlier process, as the one that runs would not take a mark on that for its own.
+    async fn renew_entry(&self, member: &Member) -> Result<(), Unavailable> {
+        loop {
+            let (listed, revision) = self.fleet.entry(member).await?;
+            let process = timeout(ANSWER_TIMEOUT, self.ask_process(&listed)).await.ok().flatten();
+            let Some(process) = process.filter(|it| it.life != listed.life) else { return Ok(()) };
+            if self.fleet.swap_entry(&process.in_place_of(Some(listed)), revision).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The others that say that they drain, whatever is listed. It asks no more once two machines have said that they stay.
+    async fn find_draining(&self, except: &Member) -> BTreeSet<String> {
+        let (members, mut draining, mut staying) = (self.fleet.known(), BTreeSet::new(), BTreeSet::new());
+        let others = members.iter().filter(|it| !it.gone && it.name != except.name);
+        let mut answers =
+            stream::iter(Vec::from_iter(others.map(|it| self.ask_process(it)))).buffer_unordered(ASKED_AT_ONCE);
+        let _ = timeout(ANSWER_TIMEOUT, async {
+            while staying.len() < DURABLE_COPIES
+                && let Some(answer) = answers.next().await
+            {
+                match answer {
+                    Some(process) if process.draining => _ = draining.insert(process.name),
+                    process => staying.extend(process.map(|it| it.machine)),
+                }
+            }
+        })
+        .await;
+        draining
+    }
+
+    async fn ask_process(&self, member: &Member) -> Option<Member> {
+        match self.fleet.call(member, &Request::Process).await {
+            // Another worker may have taken over the address.
+            Ok(Reply::Process(process)) if process.name == member.name => Some(*process),
+            _ => None,
         }
     }
 

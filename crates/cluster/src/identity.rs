@@ -21,7 +21,7 @@ impl Cluster {
     /// known by the catalog's incarnation. One that has neither its disk nor an answer from the catalog talks to no one.
     ///
     /// A witness that has not reached the catalog has only its origins. So whoever calls the witnesses goes by those of the
-    /// term already.
+    /// ones that it has heard. The catalog's own will not do: it may be a copy of one whose cluster is running.
     pub fn ids(&self) -> Vec<u64> {
         let mut ids = self.registry.origins();
         ids.extend(self.registry.recovery.origins());

@@ -68,6 +68,8 @@ pub enum Request {
     HandOver(Box<Term>, Serial, String),
     /// Read the list of members for a caller that cannot reach the catalog. Gets [`Reply::Members`].
     Members,
+    /// Gets [`Reply::Process`], or [`Reply::No`] from a worker that has yet to list itself.
+    Process,
 }
 
 /// The answer to a [`Request`].
@@ -135,6 +137,8 @@ pub enum Reply {
     Evidence(Box<Evidence>),
     /// The members as they are now.
     Members(Vec<Member>),
+    /// The worker as it would list itself.
+    Process(Box<Member>),
 }
 
 impl Rpc for Request {
@@ -185,6 +189,8 @@ impl Cluster {
             Request::CanKeepFiles => yes_or_no(partial_partitions::can_keep_files(fleet).await),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),
+            Request::Process if !fleet.is_listed() => Reply::No,
+            Request::Process => Reply::Process(Box::new(Member { draining: fleet.is_draining(), ..fleet.me.clone() })),
             Request::Witness(record) => witness.acknowledge(*record).await,
             Request::Note(members, list) => standings::acknowledge(registry, &members, &list).await,
             Request::CanWitness => yes_or_no(witness.has_sound_disk().await && fleet.refresh().await.is_ok()),

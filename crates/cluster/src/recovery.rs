@@ -64,7 +64,7 @@ pub struct Recovery {
     trusted: Mutex<Option<Trust>>,
     /// Set while this worker calls the witnesses: what it is waiting for, once it has had to wait.
     awaited: Shared<Option<Option<String>>>,
-    /// Meanwhile, the origins that the term will have, as far as they are known.
+    /// Meanwhile, the origins on the disks of those that have answered.
     origins: Mutex<BTreeSet<u64>>,
 }
 
@@ -109,7 +109,7 @@ impl Recovery {
         self.trusted.lock().clone().filter(|trust| trust.era == era && trust.term.number >= promised)
     }
 
-    /// The [origins](Term::origins) of the term whose witnesses this worker is calling, if it is.
+    /// The [origins](Term::origins) of the witnesses that this worker has heard, while it calls the others.
     pub(crate) fn origins(&self) -> BTreeSet<u64> {
         self.origins.lock().clone()
     }
@@ -245,7 +245,6 @@ impl Recovery {
             if found.number != term.number || found.is_recovered {
                 return Ok(false);
             }
-            self.origins.lock().clone_from(&term.origins);
             let standings = standings::read(&*self.catalog).await?;
             quorum.list(&self.fleet.refresh().await?, &standings, &found);
             failed.drain(..).for_each(|name: String| _ = called.remove(&name));
@@ -265,6 +264,7 @@ impl Recovery {
                         self.witness.state.raise_promise(state.promised);
                         quorum.recall(&name, &state);
                         quorum.hear(&name, progress);
+                        self.origins.lock().extend(&state.origins);
                         term.origins.extend(state.origins);
                         if state.promised > term.number {
                             return Ok(false);

@@ -64,7 +64,7 @@ pub async fn in_a_run(cluster: Arc<Cluster>, _: u64) {
 }
 
 /// After a power cut it alone has an order, and all that call the witnesses have empty disks. They learn which cluster is
-/// theirs from an old catalog, or else from a witness that makes no calls.
+/// theirs from a witness that makes no calls. With an odd seed there is none, so the recovery waits: an open bug.
 pub async fn in_a_recovery(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     let is_catalog_lost = seed.is_multiple_of(2);
