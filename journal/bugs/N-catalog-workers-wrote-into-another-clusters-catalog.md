@@ -16,6 +16,8 @@ read the term again, without end.
 the list of revisions, and a refusal counts only if both members have one incarnation. Of five addresses, three must show a new incarnation
 (`etcd/strangers.rs`). A record of an unknown term raises the reader's promise, so a recovery begins a later term.
 
+An independent tester found that a worker that reached only two of five said that those two "disagree". It now says that they agree, and that three are needed.
+
 **Test.** `crates/catalog/tests/catalog/strangers.rs`, and the story `stray_record`.
 
 **Cost.** A client that has not read since the catalog started reads once before it creates or removes a key. With five members, a worker

@@ -79,17 +79,26 @@ impl Client {
                 }
             };
             let (claim, second) = tokio::try_join!(claim, self.members.ask_another(from, patience.clone(), ask))?;
+            let mut too_few = None;
             // Whichever of the two is sound, the second had every write that was done when this read began.
             if let Some(((entries, had), seen)) = second.value.map(|it| it.ok_or_else(full)).transpose()?
                 && Some((had, seen.incarnation)) == claim
-                && self.is_of_most(seen.incarnation, &patience).await
             {
-                self.note(&seen);
-                return Ok(entries);
+                if self.is_of_most(seen.incarnation, &patience).await {
+                    self.note(&seen);
+                    return Ok(entries);
+                }
+                too_few = Some(Unavailable::no_quorum(format!(
+                    "{} and {} agree, but {} of the {} members must show that this is the cluster's catalog",
+                    from.address,
+                    second.from.address,
+                    self.members.len().div_ceil(2),
+                    self.members.len()
+                )));
             }
             self.members.take_next_pair(second.from);
             if Instant::now() + PAUSE_AFTER_DISSENT > patience.first_deadline {
-                return Err(dissent(from, second.from));
+                return Err(too_few.unwrap_or_else(|| dissent(from, second.from)));
             }
             drop(second.others);
             sleep(PAUSE_AFTER_DISSENT).await;
