@@ -21,6 +21,6 @@ and the run is tried again until they can.
 **Test.** In `tests/faults/test_replays.py`, `test_a_replay_finds_a_right_copy_that_only_one_machine_has` and
 `test_a_replay_comes_to_rest_if_all_copies_are_stale_and_differ`. Both fail without the fix.
 
-**Cost.** Such a replay reads with one worker, so it is slower. If that worker lacks the room for it, the run waits for the vote.
+**Cost.** Such a replay reads with one worker, so it is slower. If that worker lacks the room for it, [other copies are tried](N-coordinator-a-stale-copy-that-lacks-room-is-tried-for-ever.md), and the run then waits for room or the vote.
 
 **Attempts that failed.** None.

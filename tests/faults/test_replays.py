@@ -181,6 +181,17 @@ def test_a_replay_finds_a_right_copy_that_only_one_machine_has(cents, tmp_path):
         assert_is_read(run, fleet.workers[0])
 
 
+def test_a_replay_finds_a_right_copy_beside_a_stale_one_that_lacks_room(tmp_path):
+    """The run has fewer workers than it wants, so the lack looks like one that will pass."""
+    with lost_run(tmp_path, 5, Case("costly", GROUPS, {"days/{iteration}/": DAYS})) as (fleet, run, _):
+        kill(fleet.workers)
+        set_memory(fleet.workers, "512MiB")
+        for worker in fleet.workers:
+            worker.variables = {**(worker.variables or {}), "BATON_SPLIT_BYTES": "16"}
+        start_with_own_copies(fleet, run, [5_000_000, None, None])
+        assert_is_read(run, fleet.workers[0])
+
+
 def test_a_replay_comes_to_rest_if_all_copies_are_stale_and_differ(tmp_path):
     with lost_run(tmp_path, 5) as (fleet, run, _):
         for worker in fleet.workers:

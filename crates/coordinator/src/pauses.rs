@@ -87,7 +87,7 @@ pub(crate) async fn lack_room(
     let is_passing = worker_group.len() < shortfall.wanted_workers
         || !shortfall.full_disks.is_empty()
         || shortfall.crowded.is_some();
-    let unconfirmed = lease.old_batches.unconfirmed().filter(|_| !is_passing);
+    let unconfirmed = lease.old_batches.unconfirmed();
     let change = |record: &mut RunRecord| {
         record.lean_width = None;
         if was_misjudged {
@@ -96,7 +96,18 @@ pub(crate) async fn lack_room(
             record.go_back_to_queue();
         } else if record.missing.is_some() {
             let (room, error) = (Condition::Room(shortfall.clone()), format!("too little room: {cause}"));
-            give_up_replay(record, room, &error, unconfirmed.as_ref());
+            match &unconfirmed {
+                Some(Unconfirmed { obstacle, copy, .. }) if is_passing => {
+                    record.retry_status.note_tried(*copy);
+                    record.give_up_replay(room, &format!("{obstacle}; with one machine's copy: {error}"));
+                }
+                Some(_) => give_up_replay(record, room, &error, unconfirmed.as_ref()),
+                None => {
+                    // No copy is to blame, so none is to be offered.
+                    record.retry_status.tried_copies.clear();
+                    record.give_up_replay(room, &error);
+                }
+            }
         } else {
             record.pause_until(Condition::Room(shortfall.clone()), shortfall.describe(cause));
         }
@@ -146,7 +157,11 @@ pub(crate) async fn review(
             Err(missing) => record.report(Phase::Paused, Some(lost_versions(Some(missing.to_string()), &error))),
         }
     }
-    if !has_copy {
+    let lacks_room = matches!(condition, Condition::Room(_));
+    if !has_copy && lacks_room && offer_leaner_copy(service, &mut record).await {
+        // The list of copies bounds such tries, so they do not lengthen the wait for room.
+        record.pause = None;
+    } else if !has_copy {
         let holds = holds(service, &mut record, condition).await;
         let wait = FIRST_WAIT * (1 << record.retry_status.fruitless_pauses.min(MOST_DOUBLINGS));
         if !holds || (condition.backs_off() && holds_since.get_or_insert_with(Instant::now).elapsed() < wait) {
@@ -157,6 +172,10 @@ pub(crate) async fn review(
                 let _ = timeout(FIRST_WAIT, service.registry.witness.watch(&id, sequence)).await;
             }
             return Ok(holds);
+        }
+        if lacks_room {
+            // A right copy may have lacked only that.
+            record.retry_status.tried_copies.clear();
         }
     }
     *holds_since = None;
@@ -207,6 +226,17 @@ async fn offer_own_copy(
         service.inputs.forget_outage(&submission.definition.outage_scope());
     }
     is_new
+}
+
+/// The same, for a replay that waits for room, if it may be a stale copy that needs so much.
+async fn offer_leaner_copy(service: &CoordinatorService, record: &mut RunRecord) -> bool {
+    if record.replay_error.is_none() || record.retry_status.tried_copies.is_empty() {
+        return false;
+    }
+    let Ok(submission) = service.submissions.load(record).await else { return false };
+    let stream = submission.inputs.iter().position(|input| input.scope.path.contains("{iteration}"));
+    let (Some(input), version) = (stream, record.saved_version()) else { return false };
+    offer_own_copy(service, record, &submission, input, version).await
 }
 
 /// A worker that was full or crowded, and no longer answers, is no reason to wait: another would take its place.
