@@ -2,6 +2,8 @@
 
 **State:** open. **Against:** P24, P43.
 
+**Found by.** The independent check of the promises at e7b72ee.
+
 **How it showed.** Every node was killed. The catalog and four machines of five came back, and nothing was saved for the 60 s
 that were watched. The reason named the fifth machine, and after `baton forget` the run went on. The promises ask only for two
 machines and a quorum, and for no operator.

@@ -2,6 +2,8 @@
 
 **State:** fixed. **Against:** P18, P20.
 
+**Found by.** An independent tester of an earlier fix.
+
 **How it showed.** In an independent check of [the fix of a replay's wait for a majority](N-inputs-a-replay-waits-for-a-majority-in-silence.md).
 A finished run's files were lost, and two of five machines were down. Of the other three, the coordinator had a stale copy of a batch, and two had the right one.
 The replay came out differently, and then waited for the vote, although the right batch was in reach. Its readers were told why. No wrong row was saved or served.

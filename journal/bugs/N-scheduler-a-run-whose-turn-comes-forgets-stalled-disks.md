@@ -2,6 +2,8 @@
 
 **State:** fixed. **Against:** P44, P45.
 
+**Found by.** The independent check of the promises at 48ad35cb.
+
 **How it showed.** In the scene `wide` of [the check of 48ad35cb](../checking-the-promises.md#commit-48ad35cb), the disks of all machines but one stalled for 25 s.
 Two runs in the queue named them after 6 s. After 14 s the run before them had had its turn. They then said `looking for workers`, and `running` with no
 reason, though nothing could be saved. Within 2 s both had paused again, with the true reason. No row is lost or wrong. The build of 149804f does the same.

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 439, 428 are fixed and 11 are open.
+Of these 448, 432 are fixed and 16 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -18,6 +18,7 @@ Independent checks tried to break the fixes:
 [errors and functions](attempts-errors-and-functions.md),
 [evidence](attempts-evidence.md),
 [fallback](attempts-fallback.md),
+[four testers](attempts-four-testers.md),
 [frozen writers](attempts-frozen-writers.md),
 [half dead machines](attempts-half-dead-machines.md),
 [handovers and skipped epochs](attempts-handovers-and-skipped-epochs.md),
@@ -268,6 +269,7 @@ Independent checks tried to break the fixes:
 | catalog | [A record that was out of order kept a lone etcd member crashing](N-catalog-a-key-out-of-order-keeps-etcd-crashing.md) | fixed |
 | catalog | [In a fleet of over 64 workers, one dead machine and a restart of the catalog stopped every run](N-catalog-a-large-fleet-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
+| catalog | [A catalog member that was catching up began again whenever the others were slow](N-catalog-a-learner-gave-up-on-slow-voters.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
 | catalog | [A machine that is lost just after a recovery keeps the others from removing old files, and from draining](N-catalog-a-lost-machine-keeps-old-files.md) | **open** |
 | catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
@@ -279,7 +281,7 @@ Independent checks tried to break the fixes:
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
 | catalog | [A recovered run could leave its files on disk for good](N-catalog-a-recovered-run-left-its-originals.md) | fixed |
 | catalog | [A recovered run could lose files if its record advanced during a round of repair](N-catalog-a-recovered-run-lost-files-to-a-slow-repair.md) | fixed |
-| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | fixed |
+| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | **open** |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
 | catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
 | catalog | [After an old backup, a run was lost if its id had been used and deleted nine times](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md) | fixed |
@@ -291,6 +293,7 @@ Independent checks tried to break the fixes:
 | catalog | [A write that was given up left a deleted run's record on a disk](N-catalog-a-write-that-was-given-up-kept-a-deleted-runs-record.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
 | catalog | [Delivery stops if the runs cannot all be listed within five seconds](N-catalog-all-runs-must-be-listed-within-five-seconds.md) | fixed |
+| catalog | [An epoch that is shown before the run has a watermark can go back](N-catalog-an-epoch-is-shown-without-a-watermark.md) | **open** |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
 | catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
@@ -321,13 +324,18 @@ Independent checks tried to break the fixes:
 | client | [`run --overwrite` removed the user's own files from a table's folder](N-client-overwrite-removed-the-users-files.md) | fixed |
 | client | [`to_pandas` dropped the time of day in a `Date64`](N-client-pandas-dropped-the-time-in-a-date64.md) | fixed |
 | client | [`to_polars` and `to_pandas` changed extreme times without a word](N-client-polars-and-pandas-changed-extreme-times.md) | fixed |
+| cluster | [Empty workers on a copy of the catalog joined the live cluster](N-cluster-a-copy-of-the-catalog-joins-the-live-cluster.md) | fixed |
+| cluster | [A cluster that is started from a backup passes for the live one](N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster.md) | **open** |
 | cluster | [A drain counted on a machine that only a restored catalog still had](N-cluster-a-drain-counts-on-a-restored-list.md) | fixed |
+| cluster | [Just after a restore, a drain was dropped or left one machine](N-cluster-a-drain-goes-by-entries-from-a-backup.md) | fixed |
+| cluster | [After a restore, a drain believes the old entry of a silent worker](N-cluster-a-drain-of-a-silent-worker-after-a-restore.md) | **open** |
 | cluster | [A restored catalog drained a worker that was wanted again](N-cluster-a-restore-drains-a-wanted-worker.md) | fixed |
 | cluster | [After a restore, one machine acknowledged an order by itself](N-cluster-a-restore-takes-a-returned-worker-for-gone.md) | fixed |
 | cluster | [Workers that had left still counted, so deleted runs came back and a small fleet stood still](N-cluster-departed-workers-still-count.md) | fixed |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | console | [The console stopped following a run's delivery when the run ended](N-console-a-finished-runs-delivery-stood-still.md) | fixed |
 | coordinator | [A run stays paused beside a sound machine that was left out](N-coordinator-a-run-waits-beside-a-machine-that-is-left-out.md) | fixed |
+| coordinator | [A stale copy that lacks room keeps a replay from the right ones](N-coordinator-a-stale-copy-that-lacks-room-is-tried-for-ever.md) | fixed |
 | coordinator | [With all disks full, a cut was blamed, and the coordinator rotated](N-coordinator-full-disks-are-blamed-on-a-cut.md) | fixed |
 | coordinator | [A coordinator that could not enrol kept a run paused](N-coordinator-one-that-cannot-enrol-keeps-its-run.md) | fixed |
 | coordinator | [The coordinator's list of splits had no bound](N-coordinator-the-list-of-splits-had-no-bound.md) | fixed |
@@ -507,6 +515,7 @@ Independent checks tried to break the fixes:
 | sql | [`next` made a number of a date](N-sql-feedback-made-a-number-of-a-date.md) | fixed |
 | sql | [A struct's field and a table's column were taken for one sort key](N-sql-field-and-column-taken-for-one-sort-key.md) | fixed |
 | sql | [A field of a computed struct was taken for a column of an outer table](N-sql-field-taken-for-an-outer-column.md) | fixed |
+| sql | [Structs with the same fields in another order were cut to each other's types](N-sql-fields-in-another-order-were-cut.md) | fixed |
 | sql | [`GROUP BY ALL` gave no total for no rows beside a subquery](N-sql-group-by-all-lost-its-total.md) | fixed |
 | sql | [A key of a map was taken for a column of an outer table](N-sql-key-of-a-map-taken-for-an-outer-column.md) | fixed |
 | sql | [An outer timestamp got the type of a column in another subquery](N-sql-outer-column-with-the-type-of-its-namesake.md) | fixed |
@@ -516,6 +525,7 @@ Independent checks tried to break the fixes:
 | sql | [Some queries within the documented limits are refused as too deep](N-sql-some-queries-within-the-limits-are-too-deep.md) | fixed |
 | sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
+| sql | [Structs with the same fields in another order can be refused](N-sql-structs-in-another-order-can-be-refused.md) | **open** |
 | sql | [Structs that shared only some names lost a field where they met](N-sql-structs-that-met-lost-a-field.md) | fixed |
 | sql | [`trim` ignored a part of its call](N-sql-trim-ignored-a-part-of-its-call.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
