@@ -13,7 +13,7 @@ as an epoch needs two machines. The coordinator then gave the run back to it. So
 none counted as a try.
 
 **Fix.** Once a worker has failed to read, a coordinator that takes batches from its own copy reads all of them itself (`are_read_alone` in
-`coordinator/src/old_batches.rs`). So the replay comes to its end, and counts. The coordinator no longer gives the run away because others cannot read its copy.
+`coordinator/src/old_batches.rs`). So the replay comes to its end, and counts. The run is given away [at most once](N-inputs-a-slow-stale-copy-holds-a-replay.md) because others cannot read a copy.
 
 Fixed inputs and a stream's first batch are part of the submission, and are not compared again. As in any epoch, two machines must be able to read them,
 and the run is tried again until they can.

@@ -34,6 +34,15 @@ steps:
   summary: SELECT count(*) AS groups, max(n) AS most FROM counts
 sinks: {summary: {from: summary}}
 """
+# With millions of cents in a row, it takes minutes, but fits in memory and is not halted.
+PAIRS = """
+inputs: {today: "days/{iteration}/"}
+loop: {iterations: 8}
+steps:
+  v: SELECT unnest(range(CASE WHEN cents > 1000000 THEN 100000 ELSE 3 END)) AS v FROM today
+  pairs: SELECT count(*) AS n FROM v a JOIN v b ON (a.v * 31 + b.v) % 1009 = 7
+sinks: {pairs: {from: pairs}}
+"""
 
 
 @contextmanager
@@ -181,6 +190,15 @@ def test_a_replay_finds_a_right_copy_that_only_one_machine_has(cents, tmp_path):
         assert_is_read(run, fleet.workers[0])
 
 
+@pytest.mark.parametrize("cents", [[None, 1000, 1000], [None, 1000, 2000]], ids=["alike", "unlike"])
+def test_a_replay_comes_back_to_a_right_copy_that_two_machines_have_refused(cents, tmp_path):
+    with lost_run(tmp_path, 5) as (fleet, run, _):
+        for worker in fleet.workers:
+            worker.variables = {"BATON_SPLIT_BYTES": "16"}
+        start_with_own_copies(fleet, run, cents)
+        assert_is_read(run, fleet.workers[0])
+
+
 def test_a_replay_finds_a_right_copy_beside_a_stale_one_that_lacks_room(tmp_path):
     """The run has fewer workers than it wants, so the lack looks like one that will pass."""
     with lost_run(tmp_path, 5, Case("costly", GROUPS, {"days/{iteration}/": DAYS})) as (fleet, run, _):
@@ -190,6 +208,23 @@ def test_a_replay_finds_a_right_copy_beside_a_stale_one_that_lacks_room(tmp_path
             worker.variables = {**(worker.variables or {}), "BATON_SPLIT_BYTES": "16"}
         start_with_own_copies(fleet, run, [5_000_000, None, None])
         assert_is_read(run, fleet.workers[0])
+
+
+def test_a_replay_prefers_two_right_copies_to_a_stale_one_that_is_slow(tmp_path):
+    with lost_run(tmp_path, 5, Case("costly", PAIRS, {"days/{iteration}/": DAYS})) as (fleet, run, _):
+        for worker in fleet.workers:
+            worker.variables = {"BATON_SPLIT_BYTES": "16"}
+        start_with_own_copies(fleet, run, [5_000_000, None, None])
+        assert_is_read(run, fleet.workers[0])
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-lone-right-copy-waits-for-a-slow-one")
+def test_a_lone_right_copy_does_not_wait_for_a_stale_one_that_is_slow(tmp_path):
+    with lost_run(tmp_path, 5, Case("costly", PAIRS, {"days/{iteration}/": DAYS})) as (fleet, run, _):
+        start_with_own_copies(fleet, run, [5_000_000, 5_000_000, None])
+        done = read(run, fleet.workers[0], 15)
+        assert done.returncode == 0, done.output
+        oracle.compare(run.want, run.folder / "got")
 
 
 def test_a_replay_comes_to_rest_if_all_copies_are_stale_and_differ(tmp_path):

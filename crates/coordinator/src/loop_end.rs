@@ -249,7 +249,8 @@ impl LoopEnd {
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
         });
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
-        let sole_reader = old_batches::are_read_alone(lease).then_some(executor.start.coordinator);
+        let sole_reader =
+            old_batches::are_read_alone(lease, &executor.start.worker_group).then_some(executor.start.coordinator);
         executor.open_version(open, share_out_batches(executor, version, &batches, sole_reader)).await?;
         if !last {
             pin_ahead(executor, lease, submission, &self.batches, version);

@@ -75,7 +75,22 @@ impl OldBatches {
 
 /// Whether the coordinator reads the batches without help. No other machine may have its copy, and an epoch cannot leave
 /// them all out. It shares the work until one has failed to read, as they may all have the same storage.
-pub(crate) fn are_read_alone(lease: &Lease) -> bool {
+pub(crate) fn are_read_alone(lease: &Lease, worker_group: &[Member]) -> bool {
+    is_refused(lease) && !may_give_way(lease, worker_group)
+}
+
+/// Whether a further failure to read makes the coordinator give the run away. A copy that two others refuse is likely
+/// to be the stale one, and may take very long to fail. It is done once, and before any copy has failed, so that a right
+/// copy that only one machine has still gets its turn.
+pub(crate) fn may_give_way(lease: &Lease, worker_group: &[Member]) -> bool {
+    is_refused(lease) && {
+        let (status, me) = (lease.record().retry_status, &lease.service.fleet.me);
+        let is_third = |member: &Member| member.machine != me.machine && !status.unable.contains(&member.name);
+        !status.gave_way && status.tried_copies.is_empty() && worker_group.iter().any(is_third)
+    }
+}
+
+fn is_refused(lease: &Lease) -> bool {
     lease.old_batches.unconfirmed().is_some() && !lease.record().retry_status.unable.is_empty()
 }
 

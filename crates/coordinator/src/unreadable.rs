@@ -12,7 +12,7 @@ use baton_protocol::{Version, copies::Member, record::RunRecord};
 use baton_submission::Submission;
 use tokio::time::sleep;
 
-use crate::{Request, lease::Lease};
+use crate::{Request, lease::Lease, old_batches};
 
 /// If no worker can read, the run would otherwise go from coordinator to coordinator as fast as the store can refuse.
 const RESIGNING_GAP: Duration = Duration::from_millis(500);
@@ -41,12 +41,18 @@ pub(crate) async fn note_lack(lease: &Lease, lacks_input: bool) {
 /// Breaks if this worker coordinates no longer.
 pub(crate) async fn note(lease: &Lease, worker_group: &[Member], unable: &Member, cause: &str) -> ControlFlow<()> {
     let service = &lease.service;
-    let resigns = unable.name == service.fleet.me.name;
+    let gives_way = old_batches::may_give_way(lease, worker_group);
+    let resigns = gives_way || unable.name == service.fleet.me.name;
     if resigns {
         sleep(RESIGNING_GAP).await;
     }
     let change = |record: &mut RunRecord| {
         record.retry_status.note_unable(&unable.name, cause);
+        if gives_way {
+            // The others go first.
+            record.retry_status.unable = vec![service.fleet.me.name.clone()];
+            record.retry_status.gave_way = true;
+        }
         record.report(record.retry_status.phase(), record.retry_status.reason());
         record.coordinator.take_if(|_| resigns);
     };

@@ -24,6 +24,9 @@ pub struct RetryStatus {
     /// The copies of its streams from which a replay has failed, when [no vote](crate::pause::Condition::Vote) could be had.
     #[serde(default)]
     pub tried_copies: Vec<Digest>,
+    /// Whether a coordinator has given such a replay away, as the others could not read its copy.
+    #[serde(default)]
+    pub gave_way: bool,
 }
 
 impl RetryStatus {
