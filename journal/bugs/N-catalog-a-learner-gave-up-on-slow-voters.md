@@ -16,6 +16,7 @@ If too many have stopped, it gives up after 3 s as before, so that the others ca
 
 **Test.** `faults::a_learner_keeps_its_progress_while_the_voters_are_only_held_up`. With the fix, both runs with the stops passed, and no return took over 27 s.
 
-**Cost.** A learner whose voters run but cannot reach each other now waits for up to 120 s before it begins again.
+**Cost.** A learner whose voters run but have no quorum now waits for up to 15 s, not 3 s, before it begins again. A rebuild waits with it.
 
-**Attempts that failed.** None. A longer limit for every case was not built, as it would hold up a rebuild.
+**Attempts that failed.** At first that wait was 120 s. An independent tester showed that a hung voter then left the cluster without a catalog for all that time.
+The test after that one has it. A longer limit for every case was not built, as it would hold up a rebuild.

@@ -18,6 +18,8 @@ use super::{
 use crate::etcd::gateway::Gateway;
 
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
+/// Voters that have had no quorum for so long may hang, and a learner holds up their rebuild.
+const SLOW_VOTERS_WITHIN: Duration = Duration::from_secs(15);
 const RESTART_AFTER_SNAPSHOT: Duration = Duration::from_millis(400);
 
 impl Launcher {
@@ -88,17 +90,18 @@ impl Launcher {
 
     /// Repeats `attempt`, which is given a member with a quorum, until it succeeds.
     async fn while_there_is_a_quorum(&mut self, attempt: impl AsyncFn(Gateway) -> bool) -> anyhow::Result<()> {
-        let (began, mut quorum_at) = (Instant::now(), Instant::now());
+        let began = Instant::now();
+        let (mut quorum_at, mut hopeful_at) = (began, began);
         loop {
             if let Step::Rejoin(through) = self.next_step().await {
                 if timeout(PROBE_WITHIN, attempt(self.peers.gateway(through))).await == Ok(true) {
                     return Ok(());
                 }
-                quorum_at = Instant::now();
-            } else if self.are_voters_running().await {
-                quorum_at = Instant::now();
+                (quorum_at, hopeful_at) = (Instant::now(), Instant::now());
+            } else if quorum_at.elapsed() + LOOK_AROUND_AFTER < SLOW_VOTERS_WITHIN && self.are_voters_running().await {
+                hopeful_at = Instant::now();
             }
-            ensure!(quorum_at.elapsed() < LOOK_AROUND_AFTER, "the quorum was lost while this member caught up");
+            ensure!(hopeful_at.elapsed() < LOOK_AROUND_AFTER, "the quorum was lost while this member caught up");
             ensure!(began.elapsed() < CATCH_UP_WITHIN, "this member did not catch up in time");
             sleep(POLL).await;
         }

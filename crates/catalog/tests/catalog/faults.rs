@@ -239,3 +239,18 @@ async fn a_learner_keeps_its_progress_while_the_voters_are_only_held_up() {
     }
     panic!("the learner has given up every time");
 }
+
+#[tokio::test]
+async fn but_it_does_not_wait_for_minutes_for_voters_that_hang() {
+    let mut cluster = Cluster::etcd(3).await;
+    cluster.kill(&[0]).await;
+    cluster.start(0);
+    let learner = until("the learner starts", async || cluster.etcd_of(0)).await;
+    let all = Vec::from_iter([1, 2].into_iter().filter_map(|member| cluster.etcd_of(member)).chain([learner]));
+    // SAFETY: the call takes no pointer. It may fail, as the learner may be gone.
+    let signal = |signal| all.iter().for_each(|&etcd| _ = unsafe { libc::kill(etcd as i32, signal) });
+    signal(SIGSTOP);
+    until("the learner gives up", async || (cluster.etcd_of(0) != Some(learner)).then_some(())).await;
+    signal(SIGCONT);
+    cluster.start_all().await;
+}
