@@ -15,6 +15,7 @@
 **Test.** `tests/cases/sql/long_numbers.yaml`.
 
 **Cost.** A `DOUBLE` that is compared with a column, a list or a sum of such whole numbers follows the rule for decimals, so NaN is an error there.
+A quotient by an expression of them, as in `n / nullif(100000000000000000000, 0)`, has four places, like any quotient of decimals.
 
 **Attempts that failed.** At first every long whole number was a decimal. An independent tester showed that `x < 1000000000000000000000000` then failed the run for any
 `DOUBLE`, and that rows, structs and the default of `lag` still lost digits. Next it was a decimal only beside one, and another tester showed that long ids
