@@ -4,6 +4,7 @@ import base64
 import itertools
 import json
 import re
+import socket
 import urllib.request
 
 import pytest
@@ -107,3 +108,23 @@ def test_a_worker_that_starts_does_not_read_a_long_list_many_times(tmp_path):
         start(fleet.workers)
         FedRun(fleet, tmp_path / "run")
         assert bytes_sent_by_etcd(fleet) - before < 8e6
+
+
+def test_a_worker_with_a_new_disk_does_not_leave_the_recovery_to_each_retired_one_in_turn(tmp_path):
+    """Their names come first and their machines are silent, so that would take minutes."""
+    with Fleet(tmp_path, 3, members=1) as fleet, socket.create_server(("127.0.0.1", 0)) as silent:
+        blank, names = fleet.workers[0], [f"old-{number}" for number in range(50)]
+        kill(fleet.workers)
+        rest = {"address": f"127.0.0.1:{silent.getsockname()[1]}", "life": 0, "threads": 1, "table_bytes": 0}
+        members = {name: {"name": name, "machine": name, "host": name, "draining": False} | rest for name in names}
+        standings = {name: {"turn": 0, "stage": "Retired"} for name in names}
+        entries = {f"members/{name}": json.dumps(member) for name, member in members.items()}
+        write_entries(fleet, entries | {"roster": "", "standings": json.dumps(standings)})
+        kill(fleet.members)
+        blank.wipe()
+        start([*fleet.members, blank])
+
+        # Only a worker that makes the calls itself knows whom they wait for.
+        wait_for("the recovery to begin", lambda: fleet.logged("would know: worker-1, worker-2."), timeout=60)
+        start(fleet.workers)
+        fleet.command("status")
