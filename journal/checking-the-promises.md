@@ -5,6 +5,31 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
+## Commit 8f4de524, the last that changes the engine
+
+Each scene ran once, on a host with up to four runnable threads a core. **None showed a breach.** The scenes of [the check before](#commit-715ab1c1) are explained there.
+
+| scene | seed | faults | runs | operations recorded |
+| --- | --- | --- | --- | --- |
+| `secured` | 283006 | 10 | 35 | 8,043 |
+| `plain` | 283007 | 8 | 28 | 7,553 |
+| `tiny` | 283008 | 11 | 31 | 9,200 |
+| `fetching` | 283009 | 5 | 21 | 9,164 |
+| `power` | 283010 | 5 | 23 | 5,721 |
+| `aimed` | 283011 | 5 | 35 | 7,491 |
+| `odd` | 283012 | 7 | 41 | 9,229 |
+| `together` | 283013 | 5 | 28 | 7,722 |
+| `three` | 283014 | 7 | 28 | 5,805 |
+| `wide` | 283018 | 4 | 11 | 6,217 |
+| `faults.ordeal`, all six | 283004 to 283019 | 68 | 389 | 65,625 |
+
+Twenty staged histories showed none either. Of the 87 scripts for lost data, wrong answers and security, 85 held. Those of L13 and W36 are outdated, and L13's held
+with the catalog's new path. The other 74 scripts were not run. What the check before left out was left out again.
+
+It also tried the last three fixes, and showed that [one is incomplete](bugs/N-inputs-a-slow-stale-copy-holds-a-replay.md).
+
+SWEEP
+
 ## Commit 715ab1c1
 
 Four independent testers had an hour: one for this check, and one each for [the core, the clients and connectors, and the operator's tools](bugs/attempts-four-testers.md).

@@ -40,3 +40,13 @@ def test_an_epoch_that_was_shown_just_after_the_catalog_started_does_not_go_back
 @pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it")
 def test_nor_for_the_only_worker_with_a_disk_if_that_has_not_reached_the_catalog():
     play(UNJOINED_WITNESS + 1)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-later-batch-waits-for-lost-machines")
+def test_two_machines_on_one_store_take_a_later_batch():
+    play(945368)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-empty-disks-wait-for-forgotten-workers")
+def test_workers_with_empty_disks_do_not_wait_for_those_that_are_gone():
+    play(945477)

@@ -1,4 +1,4 @@
-# N: A stale copy that is slow to compute keeps a replay from two right ones
+# N: A stale copy that is slow to compute keeps a replay of a split batch from two right ones
 
 **State:** fixed. **Against:** P18, P20.
 
@@ -19,4 +19,5 @@ that only one machine has still gets its turn.
 **Cost.** The run's record has one more field. If the coordinator alone had the right copy, stale ones are now tried before it, and
 [a slow one of those holds the replay](N-inputs-a-lone-right-copy-waits-for-a-slow-one.md).
 
-**Attempts that failed.** None.
+**Attempts that failed.** The closing check showed that this helps only if the batch has several splits. With one, no second machine fails to read it, and the wait
+is as before. That case is [open](N-inputs-a-lone-right-copy-waits-for-a-slow-one.md).

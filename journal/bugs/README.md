@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 448, 432 are fixed and 16 are open.
+Of these 453, 434 are fixed and 19 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -296,6 +296,7 @@ Independent checks tried to break the fixes:
 | catalog | [An epoch that is shown before the run has a watermark can go back](N-catalog-an-epoch-is-shown-without-a-watermark.md) | **open** |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
+| catalog | [Once every disk has been lost, the workers wait for as many as the fleet first had](N-catalog-empty-disks-wait-for-forgotten-workers.md) | **open** |
 | catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
 | catalog | [Sound members seemed to disagree about a long list](N-catalog-members-seemed-to-disagree-about-a-long-list.md) | fixed |
 | catalog | [A worker that had just started kept a deleted run's files](N-catalog-new-files-were-taken-for-old.md) | fixed |
@@ -329,6 +330,7 @@ Independent checks tried to break the fixes:
 | cluster | [A drain counted on a machine that only a restored catalog still had](N-cluster-a-drain-counts-on-a-restored-list.md) | fixed |
 | cluster | [Just after a restore, a drain was dropped or left one machine](N-cluster-a-drain-goes-by-entries-from-a-backup.md) | fixed |
 | cluster | [After a restore, a drain believes the old entry of a silent worker](N-cluster-a-drain-of-a-silent-worker-after-a-restore.md) | **open** |
+| cluster | [After a restart of all nodes, a worker with a new disk called each retired worker in turn](N-cluster-a-new-disk-calls-each-retired-worker.md) | fixed |
 | cluster | [A restored catalog drained a worker that was wanted again](N-cluster-a-restore-drains-a-wanted-worker.md) | fixed |
 | cluster | [After a restore, one machine acknowledged an order by itself](N-cluster-a-restore-takes-a-returned-worker-for-gone.md) | fixed |
 | cluster | [Workers that had left still counted, so deleted runs came back and a small fleet stood still](N-cluster-departed-workers-still-count.md) | fixed |
@@ -420,7 +422,9 @@ Independent checks tried to break the fixes:
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A few seconds of 404 from a gateway in front of S3 failed a run for good](N-inputs-a-gateways-404-failed-a-run.md) | fixed |
 | inputs | [A gateway's own page ended an S3 listing, and a run finished with rows missing](N-inputs-a-gateways-page-ended-a-listing.md) | fixed |
+| inputs | [A stream's later batch can wait for machines that are lost, although two share its store](N-inputs-a-later-batch-waits-for-lost-machines.md) | **open** |
 | inputs | [A replay cannot use a right copy that only one machine has](N-inputs-a-lone-right-copy-is-never-tried.md) | fixed |
+| inputs | [A right copy waits for a slow stale one](N-inputs-a-lone-right-copy-waits-for-a-slow-one.md) | **open** |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
 | inputs | [A paused stream forgets that most machines have left its store](N-inputs-a-paused-stream-forgets-that-its-store-was-left.md) | fixed |
 | inputs | [A replay without a majority tries only its coordinator's copy](N-inputs-a-replay-tries-only-one-copy.md) | fixed |
@@ -429,6 +433,7 @@ Independent checks tried to break the fixes:
 | inputs | [Machines that share a second, lagging store are believed while all others are down](N-inputs-a-second-shared-store.md) | fixed |
 | inputs | [A second store is believed while most machines lack their mount](N-inputs-a-second-store-while-most-lack-their-mount.md) | fixed |
 | inputs | [A worker that was cut off from the store held a run up for 45 s](N-inputs-a-silent-bucket-holds-a-run.md) | fixed |
+| inputs | [A stale copy that is slow to compute keeps a replay of a split batch from two right ones](N-inputs-a-slow-stale-copy-holds-a-replay.md) | fixed |
 | inputs | [A stale copy of a batch stopped a replay for good](N-inputs-a-stale-copy-halts-a-replay-for-good.md) | fixed |
 | inputs | [Two machines trusted a store that most had been seen to leave](N-inputs-a-store-that-most-had-left-was-trusted.md) | fixed |
 | inputs | [A missing mount fails a run, if its mount point has a stray file in it](N-inputs-a-stray-file-in-a-mount-point.md) | fixed |

@@ -28,3 +28,4 @@ A new tester tried each fix. The failed attempts are in the bugs' files.
 | the third form for numbers and structs; halves, intervals, `trim`, `jsonb`, copied folders | about 330 queries, 22 deliveries, 37 states of folders | 3, of which 2 had new faults |
 | workers that have left; a replay that reads alone | 140 faults and procedures beside 65 drained names, 41 probes, 23 replays | 3, of which 2 were new faults |
 | drains and copies of a catalog; learners; the last forms in SQL | 45 rounds of power cuts and restores, 30 drains, 56 random procedures, 64 queries | 2 new faults: one is mended, and one is a recorded cost |
+| a slow stale copy, hung voters, and retired names | 4 replays, 4 faults of the catalog, 3 restarts | 1 incomplete fix |

@@ -219,9 +219,10 @@ def test_a_replay_prefers_two_right_copies_to_a_stale_one_that_is_slow(tmp_path)
 
 
 @pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-lone-right-copy-waits-for-a-slow-one")
-def test_a_lone_right_copy_does_not_wait_for_a_stale_one_that_is_slow(tmp_path):
+@pytest.mark.parametrize("second", [5_000_000, None], ids=["one right copy", "two"])
+def test_a_lone_right_copy_does_not_wait_for_a_stale_one_that_is_slow(second, tmp_path):
     with lost_run(tmp_path, 5, Case("costly", PAIRS, {"days/{iteration}/": DAYS})) as (fleet, run, _):
-        start_with_own_copies(fleet, run, [5_000_000, 5_000_000, None])
+        start_with_own_copies(fleet, run, [5_000_000, second, None])
         done = read(run, fleet.workers[0], 15)
         assert done.returncode == 0, done.output
         oracle.compare(run.want, run.folder / "got")
