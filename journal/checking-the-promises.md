@@ -28,7 +28,9 @@ with the catalog's new path. The other 74 scripts were not run. What the check b
 
 It also tried the last three fixes, and showed that [one is incomplete](bugs/N-inputs-a-slow-stale-copy-holds-a-replay.md).
 
-SWEEP
+The simulator played 11,810 new random seeds, and 5,910 of its stories, about 70 of each that shows no open bug. Three failed, each by a wait:
+944010 has the symptom of [an open bug](bugs/N-catalog-a-lost-machine-keeps-old-files.md), and [945368](bugs/N-inputs-a-later-batch-waits-for-lost-machines.md) and
+[945477](bugs/N-catalog-empty-disks-wait-for-forgotten-workers.md) are new open bugs. The aim of 50,000 seeds, and 300 of each story, was not reached.
 
 ## Commit 715ab1c1
 
