@@ -5,7 +5,9 @@ back while nodes fail under load, and judges that record against the list. Every
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
 
-## Commit 8f4de524, the last that changes the engine
+## Commit 8f4de524
+
+That commit's own change, of some ten lines, [was undone afterwards](bugs/N-cluster-a-new-disk-calls-each-retired-worker.md). The engine has no other change since.
 
 Each scene ran once, on a host with up to four runnable threads a core. **None showed a breach.** The scenes of [the check before](#commit-715ab1c1) are explained there.
 

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 453, 434 are fixed and 19 are open.
+Of these 454, 433 are fixed and 21 are open.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -330,10 +330,11 @@ Independent checks tried to break the fixes:
 | cluster | [A drain counted on a machine that only a restored catalog still had](N-cluster-a-drain-counts-on-a-restored-list.md) | fixed |
 | cluster | [Just after a restore, a drain was dropped or left one machine](N-cluster-a-drain-goes-by-entries-from-a-backup.md) | fixed |
 | cluster | [After a restore, a drain believes the old entry of a silent worker](N-cluster-a-drain-of-a-silent-worker-after-a-restore.md) | **open** |
-| cluster | [After a restart of all nodes, a worker with a new disk called each retired worker in turn](N-cluster-a-new-disk-calls-each-retired-worker.md) | fixed |
+| cluster | [After a restart of all nodes, a worker with a new disk called each retired worker in turn](N-cluster-a-new-disk-calls-each-retired-worker.md) | **open** |
 | cluster | [A restored catalog drained a worker that was wanted again](N-cluster-a-restore-drains-a-wanted-worker.md) | fixed |
 | cluster | [After a restore, one machine acknowledged an order by itself](N-cluster-a-restore-takes-a-returned-worker-for-gone.md) | fixed |
 | cluster | [Workers that had left still counted, so deleted runs came back and a small fleet stood still](N-cluster-departed-workers-still-count.md) | fixed |
+| cluster | [Machines that join a fleet of two do not count while one of those two does not answer](N-cluster-newcomers-wait-for-one-of-two-machines.md) | **open** |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | console | [The console stopped following a run's delivery when the run ended](N-console-a-finished-runs-delivery-stood-still.md) | fixed |
 | coordinator | [A run stays paused beside a sound machine that was left out](N-coordinator-a-run-waits-beside-a-machine-that-is-left-out.md) | fixed |

@@ -110,6 +110,7 @@ def test_a_worker_that_starts_does_not_read_a_long_list_many_times(tmp_path):
         assert bytes_sent_by_etcd(fleet) - before < 8e6
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-a-new-disk-calls-each-retired-worker")
 def test_a_worker_with_a_new_disk_does_not_leave_the_recovery_to_each_retired_one_in_turn(tmp_path):
     """Their names come first and their machines are silent, so that would take minutes."""
     with Fleet(tmp_path, 3, members=1) as fleet, socket.create_server(("127.0.0.1", 0)) as silent:
@@ -128,3 +129,12 @@ def test_a_worker_with_a_new_disk_does_not_leave_the_recovery_to_each_retired_on
         wait_for("the recovery to begin", lambda: fleet.logged("would know: worker-1, worker-2."), timeout=60)
         start(fleet.workers)
         fleet.command("status")
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-newcomers-wait-for-one-of-two-machines")
+def test_new_machines_count_although_one_of_the_first_two_does_not_answer(tmp_path):
+    with Fleet(tmp_path, 2, spares=2, members=1) as fleet:
+        kill(fleet.workers[1:2])
+        start(fleet.workers[2:])
+        fleet.wait_for_workers()
+        FedRun(fleet, tmp_path / "run")

@@ -160,26 +160,17 @@ impl Recovery {
         let refuse_for = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Unavailable(reason)));
         let members = self.fleet.known();
         let before = Vec::from_iter(members.iter().take_while(|member| member.name != self.fleet.me.name));
-        let mut hint = None::<Standings>;
         for member in &before {
-            let has_left =
-                |it: &Member| self.fleet.has_left(it) || hint.as_ref().is_some_and(|hint| !hint.is_needed(&it.name));
-            if has_left(member) {
-                continue;
-            }
-            if let Ok(Ok(Reply::Awaited(reason))) =
-                timeout(DELEGATE_TIMEOUT, self.fleet.call(member, &Request::Recover)).await
+            if !self.fleet.has_left(member)
+                && let Ok(Ok(Reply::Awaited(reason))) =
+                    timeout(DELEGATE_TIMEOUT, self.fleet.call(member, &Request::Recover)).await
             {
-                let able = before.iter().filter(|it| !has_left(it) && !self.fleet.is_suspect(it));
+                let able = before.iter().filter(|it| !self.fleet.has_left(it) && !self.fleet.is_suspect(it));
                 let machines = BTreeSet::from_iter(able.map(|it| &it.machine));
                 if reason.is_some() && machines.len() < CALLING_MACHINES && !machines.contains(&self.fleet.me.machine) {
                     break;
                 }
                 return refuse_for(reason);
-            }
-            // A new disk does not say who has retired. The catalog cannot be believed yet, so its word is not kept.
-            if hint.is_none() {
-                hint = Some(standings::read(&*self.catalog).await?);
             }
         }
         refuse_for(self.coordinate().await?)
