@@ -9,8 +9,6 @@
 //! A seed decides everything: the cluster, the workflows, each fault, every delay and the order of all tasks. So a seed
 //! that fails, fails again, and `cargo run --release --example simulate -- SEED --log` shows how.
 
-#![cfg(feature = "paused-clock")]
-
 mod backup;
 mod checks;
 mod clients;
