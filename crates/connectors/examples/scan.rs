@@ -18,7 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: scan ROOT PATH THREADS SPLIT_BYTES [COLUMN...]".into());
     };
     let began = Instant::now();
-    let snapshot = pin(root, path)?;
+    let snapshot = pin(root, &path.as_str().into())?;
     println!("pinned {} files, {} rows, in {:.1?}", snapshot.files.len(), snapshot.rows, began.elapsed());
 
     let schema = snapshot.schema();
@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let next = AtomicUsize::new(0);
     let work = || -> Result<(), InputError> {
         while let Some(split) = splits.get(next.fetch_add(1, Ordering::Relaxed)) {
-            read(root, split, &schema, &columns)?.try_for_each(|batch| batch.map(drop))?;
+            read(root, split, &Default::default(), &schema, &columns)?.try_for_each(|batch| batch.map(drop))?;
         }
         Ok(())
     };

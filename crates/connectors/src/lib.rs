@@ -38,6 +38,7 @@ mod source;
 mod split;
 mod store;
 
+pub use baton_types::InputSpec;
 pub use confine::{AllowedRoots, is_allowed};
 pub use error::InputError;
 pub use file::{File, identity};

@@ -14,7 +14,7 @@ use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use baton_host::crash;
 
 use crate::{
-    BATCH_ROWS, InputError, Split,
+    BATCH_ROWS, InputError, InputSpec, Split,
     error::Result,
     root::inside,
     source::{self, Decoder, Source, Wanted},
@@ -45,8 +45,14 @@ pub struct Reader {
 /// hold its values. That may differ from batch to batch.
 ///
 /// This does not wait. From a bucket it begins to fetch, so make the next split's reader while this one is at work.
-pub fn read(root: &str, split: &Split, schema: &SchemaRef, columns: &[usize]) -> Result<Reader, InputError> {
-    let wanted = Wanted { schema: schema.clone(), columns: columns.into(), batch_rows: BATCH_ROWS };
+pub fn read(
+    root: &str,
+    split: &Split,
+    spec: &Arc<InputSpec>,
+    schema: &SchemaRef,
+    columns: &[usize],
+) -> Result<Reader, InputError> {
+    let wanted = Wanted { spec: spec.clone(), schema: schema.clone(), columns: columns.into(), batch_rows: BATCH_ROWS };
     let (source, pieces) = (source::open(root)?.into(), split.pieces.clone().into());
     let mut reader = Reader { source, wanted, current: None, opening: VecDeque::new(), pieces };
     reader.open_ahead();

@@ -7,7 +7,7 @@ use baton_types::map_leaves;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    File, InputError, block_bytes,
+    File, InputError, InputSpec, block_bytes,
     error::Result,
     file::fingerprint,
     format, is_bucket, parallel,
@@ -53,27 +53,28 @@ impl Snapshot {
     }
 }
 
-/// Pins the input at `path`, or its first batch if it is a stream, on this machine alone.
-pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
-    let listed = list(root, path)?;
-    survey(root, path, digest(root, &listed, block_bytes(&listed), &[])?)
+/// Pins the input, or its first batch if it is a stream, on this machine alone.
+pub fn pin(root: &str, spec: &InputSpec) -> Result<Snapshot, InputError> {
+    let listed = list(root, spec)?;
+    survey(root, spec, digest(root, &listed, block_bytes(&listed), &[])?)
 }
 
 /// What pinning the input on this machine would give, without its files and its column fingerprints. It reads little
 /// more than footers, and gives `None` where that is not enough, or on any error.
-pub fn preview(root: &str, path: &str) -> Option<Snapshot> {
+pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
     (!is_bucket(root)).then_some(())?;
-    let listed = list(root, path).ok().filter(|listed| listed.len() <= MOST_PREVIEWED_FILES)?;
+    let listed = list(root, spec).ok().filter(|listed| listed.len() <= MOST_PREVIEWED_FILES)?;
     let omitted = omissible_columns(root, &listed);
     let read_whole = listed.iter().filter(|it| it.needs_digest() && (omitted.is_empty() || !it.may_omit_columns()));
     (read_whole.map(|file| file.bytes).sum::<u64>() <= MOST_PREVIEWED_BYTES).then_some(())?;
-    let snapshot = survey(root, path, digest(root, &listed, block_bytes(&listed), &omitted).ok()?).ok()?;
+    let snapshot = survey(root, spec, digest(root, &listed, block_bytes(&listed), &omitted).ok()?).ok()?;
     Some(Snapshot { files: Vec::new(), column_fingerprints: Vec::new(), ..snapshot })
 }
 
-/// The files of the input at `path`, or of its first batch if it is a stream. There is at least one.
-pub fn list(root: &str, path: &str) -> Result<Vec<File>, InputError> {
-    on_one_helper(root, path, |root, path| source::open(root)?.list(path))
+/// The files of the input, or of its first batch if it is a stream. There is at least one.
+pub fn list(root: &str, spec: &InputSpec) -> Result<Vec<File>, InputError> {
+    let own = spec.clone();
+    on_one_helper(root, &spec.path, move |root, _| source::open(root)?.list(&own))
 }
 
 /// The files that a stream has for `iteration`, or `None` if its `_SUCCESS` file is not there yet. A later batch is
@@ -165,9 +166,9 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
-pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
+pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
     let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints } =
-        source::open(root)?.survey(path, &mut files)?;
+        source::open(root)?.survey(spec, &mut files)?;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -181,7 +182,9 @@ pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, 
     };
     let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
     let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout)));
-    let fingerprint = fingerprint((root, path.contains(ITERATION).then_some(path), outlines, contents));
+    let InputSpec { path, version, columns, csv } = spec;
+    let fingerprint =
+        fingerprint((root, path.contains(ITERATION).then_some(path), version, columns, csv, outlines, contents));
     Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, schema })
 }
 

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use baton_connectors::{File, InputError, Snapshot};
+use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_protocol::{Digest, Version, codec, copies::Member};
 use baton_store::LocalStores;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -33,7 +33,7 @@ const CHANGED: &str = "it changed while it was being pinned";
 /// An input as the workflow names it, and which batch of it unless it is being submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Source {
-    path: String,
+    spec: InputSpec,
     batch: Option<Version>,
     /// The columns that need not be pinned.
     omitted: Vec<String>,
@@ -41,11 +41,11 @@ pub(crate) struct Source {
 
 impl Source {
     async fn digest_of(&self, root: DataRoot<'_>, listing: &Listing) -> Digest {
-        digest_of(root, &self.path, self.batch, listing).await
+        digest_of(root, &self.spec.path, self.batch, listing).await
     }
 
     async fn origin_of(&self, root: DataRoot<'_>, listing: &Listing) -> Origin {
-        let (path, mut store) = (self.path.clone(), None);
+        let (path, mut store) = (self.spec.path.clone(), None);
         if has_vote(root, listing) {
             store = root.with(move |root| baton_connectors::folder_id(root, &path)).await.map(Digest);
         }
@@ -57,7 +57,7 @@ impl Source {
         if listing.as_ref().is_err_and(InputError::is_transient) {
             return View::Unknown;
         }
-        let path = self.path.clone();
+        let path = self.spec.path.clone();
         let may_lag = path.contains("{iteration}") && baton_connectors::is_folder(root.name) == Ok(true);
         match may_lag && root.with(move |root| baton_connectors::has_stream(root, &path)).await {
             true => View::NotYet,
@@ -129,12 +129,13 @@ pub(crate) type Listing = Result<Option<Vec<File>>, InputError>;
 /// scope has those that were.
 pub async fn pin_input(
     root: DataRoot<'_>,
-    path: &str,
+    spec: &InputSpec,
     may_be_read: impl Fn(&str) -> bool,
 ) -> Result<(Snapshot, InputScope), InputError> {
     // A root that this worker may not read is refused here, whatever others may.
     let is_folder = baton_connectors::is_folder(root.name)?;
-    let mut source = Source { path: path.into(), batch: None, omitted: Vec::new() };
+    let path = &spec.path;
+    let mut source = Source { spec: spec.clone(), batch: None, omitted: Vec::new() };
     let own = list(root, &source).await;
     if let Ok(Some(files)) = &own
         && files.iter().any(File::may_omit_columns)
@@ -158,7 +159,7 @@ pub async fn pin_input(
     }
     match pin(root, &source, &own, &voters, winners).await? {
         Some(Pinned::Input(snapshot)) => {
-            Ok((snapshot, InputScope { path: source.path, omitted: source.omitted, store, is_provisional }))
+            Ok((snapshot, InputScope { path: source.spec.path, omitted: source.omitted, store, is_provisional }))
         }
         None => Err(InputError::unsettled(
             path,
@@ -178,7 +179,7 @@ pub(crate) async fn pin_batch(
     asking: Asking,
 ) -> Result<Option<Vec<File>>, InputError> {
     let InputScope { path, omitted, .. } = stream;
-    let source = Source { path: path.into(), batch: Some(version), omitted: omitted.clone() };
+    let source = Source { spec: path.as_str().into(), batch: Some(version), omitted: omitted.clone() };
     let is_bucket = baton_connectors::is_folder(root.name) == Ok(false);
     loop {
         let (own, fleet) = (list(root, &source).await, root.inputs.fleet.known());
@@ -254,8 +255,8 @@ async fn pin(
         let pinned = match answer {
             Some(Answer::Pinned(pinned)) => pinned,
             // The earliest voter is asked first. If it has changed its view, the winners may never have agreed at one time.
-            Some(Answer::Changed) => return Err(InputError::unsettled(&source.path, CHANGED)),
-            _ => Err(InputError::unsettled(&source.path, format!("{} did not answer", member.name))),
+            Some(Answer::Changed) => return Err(InputError::unsettled(&source.spec.path, CHANGED)),
+            _ => Err(InputError::unsettled(&source.spec.path, format!("{} did not answer", member.name))),
         };
         match pinned {
             Err(error) if error.is_local() => failure = failure.or(Some(error)),
@@ -330,10 +331,10 @@ async fn vote<'a>(
             trust.lose();
         }
     }
-    let path = source.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
+    let path = source.spec.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
     let won_by = |winners| Ok(Vote { winners, is_provisional: false });
     // A stream's run waits for its batches in any case, so it can wait for the vote on its first.
-    let may_wait = source.batch.is_none() && source.path.contains("{iteration}") && matches!(own, Ok(Some(_)));
+    let may_wait = source.batch.is_none() && source.spec.path.contains("{iteration}") && matches!(own, Ok(Some(_)));
     let cause = match &tally.groups[..] {
         [(_, largest), ..] if tally.is_decided(awaited.is_empty()) => return won_by(largest.clone()),
         [] if source.batch.is_none() && silent > voters.len() / 2 => {
@@ -462,10 +463,10 @@ pub(crate) async fn pin_as_voted(root: DataRoot<'_>, source: &Source, voted: Dig
 }
 
 async fn list(root: DataRoot<'_>, source: &Source) -> Listing {
-    let Source { path, batch, .. } = source.clone();
+    let Source { spec, batch, .. } = source.clone();
     root.with(move |root| match batch {
-        Some(version) => baton_connectors::list_batch(root, &path, version),
-        None => baton_connectors::list(root, &path).map(Some),
+        Some(version) => baton_connectors::list_batch(root, &spec.path, version),
+        None => baton_connectors::list(root, &spec).map(Some),
     })
     .await
 }
@@ -476,8 +477,8 @@ async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Resu
     if source.batch.is_some() {
         return Ok(Pinned::Batch(Some(files)));
     }
-    let path = source.path.clone();
-    match root.with(move |root| baton_connectors::survey(root, &path, files)).await {
+    let spec = source.spec.clone();
+    match root.with(move |root| baton_connectors::survey(root, &spec, files)).await {
         Err(InputError::Changed { path, .. }) => Err(InputError::unsettled(&path, CHANGED)),
         surveyed => surveyed.map(Pinned::Input),
     }

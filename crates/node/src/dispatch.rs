@@ -93,7 +93,7 @@ mod tests {
         // Random bytes never get as far as a valid schema, whose decoder is Arrow's.
         #[test]
         fn no_damage_to_an_inputs_snapshot_makes_its_decoder_panic(damage in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
-            let mut bytes = encode(&baton_connectors::pin("synthetic:claims=10", "claims").unwrap()).to_vec();
+            let mut bytes = encode(&baton_connectors::pin("synthetic:claims=10", &"claims".into()).unwrap()).to_vec();
             for (position, byte) in damage {
                 let position = position % bytes.len();
                 bytes[position] = byte;

@@ -99,6 +99,7 @@ impl<'a> Printer<'a> {
                         is_stream,
                         name: _,
                         schema: _,
+                        spec: _,
                         column_fingerprints: _,
                         rows: _,
                         variety: _,

@@ -47,6 +47,8 @@ pub struct Input {
     pub name: String,
     /// Its columns.
     pub schema: SchemaRef,
+    /// Its path, and how its files are to be read. `fingerprint` covers that.
+    pub spec: Arc<baton_types::InputSpec>,
     /// Whether each iteration reads another batch.
     pub is_stream: bool,
     /// About how many rows it has, or its first batch has.

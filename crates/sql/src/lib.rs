@@ -19,16 +19,16 @@ mod unique;
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
 use baton_protocol::{delivery::Destination, view::Diagnostic};
+use baton_types::InputSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{Kind, Sections};
+use crate::file::Sections;
 pub use crate::{predicate::Predicates, query::scalar_function};
 
 /// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of errors.
 #[derive(Clone, Debug)]
 pub struct Workflow {
     sections: Sections,
-    inputs: Vec<InputPath>,
     bytes: usize,
 }
 
@@ -37,8 +37,8 @@ pub struct Workflow {
 pub struct InputPath {
     /// Its name.
     pub name: String,
-    /// Its path, relative to the data root.
-    pub path: String,
+    /// Its path and options.
+    pub spec: InputSpec,
     /// Whether the path has `{iteration}`.
     pub is_stream: bool,
     /// The line of the path in the file, from 1.
@@ -82,17 +82,12 @@ impl Workflow {
     /// Fails only if the text is no workflow at all. Other errors wait, to be reported together.
     pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {
         let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
-        let inputs = sections.tables.iter().filter(|table| table.kind.is_input()).filter_map(|input| {
-            let (name, path) = (input.name.value.to_string(), input.source.as_ref()?);
-            let is_stream = input.kind == Kind::Stream;
-            Some(InputPath { name, path: path.value.trim().into(), is_stream, line: path.line, column: path.column })
-        });
-        Ok(Self { inputs: inputs.collect(), sections, bytes: text.len() })
+        Ok(Self { sections, bytes: text.len() })
     }
 
     /// The inputs, in the order of the file.
     pub fn inputs(&self) -> &[InputPath] {
-        &self.inputs
+        &self.sections.inputs
     }
 
     /// The sinks that go to a database, each with the line and column of its connection's name.
@@ -119,7 +114,7 @@ impl Workflow {
         facts: &[Option<&InputFacts>],
         report: &dyn Fn(&Location),
     ) -> Result<Graph, Vec<Diagnostic>> {
-        assert_eq!(facts.len(), self.inputs.len(), "there are facts for each input");
+        assert_eq!(facts.len(), self.sections.inputs.len(), "there are facts for each input");
         query::with_stack_for(self.bytes, || compile::compile(&self.sections, facts, report))
     }
 }

@@ -35,7 +35,7 @@ pub(crate) async fn pin_likely_columns(
     let is_mentioned = |column: &str| text.contains(&column.to_lowercase());
     let (mut pins, mut bytes, most_bytes) = (Vec::new(), 0, LEAST_LISTS_BYTES.max(table_bytes / LISTS_DIVISOR));
     for paths in paths.chunks(INPUTS_AT_ONCE) {
-        let pinned = join_all(Vec::from_iter(paths.iter().map(|it| pin_input(root, &it.path, is_mentioned)))).await;
+        let pinned = join_all(Vec::from_iter(paths.iter().map(|it| pin_input(root, &it.spec, is_mentioned)))).await;
         for (input, pin) in paths.iter().zip(pinned) {
             bytes += pin.as_ref().map_or(0, |(snapshot, _)| codec::encode(snapshot).len() as u64);
             if bytes > most_bytes {
@@ -57,6 +57,7 @@ fn too_many_files(InputPath { name, line, column, .. }: &InputPath, most_bytes: 
 /// Makes sure that all columns that the run may read are pinned, and notes which its streams' batches can do without.
 pub(crate) async fn pin_the_rest(
     root: DataRoot<'_>,
+    paths: &[InputPath],
     definition: &mut Definition,
     inputs: &mut [PinnedInput],
     first_scopes: &[InputScope],
@@ -68,7 +69,7 @@ pub(crate) async fn pin_the_rest(
         if first_scopes[position].omitted.iter().all(|column| unread.contains(column)) {
             continue;
         }
-        let pinned = pin_input(root, &input.scope.path, |column| !unread.iter().any(|it| it == column)).await;
+        let pinned = pin_input(root, &paths[position].spec, |column| !unread.iter().any(|it| it == column)).await;
         let (mut whole, scope) = pinned.map_err(|error| Refusal::Unavailable(error.to_string()))?;
         input.scope.is_provisional = scope.is_provisional;
         input.files = std::mem::take(&mut whole.files);
@@ -102,7 +103,7 @@ fn changed_twin(inputs: &[Snapshot], unread_columns: &[Vec<String>]) -> Option<u
 
 #[test]
 fn two_inputs_over_one_file_must_have_been_pinned_to_the_same_values() {
-    let mut old = baton_connectors::pin("synthetic:claims=10", "claims/").unwrap();
+    let mut old = baton_connectors::pin("synthetic:claims=10", &"claims/".into()).unwrap();
     old.column_fingerprints = vec![1, 2];
     let mut new = old.clone();
     new.column_fingerprints[1] = 3;

@@ -83,7 +83,7 @@ impl Plans {
     pub async fn check_ahead(&self, inputs: &Arc<Inputs>, request: &Submit, may_compile: impl Fn(&Definition)) {
         let turn = Turn::brief(&request.owner, &request.id);
         let Ok(paths) = self.paths(turn, &request.workflow).await else { return };
-        let preview = move |root: &str| paths.iter().map(|it| baton_connectors::preview(root, &it.path)).collect();
+        let preview = move |root: &str| paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
         match (DataRoot { inputs, name: &request.data, turn }).with(preview).await {
             Some(inputs) if request.workflow.len() <= MAX_WORKFLOW_BYTES => {
                 let definition = Definition { workflow: request.workflow.clone(), data: request.data.clone(), inputs };

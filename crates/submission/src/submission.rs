@@ -27,7 +27,7 @@ use crate::{
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
     let paths = dry_run::inputs(workflow.into())?;
-    let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
+    let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.spec)).collect();
     let (mut definition, _) = Definition::new(workflow, data, &paths, pins)?;
     definition.keep_needed_ranges(&dry_run::check(definition.clone(), || ())?);
     definition.compile().map_err(Refusal::Diagnostics)
@@ -101,7 +101,12 @@ impl Definition {
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
-            scope: InputScope { path: input.path.clone(), omitted: Vec::new(), store: None, is_provisional: false },
+            scope: InputScope {
+                path: input.spec.path.clone(),
+                omitted: Vec::new(),
+                store: None,
+                is_provisional: false,
+            },
             files: std::mem::take(&mut snapshot.files),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
@@ -177,14 +182,14 @@ impl Submission {
         let paths = plans.paths(turn, &request.workflow).await?;
         // Before any file is looked at, as even a diagnostic would tell of its columns.
         let sources =
-            clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
+            clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.spec.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
         let (pins, scopes) = pinning::pin_likely_columns(root, &paths, &request.workflow, table_bytes).await?;
-        let (workflow, data) = (request.workflow.clone(), request.data.clone());
-        let define = move || Definition::new(&workflow, &data, &paths, pins);
+        let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
+        let define = move || Definition::new(&workflow, &data, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
-        pinning::pin_the_rest(root, &mut definition, &mut inputs, &scopes, &summary).await?;
+        pinning::pin_the_rest(root, &paths, &mut definition, &mut inputs, &scopes, &summary).await?;
         definition.keep_needed_ranges(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;

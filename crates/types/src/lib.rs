@@ -7,6 +7,7 @@
 
 mod decimals;
 mod file;
+mod input;
 mod interval_texts;
 mod mapping;
 mod narrow_floats;
@@ -20,6 +21,7 @@ mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
+pub use input::{CsvOptions, DeclaredColumn, InputSpec};
 pub use interval_texts::{is_text_to_interval, texts_to_intervals};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};

@@ -15,7 +15,7 @@ use self::{
     survey::{Opener, survey_each},
 };
 use crate::{
-    File, InputError,
+    File, InputError, InputSpec,
     error::Result,
     file::Layout,
     source::{Decoder, Survey, Wanted},
@@ -39,7 +39,7 @@ pub(crate) trait Format: Sync {
 
     /// Finds the common columns and the rows of an input's `files`, and improves their layouts. If a file can be
     /// judged without the others, [`survey_each`] does most of this. A sandbox calls it with one file at a time.
-    fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey>;
+    fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey>;
 
     /// The rows of a piece of `file`. It is an error if the file has other columns than `wanted.schema`.
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
@@ -81,11 +81,11 @@ pub(crate) fn extensions(separator: &str) -> String {
 }
 
 /// [`Format::survey`], with a sandbox for each file if the format needs one.
-pub(crate) fn survey(format: &dyn Format, store: &dyn Store, files: &mut [File]) -> Result<Survey> {
+pub(crate) fn survey(format: &dyn Format, store: &dyn Store, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
     let opener = Opener::Store(store);
     match needs_sandbox(format) {
-        true => survey_each(&opener, files, 1, |file| sandboxed::survey(&*opener.open(file)?, file)),
-        false => format.survey(&opener, files),
+        true => survey_each(&opener, files, 1, |file| sandboxed::survey(&*opener.open(file)?, spec, file)),
+        false => format.survey(&opener, spec, files),
     }
 }
 

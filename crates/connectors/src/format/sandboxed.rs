@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Opener, guarded, survey::FileSurvey};
 use crate::{
-    BATCH_ROWS, File, InputError,
+    BATCH_ROWS, File, InputError, InputSpec,
     error::Result,
     snapshot::as_flatbuffer,
     source::{Decoder, Survey, Wanted},
@@ -39,6 +39,7 @@ struct Request {
     path: String,
     bytes: u64,
     tail: Bytes,
+    spec: InputSpec,
     work: Work,
 }
 
@@ -72,11 +73,11 @@ enum Output<T> {
 }
 
 /// Surveys one file.
-pub(super) fn survey(open: &OpenFile, file: &File) -> Result<FileSurvey> {
+pub(super) fn survey(open: &OpenFile, spec: &InputSpec, file: &File) -> Result<FileSurvey> {
     let memory_bytes = SURVEY_BYTES.max(Supervisor::memory_bytes() / 2);
     let mut retries = Retries::default();
     loop {
-        let job = start(open, Work::Survey(file.clone()), memory_bytes, &retries);
+        let job = start(open, spec, Work::Survey(file.clone()), memory_bytes, &retries);
         match job.and_then(|mut job| next_output(&mut job, open, memory_bytes)) {
             Ok(Output::Done(survey)) => return survey,
             Ok(Output::Batch(_)) => unreachable!("a survey gives no rows"),
@@ -110,7 +111,7 @@ impl Sandboxed {
             None => {
                 let Wanted { schema, columns, .. } = self.wanted.clone();
                 let work = Work::Decode { schema, columns, batch_rows, part: self.part.clone(), skip: self.rows_given };
-                start(&self.file, work, memory_bytes, retries)?
+                start(&self.file, &self.wanted.spec, work, memory_bytes, retries)?
             }
         };
         let stream = match next_output(&mut job, &self.file, memory_bytes)? {
@@ -138,8 +139,9 @@ impl Decoder for Sandboxed {
     }
 }
 
-fn start(file: &OpenFile, work: Work, memory_bytes: usize, retries: &Retries) -> Result<Job, Stop> {
-    let request = Request { path: file.path.clone(), bytes: file.bytes, tail: file.tail.clone(), work };
+fn start(file: &OpenFile, spec: &InputSpec, work: Work, memory_bytes: usize, retries: &Retries) -> Result<Job, Stop> {
+    let request =
+        Request { path: file.path.clone(), bytes: file.bytes, tail: file.tail.clone(), spec: spec.clone(), work };
     let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: MAY_YIELD };
     retries.start(DECODE_TASK, limits, &encode(&request))
 }
@@ -172,18 +174,20 @@ fn explain(file: &OpenFile, stop: Stop) -> InputError {
 
 /// The child's side.
 fn serve(request: Vec<u8>) -> Vec<u8> {
-    let Request { path, bytes, tail, work } = decode(&request);
+    let Request { path, bytes, tail, spec, work } = decode(&request);
     let format = super::of(&path).expect("the worker has found its format");
     let open = Arc::new(OpenFile::new(path.clone(), bytes, tail, Box::new(Parent)));
     match work {
         Work::Survey(file) => encode(&guarded(&path, || {
             let mut files = [file];
-            let Survey { schema, rows, .. } = format.survey(&Opener::Sandbox(open), &mut files)?;
+            let Survey { schema, rows, .. } = format.survey(&Opener::Sandbox(open), &spec, &mut files)?;
             let [File { layout, .. }] = files;
             Ok(FileSurvey { schema: schema.into(), rows, layout, fingerprints: None })
         })),
         Work::Decode { schema, columns, batch_rows, part, skip } => {
-            let rows = guarded(&path, || format.resume(open, &part, skip, Wanted { schema, columns, batch_rows }));
+            let rows = guarded(&path, || {
+                format.resume(open, &part, skip, Wanted { spec: spec.into(), schema, columns, batch_rows })
+            });
             encode(&rows.and_then(|mut rows| {
                 while let Some(batch) = guarded(&path, || rows.next_batch())? {
                     ask(&encode(&Question::Batch(stream(batch).into())));
@@ -258,7 +262,7 @@ fn a_second_attempt_goes_on_where_the_first_ended() {
     let open = Arc::new(OpenFile::new("t.csv".into(), bytes, text, Box::new(Parent)));
     let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, true)]));
     for skip in 0..=5 {
-        let wanted = Wanted { schema: schema.clone(), columns: [0].into(), batch_rows: 2 };
+        let wanted = Wanted { spec: Arc::default(), schema: schema.clone(), columns: [0].into(), batch_rows: 2 };
         let (mut rows, mut found) = (format.resume(open.clone(), &piece, skip, wanted).unwrap(), Vec::<i64>::new());
         while let Some(batch) = rows.next_batch().unwrap() {
             assert!((1..=2).contains(&batch.num_rows()));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::files::join;
 use crate::{
-    File, InputError, confine,
+    File, InputError, InputSpec, confine,
     error::Result,
     split::Piece,
     store::{Store, folder, s3},
@@ -29,14 +29,14 @@ const SOURCES: &[Parse] = &[
 
 /// One data root. Every worker must get the same rows from a [`Piece`], or an error, for as long as a run lasts.
 pub(crate) trait Source: Send + Sync {
-    /// The parts of the input at `path`, or of its first batch if it is a stream. There is at least one.
-    fn list(&self, path: &str) -> Result<Vec<File>>;
+    /// The parts of the input, or of its first batch if it is a stream. There is at least one.
+    fn list(&self, spec: &InputSpec) -> Result<Vec<File>>;
 
     /// The parts that a stream has for `iteration`, or `None` if they are not complete yet.
     fn list_batch(&self, path: &str, iteration: u64) -> Result<Option<Vec<File>>>;
 
     /// Finds the columns and rows of the pinned `files`, and notes in each where it can be cut.
-    fn survey(&self, path: &str, files: &mut [File]) -> Result<Survey>;
+    fn survey(&self, spec: &InputSpec, files: &mut [File]) -> Result<Survey>;
 
     /// The rows of a piece.
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
@@ -72,6 +72,7 @@ pub(crate) struct Fingerprints {
 /// What to read of an input.
 #[derive(Clone)]
 pub(crate) struct Wanted {
+    pub spec: std::sync::Arc<InputSpec>,
     /// All of the input's columns.
     pub schema: SchemaRef,
     /// Positions in `schema`, in the order in which a batch must have them.

@@ -82,14 +82,14 @@ fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_err
     let (data, contents) = (Data::new(), encode(&columns, Some(plain.build())));
     let path = data.write("t.parquet", &contents);
     let pin = || {
-        let listed = list(data.root(), "t.parquet")?;
+        let listed = list(data.root(), &"t.parquet".into())?;
         let omitted = [omissible_columns(data.root(), &listed).remove(1)];
-        survey(data.root(), "t.parquet", digest(data.root(), &listed, block_bytes(&listed), &omitted)?)
+        survey(data.root(), &"t.parquet".into(), digest(data.root(), &listed, block_bytes(&listed), &omitted)?)
     };
     let snapshot = pin().unwrap();
     let read = |columns| {
         let split = &split(&snapshot.files, 1 << 30)[0];
-        read(data.root(), split, &snapshot.schema(), columns)?.collect::<Result<Vec<_>, _>>()
+        read(data.root(), split, &Default::default(), &snapshot.schema(), columns)?.collect::<Result<Vec<_>, _>>()
     };
     assert_fails(read(&[1]), &["t.parquet", "left out"]);
     let (wanted, mut unnoticed) = (read(&[0, 2]).unwrap(), 0);
@@ -115,11 +115,11 @@ fn a_column_has_one_fingerprint_whichever_others_are_pinned_and_another_once_it_
     data.write("t/1.parquet", encode(&[a.clone(), b.clone(), c.clone()], plain()));
     let path = data.write("t/2.parquet", encode(&[c, a, b], plain()));
     let pin = |omitted: &str| {
-        let (listed, omitted) = (list(data.root(), "t").unwrap(), [omitted.to_owned()]);
+        let (listed, omitted) = (list(data.root(), &"t".into()).unwrap(), [omitted.to_owned()]);
         let pinned = digest(data.root(), &listed, block_bytes(&listed), &omitted).unwrap();
-        survey(data.root(), "t", pinned).unwrap()
+        survey(data.root(), &"t".into(), pinned).unwrap()
     };
-    let (whole, mut previewed) = (data.pin("t").unwrap(), baton_connectors::preview(data.root(), "t").unwrap());
+    let (whole, mut previewed) = (data.pin("t").unwrap(), baton_connectors::preview(data.root(), &"t".into()).unwrap());
     (previewed.files, previewed.column_fingerprints) = (whole.files.clone(), whole.column_fingerprints.clone());
     assert_eq!(previewed, whole);
     let equal_columns = |other: &Snapshot| {

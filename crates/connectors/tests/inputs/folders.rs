@@ -49,7 +49,7 @@ fn a_batch_counts_once_it_has_its_success_file() {
 
     data.write("days/2/_SUCCESS", "");
     let files = pin_batch(data.root(), path, 2).unwrap().unwrap();
-    let mut no_columns = read(data.root(), &split(&files, 1 << 20)[0], &schema, &[]).unwrap();
+    let mut no_columns = read(data.root(), &split(&files, 1 << 20)[0], &Default::default(), &schema, &[]).unwrap();
     assert_fails(no_columns.next().unwrap(), &["days/2/p.parquet", "lacks `a`"]);
     assert!(no_columns.next().is_none());
 }
@@ -101,7 +101,7 @@ fn a_folder_inside_a_table_is_refused_by_whatever_way_it_is_reached() {
     let partition = data.write("days/2/y=1/a.csv", "a\n1\n").with_file_name("");
     std::os::unix::fs::symlink(&partition, data.0.path().join("current")).unwrap();
     assert_fails(data.pin("current/"), &["inside `2/`", "Delta"]);
-    assert_fails(pin(partition.to_str().unwrap(), "./"), &["inside `2/`", "Delta"]);
+    assert_fails(pin(partition.to_str().unwrap(), &"./".into()), &["inside `2/`", "Delta"]);
     assert_fails(pin_batch(data.root(), "days/{iteration}/y=1/", 2), &["inside `2/`", "Delta"]);
 }
 
@@ -110,9 +110,9 @@ fn a_data_root_beside_a_folder_of_schemas_is_no_table() {
     let data = Data::new();
     data.write("metadata/schema.avro", "");
     let root = data.write("data/t/a.csv", "a\n1\n").with_file_name("..").canonicalize().unwrap();
-    assert_eq!(pin(root.to_str().unwrap(), "t/").unwrap().rows, 1);
+    assert_eq!(pin(root.to_str().unwrap(), &"t/".into()).unwrap().rows, 1);
     data.write("metadata/v1.metadata.json.gz", "");
-    assert_fails(pin(root.to_str().unwrap(), "t/"), &["Iceberg"]);
+    assert_fails(pin(root.to_str().unwrap(), &"t/".into()), &["Iceberg"]);
 }
 
 #[test]
@@ -122,8 +122,8 @@ fn a_data_root_that_is_named_by_way_of_a_table_is_not_inside_it() {
         data.write(path, "a\n1\n");
     }
     let root = format!("{}/table/..", data.root());
-    assert_eq!(pin(&root, "export/").unwrap().rows, 1);
-    assert_fails(pin(&root, "table/y=1/"), &["Delta"]);
+    assert_eq!(pin(&root, &"export/".into()).unwrap().rows, 1);
+    assert_fails(pin(&root, &"table/y=1/".into()), &["Delta"]);
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Data {
     }
 
     fn pin(&self, path: &str) -> Result<Snapshot, InputError> {
-        pin(self.root(), path)
+        pin(self.root(), &path.into())
     }
 
     fn rows(&self, path: &str, target_bytes: u64) -> Result<Vec<String>, InputError> {
@@ -54,7 +54,7 @@ fn rows(root: &str, files: &[File], schema: &SchemaRef, target_bytes: u64) -> Re
     let columns = Vec::from_iter(0..schema.fields().len());
     let mut rows = Vec::new();
     for split in split(files, target_bytes) {
-        for batch in read(root, &split, schema, &columns)? {
+        for batch in read(root, &split, &Default::default(), schema, &columns)? {
             rows.extend(render(&batch?));
         }
     }

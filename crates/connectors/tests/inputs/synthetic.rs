@@ -9,7 +9,7 @@ fn synthetic_tables_are_the_written_ones() {
     let root = "synthetic:claims=20003,seed=7";
     for table in Table::ALL {
         let path = format!("{}/", table.name());
-        let (made_up, written) = (pin(root, &path).unwrap(), data.pin(&path).unwrap());
+        let (made_up, written) = (pin(root, &path.as_str().into()).unwrap(), data.pin(&path).unwrap());
         assert_eq!((made_up.schema(), made_up.rows), (written.schema(), written.rows));
         for target_bytes in [10_007, 1 << 30] {
             assert!(rows(root, &made_up.files, &made_up.schema(), target_bytes) == data.rows(&path, 1 << 30));
@@ -20,12 +20,15 @@ fn synthetic_tables_are_the_written_ones() {
 #[test]
 fn any_split_of_ten_billion_claims_can_be_made() {
     let root = "synthetic:claims=10000000000";
-    let snapshot = pin(root, "claims/").unwrap();
+    let snapshot = pin(root, &"claims/".into()).unwrap();
     let last = split(&snapshot.files, 8 << 20).pop().unwrap();
-    let batch = read(root, &last, &snapshot.schema(), &[0]).unwrap().last().unwrap().unwrap();
+    let batch = read(root, &last, &Default::default(), &snapshot.schema(), &[0]).unwrap().last().unwrap().unwrap();
     assert_eq!(render(&batch).last().unwrap(), "9999999999");
-    assert_ne!(snapshot.fingerprint, pin("synthetic:claims=10000000000,seed=2", "claims/").unwrap().fingerprint);
-    assert_fails(pin(root, "weeks/{iteration}/"), &["not in synthetic data"]);
+    assert_ne!(
+        snapshot.fingerprint,
+        pin("synthetic:claims=10000000000,seed=2", &"claims/".into()).unwrap().fingerprint
+    );
+    assert_fails(pin(root, &"weeks/{iteration}/".into()), &["not in synthetic data"]);
 }
 
 #[test]
@@ -34,7 +37,7 @@ fn synthetic_streams_are_the_written_ones() {
     write(data.0.path(), &Spec { claims: 20_003, seed: 7, streams: true }).unwrap();
     let root = "synthetic:claims=20003,seed=7";
     for stream in ["days/{iteration}/", "offices/0/{iteration}/", "offices/63/{iteration}/"] {
-        let schema = pin(root, stream).unwrap().schema();
+        let schema = pin(root, &stream.into()).unwrap().schema();
         for day in [1, 17, 60] {
             let batch = baton_connectors::list_batch(root, stream, day).unwrap().unwrap();
             let written = data.rows(&stream.replace("{iteration}", &day.to_string()), 1 << 30);

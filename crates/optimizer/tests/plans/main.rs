@@ -16,7 +16,7 @@ use baton_sql::{InputFacts, Workflow};
 fn compile(text: &str, claims: u64) -> Arc<Graph> {
     let workflow = Workflow::parse(text).unwrap();
     let facts = workflow.inputs().iter().map(|input| {
-        let (table, rows) = match input.path.split('/').next().unwrap() {
+        let (table, rows) = match input.spec.path.split('/').next().unwrap() {
             "policies" => (Table::Policies, claims / 10),
             "providers" => (Table::Providers, claims / 1000),
             "days" => (Table::Claims, claims / 60),

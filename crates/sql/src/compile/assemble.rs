@@ -51,6 +51,7 @@ impl Compiler<'_> {
         Some(Input {
             name: definition.name.value.to_string(),
             schema: self.nodes[table.node].schema.clone(),
+            spec: Arc::new(self.sections.inputs[self.ordinal(position)].spec.clone()),
             is_stream: definition.kind == Kind::Stream,
             rows: facts.rows,
             variety: facts.variety.clone(),

@@ -1,6 +1,7 @@
 //! The workflow file: its YAML, its sections, and the way back from a place in a query to a line of the file.
 
 mod destination;
+mod input;
 mod sections;
 mod text;
 mod yaml;

@@ -10,7 +10,7 @@ use super::{
     destination::DestinationSection,
     yaml::{self, Shape, Yaml},
 };
-use crate::sql_error::suggest;
+use crate::{InputPath, sql_error::suggest};
 
 const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_TABLES: usize = 2000;
@@ -28,6 +28,8 @@ pub struct Sections {
     pub until: Option<Text>,
     /// Everything that SQL can name, each kind in the order of the file.
     pub tables: Vec<Definition>,
+    /// The inputs among those that have a `source`.
+    pub inputs: Vec<InputPath>,
     pub sinks: Vec<SinkSection>,
     pub diagnostics: Vec<Diagnostic>,
 }
@@ -125,13 +127,6 @@ impl Sections {
         self.until = until.and_then(|until| self.scalar(until, "a query"));
     }
 
-    fn read_input(&mut self, name: &Text, path: &Yaml) {
-        let source = self.scalar(path, "a path");
-        let is_stream = source.as_ref().is_some_and(|path| path.value.contains("{iteration}"));
-        let kind = if is_stream { Kind::Stream } else { Kind::FixedInput };
-        self.define(Definition { name: name.clone(), kind, source, feedback: None, key: vec![] });
-    }
-
     fn read_state(&mut self, name: &Text, table: &Yaml) {
         let [start, next] = self.fields(Some(table), "a state table", ["start", "next"]);
         let source = self.required(name, "start", start).and_then(|start| self.scalar(start, "a query"));
@@ -169,7 +164,7 @@ impl Sections {
         is_sound.then_some(destination)
     }
 
-    fn define(&mut self, table: Definition) {
+    pub(super) fn define(&mut self, table: Definition) {
         match self.tables.iter().find(|other| other.name.value == table.name.value) {
             Some(other) => {
                 let (first, second) =
@@ -196,7 +191,7 @@ impl Sections {
         }
     }
 
-    fn entries<'a>(&mut self, mapping: Option<&'a Yaml>, what: &str) -> Vec<(&'a Text, &'a Yaml)> {
+    pub(super) fn entries<'a>(&mut self, mapping: Option<&'a Yaml>, what: &str) -> Vec<(&'a Text, &'a Yaml)> {
         let items = match mapping {
             None | Some(Yaml { shape: Shape::Null, .. }) => return vec![],
             Some(Yaml { shape: Shape::Mapping(items), .. }) if items.len() <= 2 * MAX_TABLES => items,
@@ -220,7 +215,7 @@ impl Sections {
     }
 
     /// The value of each of `keys`. Any other key is an error.
-    fn fields<'a, const N: usize>(
+    pub(super) fn fields<'a, const N: usize>(
         &mut self,
         mapping: Option<&'a Yaml>,
         what: &str,
@@ -245,7 +240,7 @@ impl Sections {
         values
     }
 
-    fn required<'a>(&mut self, owner: &Text, key: &str, value: Option<&'a Yaml>) -> Option<&'a Yaml> {
+    pub(super) fn required<'a>(&mut self, owner: &Text, key: &str, value: Option<&'a Yaml>) -> Option<&'a Yaml> {
         if value.is_none() {
             self.diagnostics
                 .push(owner.diagnostic(format!("`{}` has no `{key}`", owner.value), format!("add `{key}: ...` to it")));
@@ -253,7 +248,7 @@ impl Sections {
         value
     }
 
-    fn scalar(&mut self, value: &Yaml, what: &str) -> Option<Text> {
+    pub(super) fn scalar(&mut self, value: &Yaml, what: &str) -> Option<Text> {
         if matches!(value.shape, Shape::Scalar) && !value.text.value.trim().is_empty() {
             return Some(value.text.clone());
         }
@@ -270,7 +265,7 @@ impl Sections {
         columns.iter().filter_map(|column| self.scalar(column, "a column's name")).collect()
     }
 
-    fn number(&mut self, value: Option<&Yaml>, key: &str, range: RangeInclusive<u64>) -> Option<u64> {
+    pub(super) fn number(&mut self, value: Option<&Yaml>, key: &str, range: RangeInclusive<u64>) -> Option<u64> {
         let text = &value?.text;
         let number = text.value.parse().ok().filter(|number| range.contains(number));
         if number.is_none() {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use super::{Format, Opener};
 use crate::{
-    File,
+    File, InputSpec,
     error::Result,
     file::Layout,
     source::{Decoder, Survey, Wanted},
@@ -34,7 +34,7 @@ impl Format for Csv {
         Layout::Records { cuts: Vec::new() }
     }
 
-    fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey> {
+    fn survey(&self, opener: &Opener, _: &InputSpec, files: &mut [File]) -> Result<Survey> {
         let (schema, rows) = survey::survey(opener, files)?;
         Ok(Survey {
             schema,

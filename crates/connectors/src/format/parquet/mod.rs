@@ -21,7 +21,7 @@ use std::{ops::Range, sync::Arc};
 use self::{footer::Footer, rows::Rows};
 use super::{Format, Opener, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{
-    File,
+    File, InputSpec,
     error::Result,
     file::Layout,
     source::{Decoder, Survey, Wanted},
@@ -44,7 +44,7 @@ impl Format for Parquet {
         Layout::RowGroups { count: None, block_columns: Vec::new() }
     }
 
-    fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey> {
+    fn survey(&self, opener: &Opener, _: &InputSpec, files: &mut [File]) -> Result<Survey> {
         let survey = survey_each(opener, files, 32, |file| {
             let footer = Footer::read(&*opener.open(file)?)?;
             let block_columns =

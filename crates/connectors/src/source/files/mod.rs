@@ -5,7 +5,7 @@ mod names;
 pub(crate) use self::names::join;
 use super::{Decoder, Source, Survey, Wanted};
 use crate::{
-    File, InputError,
+    File, InputError, InputSpec,
     error::Result,
     format,
     root::inside,
@@ -22,7 +22,10 @@ pub(super) fn in_store(store: impl Store + 'static) -> Option<Result<Box<dyn Sou
 }
 
 impl<S: Store> Source for Files<S> {
-    fn list(&self, path: &str) -> Result<Vec<File>> {
+    fn list(&self, InputSpec { path, version, .. }: &InputSpec) -> Result<Vec<File>> {
+        if version.is_some() {
+            return Err(InputError::path(path, "is no table with versions; remove `version`"));
+        }
         let first = path.replace(ITERATION, "1");
         let files = if path.contains(ITERATION) {
             let missing = "has no _SUCCESS file; a stream's first batch must be there at submission";
@@ -55,9 +58,9 @@ impl<S: Store> Source for Files<S> {
         Ok(Some(files))
     }
 
-    fn survey(&self, path: &str, files: &mut [File]) -> Result<Survey> {
-        let first = files.first().ok_or_else(|| InputError::missing(path, "holds no file"))?;
-        format::survey(names::format_of(&first.path)?, &self.0, files)
+    fn survey(&self, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
+        let first = files.first().ok_or_else(|| InputError::missing(&spec.path, "holds no file"))?;
+        format::survey(names::format_of(&first.path)?, &self.0, spec, files)
     }
 
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

@@ -5,7 +5,7 @@ use baton_datagen::{Spec, StreamBatch, Table};
 
 use super::{Decoder, Source, Survey, Wanted};
 use crate::{
-    File, InputError,
+    File, InputError, InputSpec,
     error::Result,
     file::{Layout, Revision},
     root::inside,
@@ -43,7 +43,7 @@ fn parse_settings(settings: &str) -> Option<Spec> {
 impl Source for Synthetic {
     /// A table or a batch is one file, of about the size that it has in Parquet, so that splits of a size hold as many
     /// rows.
-    fn list(&self, path: &str) -> Result<Vec<File>> {
+    fn list(&self, InputSpec { path, .. }: &InputSpec) -> Result<Vec<File>> {
         let path = inside(&path.replace(ITERATION, "1"))?;
         let contents = Contents::at(&path)?;
         let row_bytes = if contents.table == Table::Claims { 54 } else { 12 };
@@ -54,10 +54,10 @@ impl Source for Synthetic {
     /// Every day has arrived, and no batch ever comes after the last.
     fn list_batch(&self, path: &str, iteration: u64) -> Result<Option<Vec<File>>> {
         let folder = inside(&path.replace(ITERATION, &iteration.to_string()))?;
-        StreamBatch::in_folder(&folder).map(|_| self.list(&folder)).transpose()
+        StreamBatch::in_folder(&folder).map(|_| self.list(&folder.as_str().into())).transpose()
     }
 
-    fn survey(&self, path: &str, _: &mut [File]) -> Result<Survey> {
+    fn survey(&self, InputSpec { path, .. }: &InputSpec, _: &mut [File]) -> Result<Survey> {
         let contents = Contents::at(&inside(&path.replace(ITERATION, "1"))?)?;
         Ok(Survey {
             schema: contents.table.schema(),

@@ -1,0 +1,146 @@
+//! An entry of `inputs`: a path, or a mapping with a `path` and options.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
+use baton_types::{CsvOptions, DeclaredColumn, InputSpec};
+use chrono::{
+    NaiveDate,
+    format::{Item, StrftimeItems},
+};
+use encoding_rs::{Encoding, UTF_8};
+
+use super::{
+    Definition, Kind, Sections, Text,
+    yaml::{Shape, Yaml},
+};
+use crate::InputPath;
+
+const MAX_SKIPPED_LINES: u64 = 1000;
+/// Each field is compared with all of them.
+const MAX_NULLS: usize = 100;
+
+impl Sections {
+    pub(super) fn read_input(&mut self, name: &Text, input: &Yaml) {
+        let earlier_errors = self.diagnostics.len();
+        let [path, version, columns, csv] = match input.shape {
+            Shape::Mapping(_) => self.fields(Some(input), "an input", ["path", "version", "columns", "csv"]),
+            _ => [Some(input), None, None, None],
+        };
+        let path = self.required(name, "path", path).and_then(|path| self.scalar(path, "a path"));
+        let spec = InputSpec {
+            path: path.as_ref().map_or("", |path| path.value.trim()).into(),
+            version: self.number(version, "version", 0..=i64::MAX as u64),
+            columns: self.read_columns(columns),
+            csv: self.read_csv(csv),
+        };
+        let is_stream = spec.path.contains("{iteration}");
+        // Files that are read without one of their options would only give misleading errors.
+        let source = path.filter(|_| self.diagnostics.len() == earlier_errors);
+        if let Some(Text { line, column, .. }) = source
+            && self.tables.iter().all(|other| other.name.value != name.value)
+        {
+            self.inputs.push(InputPath { name: name.value.to_string(), spec, is_stream, line, column });
+        }
+        let kind = if is_stream { Kind::Stream } else { Kind::FixedInput };
+        self.define(Definition { name: name.clone(), kind, source, feedback: None, key: vec![] });
+    }
+
+    fn read_columns(&mut self, columns: Option<&Yaml>) -> Vec<DeclaredColumn> {
+        let hint = "give VARCHAR, BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIME, TIMESTAMP, \
+                    TIMESTAMPTZ, or \"DECIMAL(12, 2)\" in quotes and with at most 38 digits";
+        let entries = self.entries(columns, "`columns`").into_iter().filter_map(|(name, written)| {
+            let data_type = self.option(Some(written), &name.value, hint, column_type)?;
+            Some(DeclaredColumn { name: name.value.to_string(), data_type })
+        });
+        entries.collect()
+    }
+
+    fn read_csv(&mut self, csv: Option<&Yaml>) -> CsvOptions {
+        let keys = ["delimiter", "decimal", "encoding", "date_format", "nulls", "skip"];
+        let [delimiter, decimal, encoding, date_format, nulls, skip] = self.fields(csv, "`csv`", keys);
+        let hint = r#"give one ASCII sign in double quotes, such as ";" or "\t""#;
+        let delimiter = self.option(delimiter, "delimiter", hint, |text| match *text.as_bytes() {
+            [b'\\', b't'] => Some(b'\t'),
+            [sign] if !sign.is_ascii_alphanumeric() && !b"\"\r\n".contains(&sign) => Some(sign),
+            _ => None,
+        });
+        let decimal = self.option(decimal, "decimal", r#"give "." or ",", in quotes"#, |text| match *text.as_bytes() {
+            [mark @ (b'.' | b',')] => Some(mark),
+            _ => None,
+        });
+        let hint = "give a name such as utf-8, windows-1252, iso-8859-2 or utf-16";
+        let encoding =
+            self.option(encoding, "encoding", hint, |label| Encoding::for_label_no_replacement(label.as_bytes()));
+        let hint =
+            r#"give the day, the month and the year in quotes, as in "%d.%m.%Y" or "%m/%d/%y", and no time zone"#;
+        CsvOptions {
+            delimiter,
+            decimal,
+            encoding: encoding.filter(|&encoding| encoding != UTF_8).map(|encoding| encoding.name().into()),
+            date_format: self.option(date_format, "date_format", hint, |it| is_date_format(it).then(|| it.into())),
+            nulls: self.read_nulls(nulls),
+            skip: self.number(skip, "skip", 0..=MAX_SKIPPED_LINES).unwrap_or(0),
+        }
+    }
+
+    fn read_nulls(&mut self, nulls: Option<&Yaml>) -> Vec<String> {
+        let texts = match nulls {
+            Some(Yaml { shape: Shape::List(texts), .. }) if texts.len() <= MAX_NULLS => texts,
+            other => other.map_or(&[][..], std::slice::from_ref),
+        };
+        let hint = format!(r##"give at most {MAX_NULLS} texts, as in ["#N/A", "NULL"]"##);
+        texts.iter().filter_map(|text| self.option(Some(text), "nulls", &hint, |it| Some(it.trim().into()))).collect()
+    }
+
+    /// What `parse` makes of a scalar. If that is nothing, there is a diagnostic.
+    fn option<T>(&mut self, value: Option<&Yaml>, key: &str, hint: &str, parse: fn(&str) -> Option<T>) -> Option<T> {
+        let Yaml { text, shape } = value?;
+        let parsed = matches!(shape, Shape::Scalar | Shape::Null).then(|| parse(&text.value)).flatten();
+        if parsed.is_none() {
+            let shown = if text.value.is_empty() { "this".into() } else { format!("`{}`", text.value) };
+            self.diagnostics.push(text.diagnostic(format!("`{key}` cannot be {shown}"), hint));
+        }
+        parsed
+    }
+}
+
+/// The types that a text in a file can be read as.
+fn column_type(written: &str) -> Option<DataType> {
+    let written = String::from_iter(written.split_whitespace()).to_ascii_uppercase();
+    let (name, sizes) = match written.split_once('(') {
+        Some((name, sizes)) => {
+            (name, sizes.strip_suffix(')')?.split(',').map(|size| size.parse().ok()).collect::<Option<_>>()?)
+        }
+        None => (&*written, Vec::<u32>::new()),
+    };
+    let decimal = |digits: u32, scale: u32| {
+        let is_valid = (1..=DECIMAL128_MAX_PRECISION.into()).contains(&digits) && scale <= digits;
+        is_valid.then_some(DataType::Decimal128(digits as u8, scale as i8))
+    };
+    Some(match (name, &sizes[..]) {
+        ("VARCHAR", [] | [_]) | ("TEXT" | "STRING", []) => DataType::Utf8,
+        ("BOOLEAN" | "BOOL", []) => DataType::Boolean,
+        ("TINYINT", []) => DataType::Int8,
+        ("SMALLINT", []) => DataType::Int16,
+        ("INTEGER" | "INT", []) => DataType::Int32,
+        ("BIGINT", []) => DataType::Int64,
+        ("REAL" | "FLOAT", []) => DataType::Float32,
+        ("DOUBLE" | "DOUBLEPRECISION", []) => DataType::Float64,
+        ("DECIMAL" | "NUMERIC", &[digits]) => decimal(digits, 0)?,
+        ("DECIMAL" | "NUMERIC", &[digits, scale]) => decimal(digits, scale)?,
+        ("DATE", []) => DataType::Date32,
+        ("TIME", []) => DataType::Time64(TimeUnit::Microsecond),
+        ("TIMESTAMP", [] | [6]) => DataType::Timestamp(TimeUnit::Microsecond, None),
+        ("TIMESTAMP", [9]) => DataType::Timestamp(TimeUnit::Nanosecond, None),
+        ("TIMESTAMPTZ" | "TIMESTAMPWITHTIMEZONE", []) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        _ => return None,
+    })
+}
+
+/// Whether a date that is written in this way can be read back.
+fn is_date_format(format: &str) -> bool {
+    let date = NaiveDate::from_ymd_opt(2024, 12, 28).expect("it is a date");
+    let (items, mut written) = (Vec::from_iter(StrftimeItems::new(format)), String::new());
+    !items.contains(&Item::Error)
+        && date.and_time(Default::default()).format_with_items(items.iter()).write_to(&mut written).is_ok()
+        && NaiveDate::parse_from_str(&written, format) == Ok(date)
+}

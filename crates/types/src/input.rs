@@ -1,0 +1,78 @@
+//! What a workflow file says of an input, on its way to the code that reads the files.
+
+use arrow::datatypes::DataType;
+use serde::{Deserialize, Serialize};
+
+/// An input's path and options. They are never stored, but taken from the workflow's text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct InputSpec {
+    /// Relative to the data root. That of a stream has `{iteration}`.
+    pub path: String,
+    /// Which version to read of a table with a log, if not the newest.
+    pub version: Option<u64>,
+    /// The columns whose types are not to be inferred.
+    pub columns: Vec<DeclaredColumn>,
+    /// How its CSV files are written.
+    pub csv: CsvOptions,
+}
+
+/// An entry of an input's `columns`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeclaredColumn {
+    /// As the workflow spells it.
+    pub name: String,
+    /// A plan's type.
+    #[serde(with = "as_text")]
+    pub data_type: DataType,
+}
+
+/// An input's `csv`. What is left out is found from each file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CsvOptions {
+    /// The ASCII character between two fields.
+    pub delimiter: Option<u8>,
+    /// The decimal mark: a point or a comma.
+    pub decimal: Option<u8>,
+    /// Its name in the WHATWG Encoding Standard, unless it is UTF-8.
+    pub encoding: Option<String>,
+    /// How dates are written, and perhaps times, with the specifiers of `strftime`.
+    pub date_format: Option<String>,
+    /// The texts that stand for NULL, besides the empty one.
+    pub nulls: Vec<String>,
+    /// How many lines come before the header.
+    pub skip: u64,
+}
+
+impl InputSpec {
+    /// The type that is declared for a column. As in SQL, a name in lower case also stands for one with capitals.
+    pub fn declared(&self, column: &str) -> Option<&DataType> {
+        let exact = self.columns.iter().find(|it| it.name == column);
+        exact.or_else(|| self.columns.iter().find(|it| it.names(column))).map(|it| &it.data_type)
+    }
+}
+
+impl DeclaredColumn {
+    /// Whether it may stand for this column.
+    pub fn names(&self, column: &str) -> bool {
+        self.name == column || self.name == column.to_ascii_lowercase()
+    }
+}
+
+impl From<&str> for InputSpec {
+    fn from(path: &str) -> Self {
+        Self { path: path.into(), ..Self::default() }
+    }
+}
+
+mod as_text {
+    use arrow::datatypes::DataType;
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(data_type: &DataType, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&data_type.to_string())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DataType, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
