@@ -1,0 +1,1 @@
+"""Clusters' folders as earlier releases wrote them, which every later release must open."""
