@@ -133,6 +133,13 @@ def test_a_folder_of_another_release_is_refused_and_left_alone(node, tmp_path):
         run.finish()
 
 
+def test_a_folder_from_before_format_8_is_refused_with_the_way_to_its_results(tmp_path):
+    (tmp_path / ".format=7").touch()
+    done = baton("catalog", "--dir", tmp_path, "--listen", "127.0.0.1:0", check=False)
+    assert done.returncode == 1 and "that release's `baton results RUN --out DIR`" in done.stderr
+    assert [stamp.name for stamp in tmp_path.glob(".format=*")] == [".format=7"]
+
+
 def test_an_etcd_member_does_not_change_to_tls(tmp_path):
     with Cluster(tmp_path / "cluster", 2, "--etcd", 1) as cluster:
         (member,) = cluster.nodes("catalog")

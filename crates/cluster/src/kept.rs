@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use baton_host::Disk;
-use baton_protocol::{codec, record::RunRecord};
+use baton_protocol::{record::RunRecord, stored};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -38,7 +38,7 @@ impl KeptRecords {
     /// Shows `see` each record that an earlier process kept. This comes before any write.
     pub async fn read(&self, read_back: &ReadBack, see: impl Fn(RunRecord)) {
         let read = async |path: String| {
-            let Some(record) = codec::unseal::<RunRecord>(&read_back.insist(&path, || self.disk.read(&path)).await?)
+            let Some(record) = stored::unseal::<RunRecord>(&read_back.insist(&path, || self.disk.read(&path)).await?)
             else {
                 // If its run is long gone, nothing else would ever write over a damaged file, or remove it.
                 let _ = self.disk.remove(&path).await;
@@ -78,7 +78,7 @@ impl KeptRecords {
         let newest = newer().ok_or_else(|| io::Error::other("the catalog has yet to take what the disk has"))?;
         let (is_in_second_file, is_in_both) = (!kept.is_in_second_file, !is_news(kept.record.as_ref(), &newest));
         let path = path(&newest.run.id, is_in_second_file);
-        self.disk.write_durably(&path, codec::seal(&newest)).await?;
+        self.disk.write_durably(&path, stored::seal(&newest)).await?;
         *kept = Kept { record: Some(newest), is_in_second_file, is_in_both };
         Ok(())
     }
@@ -97,12 +97,12 @@ impl KeptRecords {
                 [kept.is_in_second_file].into_iter().chain(other).map(|is_second| path(&record.run.id, is_second))
             {
                 let is_spoilt = match self.disk.read(&path).await {
-                    Ok(bytes) => codec::unseal::<RunRecord>(&bytes).is_none(),
+                    Ok(bytes) => stored::unseal::<RunRecord>(&bytes).is_none(),
                     // After any other error the file may be sound, and a write could tear it.
                     Err(error) => error.kind() == io::ErrorKind::NotFound,
                 };
                 if is_spoilt {
-                    let _ = self.disk.write_durably(&path, codec::seal(record)).await;
+                    let _ = self.disk.write_durably(&path, stored::seal(record)).await;
                 }
             }
         }

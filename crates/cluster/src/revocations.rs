@@ -5,10 +5,10 @@
 
 use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{
-    codec::{seal, unseal},
     copies::{DURABLE_COPIES, Member},
     quorum::Progress,
     recovery::{Revocations, TermNumber},
+    stored::{seal, unseal},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;

@@ -7,9 +7,9 @@ use baton_host::Host;
 use baton_protocol::{
     Digest, Epoch, Version,
     checkpoint::{FileName, RunKey},
-    codec,
     failure::{Failure, MESSAGE_OUT_OF_REACH},
     record::RunRecord,
+    stored,
     view::RunStatus,
 };
 use baton_store::Store;
@@ -31,7 +31,7 @@ pub async fn save(
     failure: &Failure,
 ) -> FileName {
     // The record has the digest. Without the random number, guesses at a quoted value could be checked against it.
-    let contents = codec::encode(&(host.runtime.random(), failure.message_with_data()));
+    let contents = stored::encode(&(host.runtime.random(), failure.message_with_data().to_owned()));
     let name = FileName { group: 0, epoch, version, digest: Digest::of(&contents) };
     if let Err(error) = store.put_somewhere(run, name, contents, WITNESS_TIMEOUT).await {
         tracing::warn!(run = run.id, %error, "cannot save the full message of the run's error");

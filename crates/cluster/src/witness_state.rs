@@ -12,8 +12,8 @@ use std::{
 
 use baton_host::{Disk, Shared, is_stall};
 use baton_protocol::{
-    codec,
     recovery::{Revocations, TermNumber, WitnessState},
+    stored,
 };
 
 use crate::read_back::ReadBack;
@@ -42,7 +42,7 @@ impl StoredState {
             let found = read_back
                 .insist(&path, || self.disk.read(&path))
                 .await
-                .and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes));
+                .and_then(|bytes| stored::unseal::<(u64, WitnessState)>(&bytes));
             if let Some(found) = found.filter(|found| found.0 > written.0) {
                 // The earlier process may have died before its fsync, and the other file is written over next.
                 is_fsynced = self.disk.sync(&path).await.is_ok();
@@ -120,7 +120,7 @@ impl StoredState {
             return Ok(());
         }
         let path = path(next.0);
-        let outcome = self.disk.write_durably(&path, codec::seal(&next)).await;
+        let outcome = self.disk.write_durably(&path, stored::seal(&next)).await;
         self.is_enrolled.update(|is_enrolled| *is_enrolled = next.1.is_enrolled);
         self.has_stored_members.fetch_or(outcome.is_ok() && !next.1.members.is_empty(), Relaxed);
         outcome.map(|()| *written = next)
@@ -129,17 +129,22 @@ impl StoredState {
     /// Whether the last write that succeeded can still be read, and is such.
     pub async fn is_on_disk(&self, is_such: impl Fn(&WitnessState) -> bool) -> bool {
         let written = self.written.lock().await;
-        is_such(&written.1) && self.disk.read(&path(written.0)).await.is_ok_and(|bytes| bytes == codec::seal(&*written))
+        is_such(&written.1) && self.disk.read(&path(written.0)).await.is_ok_and(|bytes| holds(&bytes, &written))
     }
 
     /// Whether the disk has lost or damaged the last write. A silent one does not tell.
     async fn is_spoilt(&self, written: &(u64, WitnessState)) -> io::Result<bool> {
         match self.disk.read(&path(written.0)).await {
-            Ok(bytes) => Ok(bytes != codec::seal(written)),
+            Ok(bytes) => Ok(!holds(&bytes, written)),
             Err(error) if is_stall(&error) => Err(error),
             Err(error) => Ok(error.kind() == io::ErrorKind::NotFound),
         }
     }
+}
+
+/// An earlier release has written the same state as other bytes.
+fn holds(file: &[u8], written: &(u64, WitnessState)) -> bool {
+    stored::unseal(file).as_ref() == Some(written)
 }
 
 fn path(write: u64) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Catalog, Unavailable};
 use baton_cluster::{Fleet, Registry};
-use baton_protocol::{codec, record::RunRecord};
+use baton_protocol::{record::RunRecord, stored};
 use baton_runtime::{Executors, Reading, Survey};
 
 /// The way to the reading of any run.
@@ -32,7 +32,7 @@ impl Readings {
         if record.phase.has_ended()
             && let Some(entry) = self.catalog.get(&key(record)).await?
         {
-            return Ok(codec::decode(&entry.value).ok());
+            return Ok(stored::decode(&entry.value).ok());
         }
         let known = self.fleet.known();
         if !record.workers.iter().all(|name| known.iter().any(|member| member.name == *name)) {
@@ -58,7 +58,7 @@ impl Readings {
         let entry = self.registry.get(id).await?;
         let Some(record) = entry.live().filter(|record| record.phase.has_ended()) else { return Ok(()) };
         let Some(reading) = self.reading_of(record).await? else { return Ok(()) };
-        self.catalog.swap(&key(record), None, codec::encode(&reading)).await?;
+        self.catalog.swap(&key(record), None, stored::encode(&reading)).await?;
         // A delete that came in between has found nothing to remove.
         if self.registry.get(id).await?.live().is_none_or(|now| now.run != record.run) {
             self.forget(record).await?;

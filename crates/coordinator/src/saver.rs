@@ -10,14 +10,13 @@ use baton_host::{MANY_BYTES, Turn};
 use baton_protocol::{
     Digest, Version,
     checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, pack},
-    codec,
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
+    stored,
 };
 use baton_store::NotDurable;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -170,7 +169,7 @@ impl<'a> Saver<'a> {
             inline.clear();
         }
         for batches in pack(inline, self.file_bytes, |batch: &CarriedBatch| batch.rows.len()) {
-            let file = self.add_file(codec::encode(&batches));
+            let file = self.add_file(stored::encode(&batches));
             self.head.carried.push(file);
         }
         self.head.pending_files.clear();
@@ -180,7 +179,7 @@ impl<'a> Saver<'a> {
             (self.head.pending_files, _) = self.add_files(pending, pending_bytes).await;
         }
         self.add_segments(outputs).await;
-        let head = self.add_file(codec::encode(&self.head));
+        let head = self.add_file(stored::encode(&self.head));
 
         self.trace("writing", first);
         self.make_durable().await;
@@ -208,10 +207,10 @@ impl<'a> Saver<'a> {
 
     /// Gives the files of a value of about so many `bytes`, and their size in all. A large one is encoded and digested on a
     /// compute thread, as this task also sends the heartbeats and renews the lease.
-    async fn add_files(&mut self, value: impl Serialize + Send + 'static, bytes: usize) -> (Vec<FileName>, usize) {
+    async fn add_files(&mut self, value: impl stored::Stored + Send + 'static, bytes: usize) -> (Vec<FileName>, usize) {
         let most_bytes = 2 * self.file_bytes;
         let cut = move || {
-            let contents = codec::encode(&value);
+            let contents = stored::encode(&value);
             Vec::from_iter(contents.chunks(most_bytes).map(|chunk| (Digest::of(chunk), contents.slice_ref(chunk))))
         };
         let turn = || Turn::brief(&self.lease.record().facts.owner, &self.lease.run.id);

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::{Catalog, Entry, Revision, Unavailable};
 use baton_frontend::Worker;
 use baton_protocol::{
-    codec,
     delivery::{REPORTS, Report},
+    stored,
 };
 use tokio::time::{sleep, timeout};
 
@@ -85,7 +85,9 @@ impl Lease {
         let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
         self.worker.sink_writers().add(&self.connection.name, &sink_writer);
         let expected = entry.map(|entry| entry.revision);
-        let Some(revision) = self.catalog.swap(&self.key, expected, codec::encode(&mine)).await? else { return Ok(()) };
+        let Some(revision) = self.catalog.swap(&self.key, expected, stored::encode(&mine)).await? else {
+            return Ok(());
+        };
         tracing::info!(connection = self.connection.name, "this worker delivers");
         let cut_short = tokio::select! {
             () = sink_writer.clone().work() => Vec::new(),
@@ -105,7 +107,7 @@ impl Lease {
             let _ = timeout(HEARTBEAT, reports.changed()).await;
             let open = sink_writer.open_transactions.list();
             let report = Report { is_writing: !open.is_empty(), ..reports.borrow_and_update().clone() };
-            if let Ok(Some(revision)) = self.catalog.swap(&self.key, expected, codec::encode(&report)).await {
+            if let Ok(Some(revision)) = self.catalog.swap(&self.key, expected, stored::encode(&report)).await {
                 (expected, reported) = (Some(revision), open);
                 continue;
             }
@@ -123,5 +125,5 @@ impl Lease {
 }
 
 fn report(entry: &Entry) -> Report {
-    codec::decode(&entry.value).unwrap_or_default()
+    stored::decode(&entry.value).unwrap_or_default()
 }

@@ -12,10 +12,10 @@ use baton_digest::Digest;
 use baton_protocol::{
     Version,
     bounds::MAX_REPORTED_RUNS,
-    codec,
     copies::Member,
     delivery::{Destination, REPORTS, Report, variable},
     record::RunRecord,
+    stored,
     view::{Diagnostic, Refusal, RunStatus},
 };
 use futures::future::{join_all, try_join_all};
@@ -216,7 +216,7 @@ async fn writer_of(parts: &Parts, report: &Report) -> Result<Member, String> {
 
 async fn report(parts: &Parts, connection: &str) -> Result<Option<Report>, Unavailable> {
     let entry = parts.catalog.get(&format!("{REPORTS}{connection}")).await?;
-    Ok(entry.and_then(|entry| codec::decode(&entry.value).ok()))
+    Ok(entry.and_then(|entry| stored::decode(&entry.value).ok()))
 }
 
 #[test]

@@ -7,9 +7,10 @@ use baton_cluster::{Entry, run_errors};
 use baton_connectors::File;
 use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
 use baton_protocol::{
-    Digest, codec,
+    Digest,
     orders::Quote,
     record::{Facts, RunRecord},
+    stored,
     view::{Refusal, RunStatus, Submit},
 };
 use baton_submission::Submission;
@@ -70,7 +71,7 @@ impl Worker {
 
         let files: usize = submission.inputs.iter().map(|input| input.files.len()).sum();
         let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
-        let bytes = codec::encode(&submission);
+        let bytes = stored::encode(&submission);
         let facts = Facts {
             name: summary.name.as_str().into(),
             owner: request.owner.as_str().into(),

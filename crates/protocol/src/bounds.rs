@@ -41,7 +41,6 @@ mod tests {
         Digest,
         access::Sources,
         checkpoint::{FileName, RunKey},
-        codec,
         crashes::Suspicion,
         delivery::{Destination, Report},
         halt::Halt,
@@ -52,6 +51,7 @@ mod tests {
         record::{Coordinator, Facts, RunRecord, Saved},
         replans::{Fallback, Lack, Replans},
         retry_status::RetryStatus,
+        stored,
         text::Text,
         view::Phase,
     };
@@ -178,6 +178,6 @@ mod tests {
             unread: (0..MAX_REPORTED_UNREAD).map(|run| (uid(run), Wanted::Rows(usize::MAX, batch.clone()))).collect(),
             is_writing: true,
         };
-        assert!(codec::encode(&report).len() <= MAX_ENTRY_BYTES);
+        assert!(stored::encode(&report).len() <= MAX_ENTRY_BYTES);
     }
 }

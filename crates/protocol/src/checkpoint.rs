@@ -22,6 +22,7 @@ use crate::{
     Digest, Epoch, Fence, Rank, Version,
     copies::Member,
     origin::{Kind, Origin, Tag},
+    stored::{Stored, format8},
 };
 
 /// Carried tables are saved whole at least this often, so that the changes before can be removed.
@@ -155,6 +156,23 @@ pub struct CarriedBatch {
     pub version: Version,
     /// The rows.
     pub rows: Bytes,
+}
+
+impl Stored for Head {
+    type Format8 = format8::Head;
+}
+
+/// What [`Head::pending_files`] hold.
+impl Stored for Vec<Vec<Bytes>> {
+    type Format8 = Self;
+}
+
+impl Stored for Vec<VersionOutput> {
+    type Format8 = Vec<format8::VersionOutput>;
+}
+
+impl Stored for Vec<CarriedBatch> {
+    type Format8 = Vec<format8::CarriedBatch>;
 }
 
 /// A worker's share of a checkpoint.
@@ -301,7 +319,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::codec;
+    use crate::stored;
 
     #[test]
     fn snapshots_are_as_frequent_as_they_are_cheap() {
@@ -326,9 +344,9 @@ mod tests {
     proptest! {
         #[test]
         fn no_bytes_make_a_decoder_panic(bytes in prop::collection::vec(prop_oneof![0u8..4, any::<u8>()], 0..200)) {
-            let _ = codec::decode::<Head>(&bytes);
-            let _ = codec::decode::<Vec<VersionOutput>>(&bytes);
-            let _ = codec::decode::<Vec<CarriedBatch>>(&bytes);
+            let _ = stored::decode::<Head>(&bytes);
+            let _ = stored::decode::<Vec<VersionOutput>>(&bytes);
+            let _ = stored::decode::<Vec<CarriedBatch>>(&bytes);
         }
     }
 }

@@ -7,7 +7,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Version, checkpoint::SinkBatch, text::Text, view::RunStatus};
+use crate::{
+    Version,
+    checkpoint::SinkBatch,
+    stored::{Stored, format8},
+    text::Text,
+    view::RunStatus,
+};
 
 /// The catalog has a [`Report`] under this and the connection's name.
 pub const REPORTS: &str = "sink_writers/";
@@ -71,6 +77,10 @@ pub struct Report {
     pub unread: BTreeMap<String, Wanted>,
     /// Whether it has a transaction open, which a takeover would end.
     pub is_writing: bool,
+}
+
+impl Stored for Report {
+    type Format8 = format8::Report;
 }
 
 /// What a sink writer reads of a run.

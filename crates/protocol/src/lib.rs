@@ -46,6 +46,7 @@ pub mod retry_status;
 pub mod review;
 pub mod scale_out;
 pub mod standing;
+pub mod stored;
 pub mod stragglers;
 pub mod text;
 pub mod view;

@@ -23,6 +23,7 @@ use crate::{
     recovery::TermNumber,
     replans::Replans,
     retry_status::RetryStatus,
+    stored::{Stored, format8},
     text::{Name, Reason},
     view::{Control, Phase, Refusal, RunStatus},
 };
@@ -176,6 +177,15 @@ pub struct Saved {
     pub head: FileName,
     /// The digest of every row up to that version. Whatever is computed again must match it.
     pub history: Digest,
+}
+
+impl Stored for RunRecord {
+    type Format8 = format8::RunRecord;
+}
+
+/// What [`RunRecord::error_file`] holds: a random number, and the message.
+impl Stored for (u64, String) {
+    type Format8 = Self;
 }
 
 impl RunRecord {

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     copies::Member,
     standing::{Standing, Standings},
+    stored::{Stored, format8},
 };
 
 /// Orders terms. The upper half counts them. The lower half differs each time, so that a catalog which has forgotten a
@@ -67,6 +68,15 @@ pub struct WitnessState {
     pub standings: Standings,
     /// The revoked tokens that it has heard of.
     pub revoked: Revocations,
+}
+
+/// With the number of the write.
+impl Stored for (u64, WitnessState) {
+    type Format8 = (u64, format8::WitnessState);
+}
+
+impl Stored for Revocations {
+    type Format8 = std::collections::BTreeMap<String, u64>;
 }
 
 /// For each name, the moment up to which the tokens that were made for it are revoked, in milliseconds since 1970.

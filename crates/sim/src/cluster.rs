@@ -5,9 +5,9 @@ use std::sync::Arc;
 use baton_frontend::Worker;
 use baton_node::{Config, Tuning};
 use baton_protocol::{
-    codec,
     crashes::{Crash, RunTag},
     recovery::WitnessState,
+    stored,
 };
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -189,7 +189,7 @@ impl Cluster {
     pub fn machines_with_new_disks(&self) -> Vec<MachineId> {
         let is_enrolled = |node: NodeId, file: u64| {
             let bytes = self.world.drives.lock()[node].durable(&format!("records/witness-state/{file}")).cloned();
-            bytes.and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes)).is_some_and(|(_, it)| it.is_enrolled)
+            bytes.and_then(|bytes| stored::unseal::<(u64, WitnessState)>(&bytes)).is_some_and(|(_, it)| it.is_enrolled)
         };
         self.machines_of(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))
     }

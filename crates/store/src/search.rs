@@ -15,12 +15,11 @@ use std::{
 use baton_host::in_place;
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
-    codec,
+    stored,
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Reply, Request, Store, local_store::matches_name};
@@ -132,9 +131,9 @@ impl Store {
     }
 
     /// Reads something that was saved in these files, or names one that no member in reach can supply.
-    pub async fn load<T: DeserializeOwned>(&self, run: &RunKey, files: &[FileName]) -> Result<T, Missing> {
+    pub async fn load<T: stored::Stored>(&self, run: &RunKey, files: &[FileName]) -> Result<T, Missing> {
         let parts: Vec<Bytes> = try_join_all(files.iter().map(|&file| self.get(run, file))).await?;
-        let decode = || if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
+        let decode = || if let [only] = &parts[..] { stored::decode(only) } else { stored::decode(&parts.concat()) };
         in_place(parts.iter().map(Bytes::len).sum(), decode).map_err(|_| Missing {
             file: files[0],
             unheard: BTreeSet::new(),

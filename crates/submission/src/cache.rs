@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_catalog::Unavailable;
 use baton_cluster::SubmissionStore;
-use baton_protocol::{Digest, codec, record::RunRecord};
+use baton_protocol::{Digest, record::RunRecord, stored};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -40,7 +40,7 @@ impl Submissions {
             return Ok(submission.clone());
         }
         let bytes = self.stored.load(record).await?;
-        let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
+        let submission = stored::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
         Ok(self.remember(digest, submission, bytes.len()))
     }
 

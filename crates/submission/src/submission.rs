@@ -12,6 +12,7 @@ use baton_protocol::{
     admission::Demand,
     codec,
     review::Tables,
+    stored::{Stored, format8},
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
@@ -73,6 +74,10 @@ pub struct Submission {
     pub tables: Tables,
     /// Makes the digest of each submission its own.
     nonce: u64,
+}
+
+impl Stored for Submission {
+    type Format8 = format8::Submission;
 }
 
 impl Definition {

@@ -11,6 +11,7 @@ use baton_protocol::{
     checkpoint::{CarriedBatch, CarriedRows, Checkpoints, FileName, is_snapshot, pack},
     codec,
     origin::Kind,
+    stored,
 };
 use datafusion_common::ScalarValue;
 use futures::future::{join_all, try_join_all};
@@ -195,7 +196,7 @@ fn encoded(
 async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
     let Opened { executor, version, .. } = opened;
     let store = async |batches| {
-        let contents = in_place(codec::size(&batches), || codec::encode(&batches));
+        let contents = in_place(codec::size(&batches), || stored::encode(&batches));
         CarriedRows::Stored(executor.store(Kind::Carried, *version, contents).await)
     };
     let files = pack(batches, executor.start.tuning.file_bytes, |batch| batch.rows.len());
@@ -204,7 +205,7 @@ async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> 
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.
 pub(super) async fn read_saved(executor: &Executor, table: usize, file: FileName) -> Result<Feed, Fault> {
-    let batches: Vec<CarriedBatch> = codec::decode(&executor.load(file).await?).map_err(Fault::garbled)?;
+    let batches: Vec<CarriedBatch> = stored::decode(&executor.load(file).await?).map_err(Fault::garbled)?;
     let with_version = |saved: CarriedBatch| {
         let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;
         let version = Column::constant(ScalarValue::Int64(Some(saved.version as i64)), batch.rows());

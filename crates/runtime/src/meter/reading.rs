@@ -6,7 +6,11 @@
 use std::collections::BTreeMap;
 
 use baton_plan::{Plan, Replan, Sizing, Stage};
-use baton_protocol::{Epoch, Rank, Version, explanation::Scanned};
+use baton_protocol::{
+    Epoch, Rank, Version,
+    explanation::Scanned,
+    stored::{Stored, format8},
+};
 use serde::{Deserialize, Serialize};
 
 /// What one or more workers have counted of a run: rows, bytes and time, by stage and by edge.
@@ -25,6 +29,12 @@ pub struct Reading {
     pub(super) tables: Vec<Standing>,
     pub(super) edges: Vec<EdgeReading>,
     pub(super) workers: BTreeMap<Rank, WorkerReading>,
+}
+
+impl Stored for Reading {
+    type Format8 = format8::Reading;
+    // The catalog has one for every run that has ended.
+    const HAS_NAMES: bool = false;
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

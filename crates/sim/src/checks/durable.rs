@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use baton_protocol::{
     Digest, Version,
     checkpoint::{FileName, Head, RunKey, VersionOutput},
-    codec::decode,
+    stored::decode,
 };
 use baton_store::path_of;
 use bytes::Bytes;

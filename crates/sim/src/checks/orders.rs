@@ -1,8 +1,8 @@
 //! An acknowledged order is never undone, whatever becomes of the catalog.
 
 use baton_protocol::{
-    codec,
     record::RunRecord,
+    stored,
     view::{Control, Phase, RunStatus},
 };
 
@@ -28,5 +28,5 @@ pub fn check(status: &RunStatus, control: Control, order: &RunStatus) -> Verdict
 /// The record that a disk would have of a run after a power cut, in each of its two files.
 pub fn records_on<'a>(drive: &'a Drive, id: &str) -> impl Iterator<Item = RunRecord> + use<'a> {
     let paths = [0, 1].map(|file| format!("records-4/{id}@{file}"));
-    paths.into_iter().filter_map(|path| codec::unseal(drive.durable(&path)?))
+    paths.into_iter().filter_map(|path| stored::unseal(drive.durable(&path)?))
 }

@@ -4,8 +4,8 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
-    codec,
     record::RunRecord,
+    stored,
     view::{Control, Refusal},
 };
 use futures::future::join;
@@ -96,5 +96,5 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 fn is_witness(cluster: &Cluster, node: NodeId) -> bool {
     let drive = &cluster.world.drives.lock()[node];
     let records = drive.files().iter().filter(|(path, _)| path.starts_with("records-4/"));
-    records.filter_map(|(_, bytes)| codec::unseal::<RunRecord>(bytes)).any(|record| record.orders > record.first_order)
+    records.filter_map(|(_, bytes)| stored::unseal::<RunRecord>(bytes)).any(|record| record.orders > record.first_order)
 }
