@@ -192,6 +192,11 @@ def varint(number):
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
+def packed(number):
+    """A number above 65,535 as the catalog stores it, in MessagePack."""
+    return b"\xce" + struct.pack(">I", number) if number < 2**32 else b"\xcf" + struct.pack(">Q", number)
+
+
 def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fleet, tmp_path):
     least, greatest = 555_444_333_222, 987_654_321_123
     rows = f"VALUES (1, {least}, 0), (2, {greatest}, {greatest})"
@@ -201,7 +206,7 @@ def test_the_least_and_the_greatest_value_of_a_column_stay_out_of_the_catalog(fl
     disk = catalog_disk(fleet)
     assert b"from_zero" in disk
     for value in (least, greatest, greatest + 1):
-        for spelling in (varint(value), varint(2 * value), struct.pack("<q", value), b"%d" % value):
+        for spelling in (packed(value), varint(value), varint(2 * value), struct.pack("<q", value), b"%d" % value):
             assert spelling not in disk, value
 
 
@@ -216,7 +221,7 @@ def test_the_catalog_has_only_the_rounded_end_of_a_range_that_a_condition_is_nea
     def stored_near(value):
         """Of the value itself and the round numbers next to it. A power of two may be any column's number of values."""
         numbers = [value, *((value // step + steps) * step for steps in range(-8, 9))]
-        return [number for number in numbers if number.bit_count() > 1 and varint(2 * number) in disk]
+        return [number for number in numbers if number.bit_count() > 1 and packed(number) in disk]
 
     assert stored_near(least) == [least // step * step]
     for value in (greatest, 2 * least, 2 * greatest, 4 * least, 4 * greatest):
@@ -230,9 +235,9 @@ def test_the_greatest_value_stays_out_of_the_catalog_though_there_are_more_rows(
     workflow = write(tmp_path, inputs={"claims": "t.parquet"}, **query("SELECT count(*) AS n FROM claims"))
     fleet.wait_for_phase(fleet.submit(workflow, tmp_path), "finished")
     disk = catalog_disk(fleet)
-    # The input's rows, the number of its columns, and that this one has a number of values.
-    before = varint(rows) + bytes([1, 1])
-    assert before in disk and before + varint(greatest) not in disk
+    # The input's rows, and a list with a number of values for its one column.
+    before = packed(rows) + b"\xa7variety\x91"
+    assert before + b"\xce" in disk and before + packed(greatest) not in disk
 
 
 def test_a_full_catalog_pauses_a_run_with_the_reason(tmp_path):
