@@ -41,11 +41,12 @@ def find(folder, pattern):
 
 
 def wait_for(what, probe, timeout=TIMEOUT_S):
-    """Returns the first true value of `probe()`."""
-    deadline = time.monotonic() + timeout
+    """Returns the first true value of `probe()`. Many probes start a process, so a long wait makes fewer of them."""
+    start = time.monotonic()
     while not (value := probe()):
-        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
-        time.sleep(0.02)
+        waited = time.monotonic() - start
+        assert waited < timeout, f"waited {timeout} s for {what}"
+        time.sleep(min(0.1, max(0.02, waited / 20)))
     return value
 
 
