@@ -318,6 +318,10 @@ components:
         id: {type: string, pattern: "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,127}$", description: Chosen by the client.}
         workflow: {type: string, description: The text of the workflow file.}
         data: {type: string, description: "The data root, as every worker sees it."}
+        params:
+          description: "Values for the workflow's `params`. A string is read as the type of its parameter's default, so a date is \"2024-02-29\"."
+          type: object
+          additionalProperties: {type: [boolean, number, string]}
         owner: {type: string, description: A secured cluster goes by the token instead.}
         workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
     RunStatus:

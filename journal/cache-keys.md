@@ -69,9 +69,9 @@ way is taken, and not the rows.
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |
 | results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
 | a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
-| rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |
+| rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow, parameters and inputs | **fixed** |
 | DataFusion's computed columns | a query | their names | **fixed**, but see below |
-| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the columns' fingerprints, which are added when it is planned | exact |
+| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow, parameters and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the columns' fingerprints, which are added when it is planned | exact |
 | a workflow's input paths, and the result of its dry run (the same file) | the process | digest of its text; the same key as its graph | exact |
 | submissions (`submission/src/cache.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
 | equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |

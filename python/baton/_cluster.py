@@ -1,9 +1,12 @@
 """A cluster, and one on this host to try things on."""
 
 import contextlib
+import datetime
 import json
 import os
+import re
 import tempfile
+import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -39,15 +42,23 @@ class Cluster:
         self._caller = Caller([f"--timeout={timeout_s}"], variables)
 
     def submit(
-        self, workflow: Place | Mapping[str, Any], data: Place, *, id: str | None = None, workers: int | None = None
+        self,
+        workflow: Place | Mapping[str, Any],
+        data: Place,
+        *,
+        params: Mapping[str, bool | int | float | datetime.date | str] | None = None,
+        id: str | None = None,
+        workers: int | None = None,
     ) -> Run:
         """Returns once the submission is durable, or raises a `WorkflowError` with every diagnostic.
 
         `workflow` is the path of a YAML file, or a dict with the same keys. `data` is a folder that the workers see, or
         `s3://bucket/prefix`. The same `id` again starts no second run. `workers` is how many to spread the run over.
+        `params` gives some of the workflow's parameters other values than their defaults, as `--set` does.
         """
         given = {"data": os.fspath(data), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None]
+        options += [f"--set={name}={value}" for name, value in (params or {}).items()]
         lines = []
         with _as_file(workflow) as file:
             try:
@@ -93,5 +104,17 @@ def _as_file(workflow: Place | Mapping[str, Any]) -> Iterator[str]:
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, "workflow.yaml")
         # JSON is YAML, but for its way of escaping characters beyond 16 bits.
-        file.write_text(json.dumps(dict(workflow), indent=2, ensure_ascii=False), encoding="utf-8")
+        file.write_text(_as_yaml(workflow), encoding="utf-8")
         yield str(file)
+
+
+def _as_yaml(workflow: Mapping[str, Any]) -> str:
+    """JSON, but for dates. Those have no quotes, or a parameter would take them for texts."""
+    mark = uuid.uuid4().hex
+
+    def marked(value: object) -> str:
+        if type(value) is not datetime.date:
+            raise TypeError(f"a workflow cannot hold a {type(value).__name__}")
+        return f"{mark}{value}"
+
+    return re.sub(f'"{mark}(.*?)"', r"\1", json.dumps(dict(workflow), indent=2, ensure_ascii=False, default=marked))

@@ -4,6 +4,7 @@ Only differences that tests meet are bridged. DuckDB leaves tied rows in any ord
 tie-break out for the oracle.
 """
 
+import datetime
 import re
 
 SETTINGS = ["SET integer_division = true", "SET default_null_order = 'NULLS_LAST_ON_ASC_FIRST_ON_DESC'"]
@@ -21,13 +22,15 @@ _TOKEN = re.compile(
 _RULE_FUNCTIONS = ("rule_score", "rules_hit")
 
 
-def translate(sql):
+def translate(sql, params=None):
     """The query in DuckDB's dialect. `$iteration`, `$last` and the rule functions stay for `bind`."""
     out, opened = [], []
     for token in _tokens(sql):
         word = token.upper()
         if re.fullmatch(r"\d+\.\d*", token):
             token += "e0"  # DuckDB would read 0.5 as a decimal.
+        elif token[0] == "$" and token[1:] in (params or {}):
+            token = _constant(params[token[1:]])
         elif word in ("SEMI", "ANTI") and out[-1].upper() == "LEFT":
             out.pop()
         elif token == "(":
@@ -39,6 +42,11 @@ def translate(sql):
                 continue
         out.append(token)
     return " ".join(out)
+
+
+def _constant(value):
+    kind = {bool: "BOOLEAN", int: "BIGINT", float: "DOUBLE", datetime.date: "DATE", str: "VARCHAR"}[type(value)]
+    return "CAST('" + str(value).replace("'", "''") + f"' AS {kind})"
 
 
 def cast(expression, to):

@@ -157,7 +157,8 @@ class _Program:
         rules = self.db.execute(f'SELECT rule_id, predicate, weight FROM "{table}" ORDER BY rule_id').fetchall()
         if any(None in rule for rule in rules) or len({rule[0] for rule in rules}) < len(rules):
             raise _BadRows(f"{table} has a NULL or a repeated rule_id")
-        rules = [(rule_id, dialect.translate(predicate), weight) for rule_id, predicate, weight in rules]
+        params = self.workflow.params
+        rules = [(rule_id, dialect.translate(predicate, params), weight) for rule_id, predicate, weight in rules]
         if function == "rules_hit":
             ids = ", ".join(f"CASE WHEN ({predicate}) THEN {rule_id} END" for rule_id, predicate, _ in rules)
             return f"list_filter(CAST([{ids}] AS BIGINT[]), lambda hit: hit IS NOT NULL)"

@@ -13,6 +13,7 @@ from .dialect import names_read, translate
 class Workflow:
     """Every query is already in DuckDB's dialect, and `steps` is in an order in which they can run."""
 
+    params: dict
     inputs: dict
     iterations: int
     in_flight: int
@@ -23,18 +24,19 @@ class Workflow:
     sinks: dict
 
     @staticmethod
-    def parse(text, replaced_steps=None):
+    def parse(text, replaced_steps=None, settings=None):
         file = yaml.safe_load(text)
-        loop = file["loop"]
-        steps = {name: translate(sql) for name, sql in (file.get("steps", {}) | (replaced_steps or {})).items()}
+        loop, params = file["loop"], file.get("params", {}) | (settings or {})
+        steps = {name: translate(sql, params) for name, sql in (file.get("steps", {}) | (replaced_steps or {})).items()}
         needs = {name: steps.keys() & names_read(sql) for name, sql in steps.items()}
         return Workflow(
+            params=params,
             inputs=file.get("inputs", {}),
             iterations=loop["iterations"],
             in_flight=loop.get("in_flight", 1),
-            until=translate(loop["until"]) if "until" in loop else None,
-            state={name: _translate_queries(table) for name, table in file.get("state", {}).items()},
-            carry={name: _translate_queries(table) for name, table in file.get("carry", {}).items()},
+            until=translate(loop["until"], params) if "until" in loop else None,
+            state={name: _translate_queries(table, params) for name, table in file.get("state", {}).items()},
+            carry={name: _translate_queries(table, params) for name, table in file.get("carry", {}).items()},
             steps={name: steps[name] for name in TopologicalSorter(needs).static_order()},
             sinks=file.get("sinks", {}),
         )
@@ -58,5 +60,5 @@ class Workflow:
         return {name for name in self.steps if readers[name] > 1}
 
 
-def _translate_queries(table):
-    return {key: value if key == "key" else translate(value) for key, value in table.items()}
+def _translate_queries(table, params):
+    return {key: value if key == "key" else translate(value, params) for key, value in table.items()}

@@ -2,10 +2,11 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use baton_client::Client;
 use baton_protocol::{
     checkpoint::{ID_RULE, is_valid_id},
+    params::{Param, Params},
     view::Submit,
 };
 
@@ -51,6 +52,25 @@ pub struct WorkflowArgs {
     /// Where the workflow's inputs are: a folder, or s3://bucket/prefix
     #[arg(long, value_name = "ROOT")]
     pub data: String,
+    #[command(flatten)]
+    pub settings: Settings,
+}
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Give one of the workflow's `params` another value than its default; may be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting, requires = "data")]
+    set: Vec<(String, String)>,
+}
+
+impl Settings {
+    fn params(&self) -> Result<Params> {
+        let mut params = Params::new();
+        for (name, value) in &self.set {
+            ensure!(params.insert(name.clone(), Param::Text(value.clone())).is_none(), "--set gives `{name}` twice");
+        }
+        Ok(params)
+    }
 }
 
 impl WorkflowArgs {
@@ -58,7 +78,7 @@ impl WorkflowArgs {
         let file = self.file.display().to_string();
         let text = std::fs::read_to_string(&self.file).with_context(|| format!("cannot read the workflow {file}"))?;
         let data = baton_connectors::resolve_root(&self.data).map_err(|error| anyhow!("{error}; check --data"))?;
-        Ok(Source { file, text, data })
+        Ok(Source { file, text, data, params: self.settings.params()? })
     }
 }
 
@@ -69,6 +89,8 @@ pub struct Source {
     pub text: String,
     /// The data root, as a worker can use it.
     pub data: String,
+    /// What `--set` has given.
+    pub params: Params,
 }
 
 impl Source {
@@ -78,10 +100,15 @@ impl Source {
             id: id.unwrap_or_else(|| format!("run-{:012x}", rand::random::<u64>() >> 16)),
             workflow: self.text.clone(),
             data: self.data.clone(),
+            params: self.params.clone(),
             owner: config::get().owner(),
             workers,
         }
     }
+}
+
+fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write NAME=VALUE, as in target=400")
 }
 
 /// A run's id. It is checked here too, since it goes into URLs.

@@ -33,8 +33,9 @@ impl Worker {
     /// Accepts a run, unless there is one with that id, which must then be of the same request. Returns once the
     /// submission is durable. See [`baton_protocol::orders`] for the `quote`.
     pub async fn submit(&self, request: Submit, quote: Quote) -> Result<RunStatus, Refusal> {
-        let (parts, id) = (&self.parts, &request.id);
         request.validate()?;
+        let request = self.while_it_fits(self.parts.plans.with_plain_settings(request)).await??;
+        let (parts, id) = (&self.parts, &request.id);
         // The vote on the inputs goes by the catalog's members, of which it may lack most until it has recovered.
         if parts.registry.term().is_none() {
             parts.registry.get(id).await.map_err(unavailable)?;
@@ -129,7 +130,8 @@ impl Worker {
         if record.facts.request != request.digest() {
             let id = &request.id;
             return Err(Refusal::Invalid(format!(
-                "the id {id} is taken by a run of another workflow or data root; choose another id, or delete that run"
+                "the id {id} is taken by a run of another workflow or data root, or with other parameters; \
+                 choose another id, or delete that run"
             )));
         }
         self.parts.registry.confirm(record).await.map_err(unavailable)?;

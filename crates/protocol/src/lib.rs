@@ -32,6 +32,7 @@ pub mod layout;
 pub mod ledger;
 pub mod orders;
 pub mod origin;
+pub mod params;
 pub mod partial_partitions;
 pub mod pause;
 pub mod quorum;

@@ -33,6 +33,9 @@ pub struct Submit {
     pub workflow: String,
     /// The data root: an absolute path that is the same on every worker.
     pub data: String,
+    /// The parameters that are not to have their defaults.
+    #[serde(default)]
+    pub params: crate::params::Params,
     /// Who is waiting for it. A secured cluster goes by the token instead.
     #[serde(default)]
     pub owner: String,
@@ -58,8 +61,9 @@ impl Submit {
     /// Stands for all in the request that decides the run's output. An id can be submitted again only with the same.
     pub fn digest(&self) -> Digest {
         // No `..`, so that whoever adds a field must decide whether it changes the output.
-        let Self { workflow, data, id: _, owner: _, workers: _ } = self;
-        Digest::of_parts([workflow, data.trim_end_matches('/')])
+        let Self { workflow, data, params, id: _, owner: _, workers: _ } = self;
+        let settings = Vec::from_iter(params.iter().map(|(name, value)| format!("{name}={value}")));
+        Digest::of_parts([workflow, data.trim_end_matches('/')].into_iter().chain(settings.iter().map(String::as_str)))
     }
 }
 

@@ -10,6 +10,7 @@ mod compile;
 mod dialects;
 mod file;
 mod lower;
+mod params;
 mod predicate;
 mod query;
 mod sql_error;
@@ -18,12 +19,12 @@ mod unique;
 
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
-use baton_protocol::{delivery::Destination, view::Diagnostic};
+use baton_protocol::{delivery::Destination, params::Params, view::Diagnostic};
 use baton_types::InputSpec;
 use serde::{Deserialize, Serialize};
 
 use crate::file::Sections;
-pub use crate::{predicate::Predicates, query::scalar_function};
+pub use crate::{params::with_settings, predicate::Predicates, query::scalar_function};
 
 /// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of errors.
 #[derive(Clone, Debug)]
@@ -83,6 +84,17 @@ impl Workflow {
     pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {
         let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
         Ok(Self { sections, bytes: text.len() })
+    }
+
+    /// Its parameters, with their defaults.
+    pub fn params(&self) -> &Params {
+        &self.sections.params
+    }
+
+    /// The same with a run's parameters, as [`with_settings`] gives them.
+    pub fn with_params(mut self, params: &Params) -> Self {
+        self.sections.params.extend(params.clone());
+        self
     }
 
     /// The inputs, in the order of the file.

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
+use baton_protocol::params::{Param, Params};
 use datafusion_common::DFSchema;
 use datafusion_sql::sqlparser::{
     ast::{self, Ident, VisitMut, VisitorMut},
@@ -25,8 +26,11 @@ const MAX_SIMPLE_BYTES: usize = 512;
 const MAX_SIMPLE_AMBIGUITIES: usize = 4;
 
 /// Reads a predicate exactly as the same words would be read after `WHERE`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Predicates;
+#[derive(Clone, Debug, Default)]
+pub struct Predicates {
+    /// Those of the run.
+    pub params: Params,
+}
 
 impl PredicateParser for Predicates {
     /// Whether `text` is sure to be compiled in little time and memory: it is short, and only computes with columns and
@@ -38,6 +42,7 @@ impl PredicateParser for Predicates {
             return false;
         }
         let Ok(tokens) = Tokenizer::new(&GenericDialect, text).tokenize() else { return false };
+        let is_short = |param: &Param| param.to_string().len() <= MAX_SIMPLE_BYTES;
         // At each of these tokens the parser may try two readings of the rest, or an operand may be copied.
         let (mut ambiguities, mut follows_name) = (0, false);
         let mut tokens = tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_))).peekable();
@@ -54,6 +59,7 @@ impl PredicateParser for Predicates {
                     }
                     _ => return false,
                 },
+                Token::Placeholder(name) if self.params.get(&name[1..]).is_some_and(is_short) => {}
                 Token::LParen if !follows_name => ambiguities += 1,
                 Token::Number(..) | Token::SingleQuotedString(_) | Token::RParen | Token::Comma | Token::Period => {}
                 Token::Eq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq => {}
@@ -66,7 +72,7 @@ impl PredicateParser for Predicates {
     }
 
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        with_stack_for(text.len(), || predicate(text, scope)).map_err(|sql_error| {
+        with_stack_for(text.len(), || predicate(text, scope, &self.params)).map_err(|sql_error| {
             let shown: String = text.chars().take(200).collect();
             EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", sql_error.cause, sql_error.hint))
         })
@@ -80,8 +86,8 @@ fn is_simple_function(name: &str) -> bool {
     names.split(' ').any(|known| known.eq_ignore_ascii_case(name))
 }
 
-fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, SqlError> {
-    let (mut syntax, survey) = parse_condition(text).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
+fn predicate(text: &str, scope: &[ScopeColumn], params: &Params) -> Result<Expr, SqlError> {
+    let (mut syntax, survey) = parse_condition(text, params).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
     if survey.has_query || !survey.rule_sets.is_empty() || !survey.variables.is_empty() {
         let cause = "a predicate cannot hold a subquery, a rule set, `$iteration` or `$last`";
         return Err(SqlError::new(cause, "compute that in a step, and name its column"));

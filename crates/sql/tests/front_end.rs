@@ -151,8 +151,8 @@ fn predicates_name_the_columns_of_their_scope() {
     };
     let scope: Arc<[_]> = [column("a", "id"), column("b", "id"), column("b", "amount")].into();
     let is_null = |position| ExprKind::IsNull(Box::new(Expr::column(position, DataType::Int64)));
-    assert_eq!(Predicates.parse("B.id IS NULL", &scope).unwrap().kind, is_null(1));
-    assert_eq!(Predicates.parse("amount IS NULL -- why", &scope).unwrap().kind, is_null(2));
+    assert_eq!(Predicates::default().parse("B.id IS NULL", &scope).unwrap().kind, is_null(1));
+    assert_eq!(Predicates::default().parse("amount IS NULL -- why", &scope).unwrap().kind, is_null(2));
     for (predicate, words) in [
         ("id > 1", "more than one column"),
         ("amont > 1", "did you mean `amount`?"),
@@ -164,7 +164,7 @@ fn predicates_name_the_columns_of_their_scope() {
         ("amount IN (SELECT 1)", "subquery"),
         (&format!("amount{} > 1", "+1".repeat(100_000)), "too long"),
     ] {
-        let error = Predicates.parse(predicate, &scope).unwrap_err().to_string();
+        let error = Predicates::default().parse(predicate, &scope).unwrap_err().to_string();
         assert!(error.contains(words), "{error}");
     }
 }
@@ -174,11 +174,11 @@ fn only_short_predicates_of_operators_are_simple() {
     let column = |name: &str| ScopeColumn::new(None, name.into(), DataType::Int64);
     let scope = [column("day"), column("position")];
     for simple in ["amount > 400000", "c.kind IN ('a', 'b') AND NOT day BETWEEN 1 AND 5.5", "position IS NULL"] {
-        assert!(Predicates.is_simple(simple, &scope), "{simple}");
+        assert!(Predicates::default().is_simple(simple, &scope), "{simple}");
     }
     let long = format!("amount{} > 1", " + 1".repeat(200));
     for other in ["f(day) > 1", "position (day) > 1", "day::INT > 1", "CASE WHEN a THEN b END", "(((((a)))))", &long] {
-        assert!(!Predicates.is_simple(other, &scope), "{other}");
+        assert!(!Predicates::default().is_simple(other, &scope), "{other}");
     }
 }
 

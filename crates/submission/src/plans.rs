@@ -18,12 +18,11 @@ use baton_protocol::{
     view::{Diagnostic, Refusal, Submit},
 };
 use baton_sandbox::{Account, Shortage};
-use baton_sql::InputPath;
 use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     Definition, Summary,
-    dry_run::{self, DryRuns},
+    dry_run::{self, DryRuns, Needs},
     recent::Recent,
     slots::Slots,
 };
@@ -42,7 +41,7 @@ pub struct Plans {
     /// For compiling and planning in this process.
     planning: Slots,
     /// By the workflow's text.
-    paths: Recent<OnceCell<Vec<InputPath>>>,
+    needs: Recent<OnceCell<Needs>>,
     /// By the definition [`as_compiled`].
     compiled: Recent<Compiled>,
     /// By the whole definition, and for the first sizing that was asked for.
@@ -72,9 +71,9 @@ struct Compiled {
 impl Plans {
     /// With nothing remembered.
     pub fn new(host: &Host) -> Arc<Self> {
-        let (paths, compiled, planned) = Default::default();
+        let (needs, compiled, planned) = Default::default();
         let planning = Slots::new(host, host.runtime.threads() + 2, host.runtime.threads() + 1);
-        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), planning, paths, compiled, planned })
+        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), planning, needs, compiled, planned })
     }
 
     /// Makes the dry run of a submission that is about to come, from a preview of its inputs. The submission finds it
@@ -82,11 +81,14 @@ impl Plans {
     /// `may_compile` is called whenever it has proved safe for any worker to compile the workflow.
     pub async fn check_ahead(&self, inputs: &Arc<Inputs>, request: &Submit, may_compile: impl Fn(&Definition)) {
         let turn = Turn::brief(&request.owner, &request.id);
-        let Ok(paths) = self.paths(turn, &request.workflow).await else { return };
-        let preview = move |root: &str| paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
+        let Ok(needs) = self.needs(turn, &request.workflow).await else { return };
+        let Ok(params) = needs.params(&request.params) else { return };
+        let preview =
+            move |root: &str| needs.paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
         match (DataRoot { inputs, name: &request.data, turn }).with(preview).await {
             Some(inputs) if request.workflow.len() <= MAX_WORKFLOW_BYTES => {
-                let definition = Definition { workflow: request.workflow.clone(), data: request.data.clone(), inputs };
+                let definition =
+                    Definition { workflow: request.workflow.clone(), data: request.data.clone(), params, inputs };
                 if self.check(turn, &definition, || may_compile(&definition)).await.is_ok() {
                     // More workers may have started meanwhile.
                     may_compile(&definition);
@@ -96,14 +98,25 @@ impl Plans {
         }
     }
 
-    /// The workflow's inputs, as a sandbox has parsed them.
-    pub(crate) async fn paths(&self, turn: Turn, workflow: &str) -> Result<Vec<InputPath>, Refusal> {
+    /// The request with only those settings that differ from the defaults, each in its parameter's type. Two requests for
+    /// the same run then have the same digest.
+    pub async fn with_plain_settings(&self, mut request: Submit) -> Result<Submit, Refusal> {
+        if !request.params.is_empty() {
+            let needs = self.needs(Turn::brief(&request.owner, &request.id), &request.workflow).await?;
+            request.params = needs.params(&request.params)?;
+            request.params.retain(|name, value| needs.defaults.get(name) != Some(value));
+        }
+        Ok(request)
+    }
+
+    /// The workflow's inputs and parameters, as a sandbox has parsed them.
+    pub(crate) async fn needs(&self, turn: Turn, workflow: &str) -> Result<Needs, Refusal> {
         let parse = || {
             let workflow = workflow.to_owned();
-            self.dry_runs.run(turn, move || dry_run::inputs(workflow))
+            self.dry_runs.run(turn, move || dry_run::needs(workflow))
         };
         let key = (workflow.len() <= MAX_WORKFLOW_BYTES).then(|| Digest::of(workflow.as_bytes()));
-        self.paths.get(key).get_or_try_init(parse).await.cloned()
+        self.needs.get(key).get_or_try_init(parse).await.cloned()
     }
 
     /// Makes the workflow's dry run, unless it has lately passed one. If that shows early on that compiling is safe,

@@ -11,12 +11,13 @@ use baton_protocol::{
     access::{Clearance, Sources},
     admission::Demand,
     codec,
+    params::Params,
     review::Tables,
     stored::{Stored, format8},
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
-use baton_sql::{InputFacts, InputPath, Workflow};
+use baton_sql::{InputFacts, InputPath, Predicates, Workflow};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,10 +27,11 @@ use crate::{
 };
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
-pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
-    let paths = dry_run::inputs(workflow.into())?;
+pub fn check(workflow: &str, data: &str, settings: &Params) -> Result<Arc<Graph>, Refusal> {
+    let needs = dry_run::needs(workflow.into())?;
+    let (params, paths) = (needs.params(settings)?, needs.paths);
     let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.spec)).collect();
-    let (mut definition, _) = Definition::new(workflow, data, &paths, pins)?;
+    let (mut definition, _) = Definition::new(workflow, data, params, &paths, pins)?;
     definition.keep_needed_ranges(&dry_run::check(definition.clone(), || ())?);
     definition.compile().map_err(Refusal::Diagnostics)
 }
@@ -41,6 +43,9 @@ pub struct Definition {
     pub workflow: String,
     /// The data root that its inputs' paths are relative to.
     pub data: String,
+    /// The value of each of its parameters, also of those that have their defaults.
+    #[serde(default)]
+    pub params: Params,
     /// Without their files, which go only to the workers that read them.
     pub inputs: Vec<Snapshot>,
 }
@@ -85,6 +90,7 @@ impl Definition {
     fn new(
         workflow: &str,
         data: &str,
+        params: Params,
         paths: &[InputPath],
         pins: Vec<Result<Snapshot, InputError>>,
     ) -> Result<(Self, Vec<PinnedInput>), Refusal> {
@@ -101,7 +107,7 @@ impl Definition {
         if !diagnostics.is_empty() {
             let mut known = Vec::from_iter(pins.into_iter().map(Result::ok));
             known.iter_mut().flatten().for_each(|input| input.files.clear());
-            diagnostics.extend(dry_run::diagnostics(workflow.into(), known));
+            diagnostics.extend(dry_run::diagnostics(workflow.into(), params, known));
             return Err(Refusal::Diagnostics(diagnostics));
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
@@ -115,7 +121,7 @@ impl Definition {
             files: std::mem::take(&mut snapshot.files),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
-        Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
+        Ok((Self { workflow: workflow.into(), data: data.into(), params, inputs }, pinned))
     }
 
     /// The rest must not reach the catalog.
@@ -152,10 +158,14 @@ impl Definition {
 
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
-        let (workflow, facts) = (Workflow::parse(&self.workflow)?, Vec::from_iter(self.inputs.iter().map(facts)));
+        let (workflow, facts) =
+            (Workflow::parse(&self.workflow)?.with_params(&self.params), Vec::from_iter(self.inputs.iter().map(facts)));
         let graph =
             workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
-        Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates), ..graph }))
+        Ok(Arc::new(Graph {
+            predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() })),
+            ..graph
+        }))
     }
 }
 
@@ -184,14 +194,15 @@ impl Submission {
         may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
-        let paths = plans.paths(turn, &request.workflow).await?;
+        let needs = plans.needs(turn, &request.workflow).await?;
+        let (params, paths) = (needs.params(&request.params)?, needs.paths);
         // Before any file is looked at, as even a diagnostic would tell of its columns.
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.spec.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
         let (pins, scopes) = pinning::pin_likely_columns(root, &paths, &request.workflow, table_bytes).await?;
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
-        let define = move || Definition::new(&workflow, &data, &listed, pins);
+        let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         pinning::pin_the_rest(root, &paths, &mut definition, &mut inputs, &scopes, &summary).await?;

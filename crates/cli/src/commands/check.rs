@@ -27,7 +27,7 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 }
 
 pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
-    baton_node::check(&source.text, &source.data).map_err(|refusal| match refusal {
+    baton_node::check(&source.text, &source.data, &source.params).map_err(|refusal| match refusal {
         Refusal::Diagnostics(diagnostics) => show::diagnostics(source, &diagnostics, format),
         other => other.into(),
     })

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::check::compile;
 use crate::{
-    args::{DEFAULT_TIMEOUT_S, WorkflowArgs, connect, parse_count, parse_id},
+    args::{DEFAULT_TIMEOUT_S, Settings, WorkflowArgs, connect, parse_count, parse_id},
     launch::resources,
     show::{self, Format},
 };
@@ -23,6 +23,8 @@ pub struct Args {
     /// The folder that the workflow's inputs are in
     #[arg(long, value_name = "ROOT")]
     data: Option<String>,
+    #[command(flatten)]
+    settings: Settings,
     /// Plan the file for this many workers
     #[arg(long, value_name = "N", default_value = "4", value_parser = parse_count, requires = "data")]
     workers: usize,
@@ -37,7 +39,12 @@ pub struct Args {
 pub async fn explain(args: Args, format: Format) -> Result<()> {
     if let Some(data) = args.data {
         let threads = args.threads.unwrap_or_else(|| resources::threads_each(args.workers));
-        return explain_file(WorkflowArgs { file: args.subject.into(), data }, args.workers, threads, format);
+        return explain_file(
+            WorkflowArgs { file: args.subject.into(), data, settings: args.settings },
+            args.workers,
+            threads,
+            format,
+        );
     }
     let (id, cluster) = parse_id(&args.subject).ok().zip(args.cluster).ok_or_else(|| anyhow!(USAGE))?;
     let explanation = connect(&cluster, DEFAULT_TIMEOUT_S)?.explain(&id).await?;

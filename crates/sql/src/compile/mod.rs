@@ -105,7 +105,7 @@ impl<'a> Compiler<'a> {
     fn parse(&mut self, sql: &Text, origin: &str) -> Option<Query> {
         self.sources.insert(origin.into(), sql.clone());
         self.begin(sql, origin.into());
-        Query::parse(&sql.value).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
+        Query::parse(&sql.value, &self.sections.params).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }
 
     fn begin(&self, sql: &Text, origin: String) {

@@ -2,6 +2,7 @@
 
 mod destination;
 mod input;
+mod params;
 mod sections;
 mod text;
 mod yaml;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use baton_plan::Graph;
-use baton_protocol::{text::Name, view::Diagnostic};
+use baton_protocol::{params::Params, text::Name, view::Diagnostic};
 
 use super::{
     Text,
@@ -22,6 +22,8 @@ const MAX_STATE_BYTES: u64 = 1 << 30;
 #[derive(Clone, Debug, Default)]
 pub struct Sections {
     pub name: String,
+    /// With their defaults, until a run's values take their place.
+    pub params: Params,
     pub iterations: u64,
     pub in_flight: u64,
     pub max_state_bytes: u64,
@@ -91,12 +93,14 @@ impl Sections {
             return Err(root.text.diagnostic("this is not a workflow", "start from one of the workflows in examples/"));
         }
         let mut sections = Self { name: "workflow".into(), ..Self::default() };
-        let keys = ["name", "inputs", "loop", "state", "carry", "steps", "sinks"];
-        let [name, inputs, settings, state, carry, steps, sinks] = sections.fields(Some(&root), "a workflow", keys);
+        let keys = ["name", "params", "inputs", "loop", "state", "carry", "steps", "sinks"];
+        let [name, params, inputs, settings, state, carry, steps, sinks] =
+            sections.fields(Some(&root), "a workflow", keys);
         if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
             sections.name = Name::from(&*name.value).to_string();
         }
         sections.read_loop(&root.text, settings);
+        sections.each(params, "`params`", Self::read_param);
         sections.each(inputs, "`inputs`", Self::read_input);
         sections.each(state, "`state`", Self::read_state);
         sections.each(carry, "`carry`", Self::read_carried);

@@ -13,6 +13,7 @@ mod long_sums;
 mod map_keys;
 mod meaning;
 mod names;
+mod params;
 mod parse;
 mod parts;
 mod relations;

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use baton_protocol::params::Params;
 use datafusion_sql::sqlparser::{
     ast,
     dialect::GenericDialect,
@@ -12,6 +13,7 @@ use datafusion_sql::sqlparser::{
 use super::{
     Survey,
     ignored::{refuse_ignored_syntax, refuse_misleading_tokens},
+    params::bind_params,
     path_of,
     rewrite::rewrite,
     separate_path,
@@ -35,9 +37,10 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn parse(sql: &str) -> Result<Self, Vec<SqlError>> {
+    pub fn parse(sql: &str, params: &Params) -> Result<Self, Vec<SqlError>> {
         let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
-        let survey = Survey::of(&syntax)?;
+        let survey = Survey::of(&syntax, params)?;
+        bind_params(&mut syntax, params)?;
         refuse_ignored_syntax(&syntax)?;
         restore_names(&mut syntax);
         Ok(Self { syntax, survey })
@@ -45,9 +48,10 @@ impl Query {
 }
 
 /// A rule's predicate, fit for DataFusion's planner.
-pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
+pub fn parse_condition(sql: &str, params: &Params) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
     let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
-    let survey = Survey::of(&syntax)?;
+    let survey = Survey::of(&syntax, params)?;
+    bind_params(&mut syntax, params)?;
     refuse_ignored_syntax(&syntax)?;
     restore_names(&mut syntax);
     rewrite(&mut syntax);

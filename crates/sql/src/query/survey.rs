@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, ops::ControlFlow};
 
 use baton_plan::AggregateFunction;
+use baton_protocol::params::Params;
 use datafusion_expr::Volatility;
 use datafusion_sql::sqlparser::{
     ast::{self, Spanned, Visit, Visitor},
@@ -42,8 +43,8 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of(syntax: &impl Visit) -> Result<Self, Vec<SqlError>> {
-        let mut surveyor = Surveyor::default();
+    pub fn of(syntax: &impl Visit, params: &Params) -> Result<Self, Vec<SqlError>> {
+        let mut surveyor = Surveyor { params: Some(params), ..Surveyor::default() };
         if syntax.visit(&mut surveyor).is_break() {
             return Err(vec![SqlError::too_large()]);
         }
@@ -52,7 +53,8 @@ impl Survey {
 }
 
 #[derive(Default)]
-struct Surveyor {
+struct Surveyor<'a> {
+    params: Option<&'a Params>,
     survey: Survey,
     sql_errors: Vec<SqlError>,
     queries: Vec<Enclosing>,
@@ -75,7 +77,7 @@ fn stop_if(is_too_large: bool) -> ControlFlow<()> {
     if is_too_large { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
-impl Visitor for Surveyor {
+impl Visitor for Surveyor<'_> {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
@@ -158,7 +160,7 @@ impl Visitor for Surveyor {
     }
 }
 
-impl Surveyor {
+impl Surveyor<'_> {
     fn count_table(&mut self) -> ControlFlow<()> {
         self.tables += 1;
         self.written_tables += 1;
@@ -173,7 +175,11 @@ impl Surveyor {
 
     fn variable(&mut self, name: &str, span: Span) -> Result<(), SqlError> {
         let known = ["$iteration", "$last"];
-        if !known.contains(&name) {
+        if self.params.zip(name.strip_prefix('$')).is_some_and(|(params, name)| params.contains_key(name)) {
+            return Ok(());
+        } else if !known.contains(&name) {
+            let params = Vec::from_iter(self.params.into_iter().flatten().map(|(name, _)| format!("${name}")));
+            let known = known.into_iter().chain(params.iter().map(String::as_str));
             return Err(
                 SqlError::new(format!("there is no variable `{name}`"), suggest(name, "variables", known)).at(span)
             );

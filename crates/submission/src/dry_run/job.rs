@@ -10,8 +10,9 @@ use baton_plan::{Columns, Graph, Input, Sizing, Strategy};
 use baton_protocol::{
     Digest, codec,
     delivery::Destination,
+    params::Params,
     review::Tables,
-    view::{Diagnostic, EmptyTables, NamedTable},
+    view::{Diagnostic, EmptyTables, NamedTable, Refusal},
 };
 use baton_sandbox::{Task, report_progress};
 use baton_sql::{InputPath, Location, Workflow};
@@ -36,8 +37,8 @@ const MOST_WORKERS: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Job {
-    Inputs(String),
-    Diagnostics(String, Vec<Option<Snapshot>>),
+    Needs(String),
+    Diagnostics(String, Params, Vec<Option<Snapshot>>),
     Check { definition: Definition, is_sandboxed: bool },
     Predicates(NewPredicates),
 }
@@ -49,6 +50,20 @@ pub(super) enum Progress {
     At(Location),
     /// The workflow has compiled without errors, and planning begins.
     Compiled,
+}
+
+/// What a workflow must be given before it can be compiled.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Needs {
+    pub paths: Vec<InputPath>,
+    pub defaults: Params,
+}
+
+impl Needs {
+    /// All the parameters of a run with these settings.
+    pub fn params(&self, settings: &Params) -> Result<Params, Refusal> {
+        baton_sql::with_settings(&self.defaults, settings).map_err(Refusal::Invalid)
+    }
 }
 
 /// All that a submission needs to know of the compiled workflow.
@@ -87,10 +102,12 @@ impl Job {
     /// Gives an encoded `Result<_, Vec<Diagnostic>>`.
     fn run(self) -> Bytes {
         match self {
-            Self::Inputs(workflow) => reply(inputs(&workflow)),
-            Self::Diagnostics(workflow, inputs) => {
-                reply(Workflow::parse(&workflow).and_then(|workflow| compile(&workflow, &inputs)).map(drop))
-            }
+            Self::Needs(workflow) => reply(needs(&workflow)),
+            Self::Diagnostics(workflow, params, inputs) => reply(
+                Workflow::parse(&workflow)
+                    .and_then(|workflow| compile(&workflow.with_params(&params), &inputs))
+                    .map(drop),
+            ),
             Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
             Self::Predicates(predicates) => {
                 predicates.compile();
@@ -111,16 +128,18 @@ fn reply<T: Serialize>(mut outcome: Result<T, Vec<Diagnostic>>) -> Bytes {
     codec::encode(&outcome)
 }
 
-fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Diagnostic>> {
+fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
     let parsed = Workflow::parse(workflow)?;
-    let Some(extra) = parsed.inputs().get(MAX_INPUTS) else { return Ok(parsed.inputs().to_vec()) };
+    let Some(extra) = parsed.inputs().get(MAX_INPUTS) else {
+        return Ok(Needs { paths: parsed.inputs().to_vec(), defaults: parsed.params().clone() });
+    };
     let cause = format!("a workflow can have at most {MAX_INPUTS} inputs");
     let hint = "files with the same columns can be one input: name their folder".into();
     Err(vec![Diagnostic { line: extra.line, column: extra.column, cause, hint }])
 }
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
-    let workflow = Workflow::parse(&definition.workflow)?;
+    let workflow = Workflow::parse(&definition.workflow)?.with_params(&definition.params);
     let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
     report_progress(&codec::encode(&Progress::Compiled));
     let ranges = baton_optimizer::needed_ranges(&graph);

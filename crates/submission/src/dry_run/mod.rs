@@ -14,17 +14,18 @@ use std::time::{Duration, Instant};
 use baton_connectors::Snapshot;
 use baton_protocol::{
     codec,
+    params::Params,
     view::{Diagnostic, Refusal},
 };
 use baton_sandbox::{Limits, Stop};
-use baton_sql::{InputPath, Location};
+use baton_sql::Location;
 use serde::de::DeserializeOwned;
 
 use self::job::{Job, Progress};
 use crate::Definition;
 
 pub use self::job::{DRY_RUN_TASK, Summary};
-pub(crate) use self::{predicates::VettedPredicates, queue::DryRuns};
+pub(crate) use self::{job::Needs, predicates::VettedPredicates, queue::DryRuns};
 
 /// For compiling one workflow and making all its trial plans.
 const LIMITS: Limits =
@@ -38,17 +39,17 @@ const QUICK_COMPILE: Duration = Duration::from_millis(100);
 pub(crate) fn warm_up() {
     let workflow =
         "{name: w, inputs: {}, loop: {iterations: 1}, steps: {s: SELECT abs(1) AS n}, sinks: {t: {from: s}}}";
-    diagnostics(workflow.into(), Vec::new());
+    diagnostics(workflow.into(), Params::new(), Vec::new());
 }
 
-/// The workflow's inputs.
-pub(crate) fn inputs(workflow: String) -> Result<Vec<InputPath>, Refusal> {
-    run(&Job::Inputs(workflow), || ())
+/// The workflow's inputs and parameters.
+pub(crate) fn needs(workflow: String) -> Result<Needs, Refusal> {
+    run(&Job::Needs(workflow), || ())
 }
 
 /// The errors that can be found although the inputs with a `None` could not be read.
-pub(crate) fn diagnostics(workflow: String, inputs: Vec<Option<Snapshot>>) -> Vec<Diagnostic> {
-    match run::<()>(&Job::Diagnostics(workflow, inputs), || ()) {
+pub(crate) fn diagnostics(workflow: String, params: Params, inputs: Vec<Option<Snapshot>>) -> Vec<Diagnostic> {
+    match run::<()>(&Job::Diagnostics(workflow, params, inputs), || ()) {
         Err(Refusal::Diagnostics(diagnostics)) => diagnostics,
         _ => Vec::new(),
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use arrow::datatypes::{Field, Schema};
 use baton_columns::{check_wanted, ipc};
 use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
-use baton_protocol::codec;
+use baton_protocol::{codec, params::Params};
 use baton_sandbox::{Limits, Stop, report_progress};
 use baton_sql::Predicates;
 use bytes::Bytes;
@@ -22,12 +22,13 @@ const LIMITS: Limits =
 
 /// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple.
 #[derive(Debug)]
-pub(crate) struct VettedPredicates;
+pub(crate) struct VettedPredicates(pub Predicates);
 
 /// Predicates, and the columns that they may name.
 #[derive(Serialize, Deserialize)]
 pub(super) struct NewPredicates {
     texts: Vec<String>,
+    params: Params,
     /// The columns' names and types, as a table without rows.
     columns: Bytes,
     /// Each column's table.
@@ -36,11 +37,11 @@ pub(super) struct NewPredicates {
 
 impl PredicateParser for VettedPredicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        Predicates.parse(text, scope)
+        self.0.parse(text, scope)
     }
 
     fn is_simple(&self, text: &str, scope: &[ScopeColumn]) -> bool {
-        Predicates.is_simple(text, scope)
+        self.0.is_simple(text, scope)
     }
 
     /// Each version gets a dry run of its own, which goes on from the predicate at which the last one met its limits.
@@ -52,7 +53,11 @@ impl PredicateParser for VettedPredicates {
         }
         let mut rest = &doubtful[..];
         while !rest.is_empty() && baton_sandbox::is_available() {
-            let job = Job::Predicates(NewPredicates::new(rest.iter().map(|&at| texts[at].into()).collect(), scope));
+            let job = Job::Predicates(NewPredicates::new(
+                rest.iter().map(|&at| texts[at].into()).collect(),
+                &self.0.params,
+                scope,
+            ));
             let mut progress = Vec::new();
             let outcome =
                 baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut |report| {
@@ -75,11 +80,16 @@ impl PredicateParser for VettedPredicates {
 }
 
 impl NewPredicates {
-    fn new(texts: Vec<String>, scope: &[ScopeColumn]) -> Self {
+    fn new(texts: Vec<String>, params: &Params, scope: &[ScopeColumn]) -> Self {
         let fields =
             Vec::from_iter(scope.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true)));
         let columns = ipc::encode(&Schema::new(fields).into(), &[]).expect("every type of a plan has an IPC form");
-        Self { texts, columns, tables: scope.iter().map(|column| column.table.clone()).collect() }
+        Self {
+            texts,
+            params: params.clone(),
+            columns,
+            tables: scope.iter().map(|column| column.table.clone()).collect(),
+        }
     }
 
     /// Does what the worker will: it keeps them all in memory, and stops at the first that is bad.
@@ -88,9 +98,10 @@ impl NewPredicates {
         let column =
             |(field, table): (&Arc<Field>, _)| ScopeColumn::new(table, field.name().clone(), field.data_type().clone());
         let scope = schema.fields().iter().zip(self.tables).map(column).collect();
+        let predicates = Predicates { params: self.params };
         let parse = |(at, text): (usize, &String)| {
             report_progress(&codec::encode(&at));
-            Predicates.parse(text, &scope)
+            predicates.parse(text, &scope)
         };
         _ = self.texts.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>();
     }

@@ -84,7 +84,12 @@ pub async fn demo(args: Args, format: Format) -> Result<()> {
 async fn prepare(root: &Path, claims: u64) -> Result<Source> {
     show::note(format_args!("Making {}, with their policies and providers.", show::count(claims, "insurance claim")));
     let (file, data) = (root.join("calibrate.yaml"), std::path::absolute(root.join("data"))?);
-    let source = Source { file: file.display().to_string(), text: WORKFLOW.into(), data: data.display().to_string() };
+    let source = Source {
+        file: file.display().to_string(),
+        text: WORKFLOW.into(),
+        data: data.display().to_string(),
+        params: Default::default(),
+    };
     let spec = Spec { claims, seed: 1, streams: false };
     tokio::task::spawn_blocking(move || baton_datagen::write(&data, &spec)).await??;
     // One that is there may have been edited.

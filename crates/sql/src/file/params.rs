@@ -1,0 +1,33 @@
+//! An entry of `params`.
+
+use baton_protocol::params::Param;
+
+use super::{
+    Sections, Text,
+    yaml::{Shape, Yaml},
+};
+use crate::params::{MAX_TEXT_BYTES, unquoted};
+
+impl Sections {
+    pub(super) fn read_param(&mut self, name: &Text, Yaml { text, shape }: &Yaml) {
+        if matches!(&*name.value, "iteration" | "last") {
+            let cause = format!("`{0}` is reserved: `${0}` belongs to the loop", name.value);
+            return self.diagnostics.push(name.diagnostic(cause, "give the parameter another name"));
+        } else if name.value.contains('-') || name.value.starts_with(|it: char| it.is_ascii_digit()) {
+            let hint = "a parameter's name is letters, digits and underscores, and does not begin with a digit";
+            self.diagnostics.push(name.diagnostic(format!("`${}` could not be written in a query", name.value), hint));
+        }
+        let default = match shape {
+            _ if text.value.len() > MAX_TEXT_BYTES => None,
+            Shape::Scalar if text.written.trim() == &*text.value => unquoted(&text.value),
+            Shape::Scalar => Some(Param::Text(text.value.to_string())),
+            Shape::Null | Shape::List(_) | Shape::Mapping(_) => None,
+        };
+        if default.is_none() {
+            let hint = "give true or false, a number, a date such as 2024-02-29, or a text of at most 16 KiB";
+            self.diagnostics
+                .push(name.diagnostic(format!("the parameter `{}` has no valid default", name.value), hint));
+        }
+        self.params.insert(name.value.to_string(), default.unwrap_or(Param::Text("0".into())));
+    }
+}
