@@ -26,11 +26,11 @@ inputs: {{claims: claims/}}
 steps: {{total: SELECT count(id) AS n FROM claims}}
 sinks: {{out: {{from: total}}}}
 """
-FILES = 8000
+FILES = 9600
 
 
 def make_input(data, files=FILES):
-    """Long names stand in for the digests of a large input. They make a submission of over 2 MB."""
+    """Long names stand in for the digests of a large input. They take 2.4 MB in the catalog."""
     # The same names each time, so that the cuts between the pieces do not fall by chance.
     folder, names = data / "claims", random.Random(data.name)
     folder.mkdir(parents=True)
