@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Baton
-  version: "4"
+  version: "5"
   description: |
     Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
     again, there or elsewhere, and every request is safe to repeat. Give a submission or an order the parameters `orders` and
@@ -346,13 +346,14 @@ components:
         unconfirmed: {type: boolean, description: "The catalog had no quorum, so this is only the newest that workers have seen."}
     Delivery:
       type: object
-      required: [sink, connection, table, version, reason]
+      required: [sink, connection, table, version, reason, rows_not_taken]
       properties:
         sink: {type: string}
         connection: {type: string}
         table: {type: string}
         version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
+        rows_not_taken: {type: [integer, "null"], description: How many rows a trigger has dropped or put elsewhere. Null if the database has not said.}
     WorkerAddress:
       type: object
       required: [host, address]

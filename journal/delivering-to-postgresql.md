@@ -35,6 +35,34 @@ The tests hold a transaction open with a trigger, and strike then. With both the
 out, three of the four cases that strike a sink writer failed: two with version 5 in the table twice, and one that was still
 stuck after 240 s.
 
+## PostgreSQL as people set it up
+
+An independent check tried five ordinary setups, and each showed an assumption that the manual does not make.
+`tests/test_postgres_setups.py` has them, against PostgreSQL 15 and PgBouncer 1.18.
+
+**A trigger dropped 2 of 4 rows, and nothing said so.** The count that `COPY` returns was ignored.
+
+| option | why not, or why |
+| --- | --- |
+| Roll back and wait, as for a value that would be rounded | A trigger that routes rows to child tables returns NULL too, and so does one that skips claims already in the queue. Both worked, and would wait for ever. |
+| Tell routing from dropping, by the transaction's inserts in `pg_stat_xact_all_tables` | An audit trigger's inserts would hide a drop. |
+| **Commit, and count** | Nothing comes twice, and the number is in every status. Chosen. |
+
+The count must be committed with the rows, or a takeover would lose it. A new column or table needs a right that we never asked
+for, so it is a further row of `baton_progress`. It is negative, because people join that table's `version` to their queue.
+
+**`COPY` refuses row-level security and updatable views.** Those get `INSERT ... VALUES` with untyped parameters, which the server
+reads by the column's type as `COPY` does. `unnest` with casts would need the types first, and a cast to `varchar(4)` cuts silently.
+
+**Behind PgBouncer, 200 rows took 23 s.** The driver names a statement, and runs it in a second exchange, which may reach another
+session. All are now unnamed. The test has the pooler reset each session after each transaction, so it needs no load and no luck.
+
+**`psql` connected where Baton did not.** The manual's own recipes make a certificate that is its own authority, or one of X.509
+version 1, with only a Common Name. rustls refuses all three. OpenSSL would take them, but the binary needs no system library.
+So `verifier.rs` adds those three cases around webpki, and builds no chain of its own: a version 1 certificate below an intermediate
+needs that in `sslrootcert`. Each URL in the test is also given to libpq, and the two must agree. They differ on purpose in one way:
+libpq with `sslrootcert` and no `sslmode` falls back to plain text.
+
 ## What it costs
 
 `bench/connectors postgres --claims 1m`: 4 workers, the median and range of five runs, on a 32-core host that was very

@@ -73,6 +73,10 @@ function heading(status, place) {
     ),
     status.reason && h("p.notice", { class: status.phase }, status.reason),
     status.deliveries.map(({ sink, reason }) => reason && h("p.notice", `${sink} is not being delivered: ${reason}`)),
+    status.deliveries.map(
+      ({ table, rows_not_taken: rows }) =>
+        rows > 0 && h("p.notice", `${table} lacks ${count(rows, "row")} that a trigger dropped or put elsewhere`),
+    ),
     h("nav.tabs", [...TABS].map(link)),
   ];
 }

@@ -55,6 +55,9 @@ class Run:
                 line = ": ".join([status.phase, *reasons]).partition("\n")[0]
                 # An error may quote data, which must not be able to control a terminal.
                 bar.set_postfix_str("".join(it if it.isprintable() else ascii(it)[1:-1] for it in line))
+        for it in status.deliveries:
+            if it.rows_not_taken:
+                warnings.warn(f"a trigger kept {it.rows_not_taken} rows out of the table {it.table}", stacklevel=2)
         return status
 
     def results(self, sink: str, version: int | Literal["newest"] | None = None) -> Rows:

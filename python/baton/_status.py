@@ -15,6 +15,8 @@ class Delivery:
     table: str
     version: int
     reason: str | None
+    rows_not_taken: int | None = None
+    """How many rows a trigger has dropped or put elsewhere. `None` if the database has not said."""
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,19 @@ import psycopg
 from .command import wait_for
 
 PASSWORD = "never-show-this"
+POOLER = """
+[databases]
+claims = host=127.0.0.1 port={server}
+[pgbouncer]
+listen_addr = 127.0.0.1
+listen_port = {port}
+unix_socket_dir =
+logfile = pooler.log
+auth_type = scram-sha-256
+auth_file = users.txt
+pool_mode = transaction
+server_reset_query_always = 1
+"""
 
 
 def make_certificate(folder, name):
@@ -114,6 +127,34 @@ class Postgres:
         shutil.rmtree(self.data)
         (self.folder / "backup").rename(self.data)
         self.start()
+
+    def reconfigure(self, *rules, **files):
+        """Starts again with these rules for TCP, and with these files, such as `server_crt`, in its folder."""
+        (self.data / "pg_hba.conf").write_text("\n".join(["local all all trust", *rules]))
+        for name, source in files.items():
+            (self.folder / name.replace("_", ".")).write_bytes(source.read_bytes())
+        self.kill()
+        self.start()
+
+    @contextlib.contextmanager
+    def pooler(self):
+        """The URL of a PgBouncer in transaction mode, which resets a server's session after every transaction."""
+        with reserve_port() as reserved:
+            port = reserved.getsockname()[1]
+            (self.folder / "users.txt").write_text(f'"baton" "{PASSWORD}"\n')
+            (self.folder / "pooler.ini").write_text(POOLER.format(server=self.port, port=port))
+            url = self.url.replace(f"localhost:{self.port}", f"127.0.0.1:{port}")
+
+            def answers():
+                with contextlib.suppress(psycopg.OperationalError), psycopg.connect(url):
+                    return True
+
+            with subprocess.Popen(["/usr/sbin/pgbouncer", "-q", "pooler.ini"], cwd=self.folder, **self._user) as pooler:
+                try:
+                    wait_for("PgBouncer to start", answers)
+                    yield url
+                finally:
+                    pooler.kill()
 
     def connect(self, user="baton", database="claims"):
         return psycopg.connect(host=str(self.folder), port=self.port, user=user, dbname=database, autocommit=True)

@@ -10,7 +10,7 @@ use arrow::{
 use async_trait::async_trait;
 use baton_protocol::{
     Version,
-    delivery::{Delivery, Wanted},
+    delivery::{Delivery, Progress, Wanted},
     view::Refusal,
 };
 use serde::{Deserialize, Serialize};
@@ -49,8 +49,8 @@ pub trait Session: Send + Sync {
     /// Has packets of the largest size go to the database and back. With a wrong MTU, only small statements work.
     async fn echo(&self) -> Result<()>;
 
-    /// The newest committed version of each of these runs, by its uid. One that was never prepared is left out.
-    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>>;
+    /// What is committed of each of these runs, by its uid. One that was never prepared is left out.
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Progress>>;
 
     /// Makes the tables, and sets the run's progress to 0, unless those are there.
     async fn prepare(&self, run: &Run, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
@@ -59,8 +59,9 @@ pub trait Session: Send + Sync {
     /// of all the sessions that begin at the same progress, at most one may ever commit.
     async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool>;
 
-    /// Adds rows to a table, within the transaction. It fails if the table would change a value.
-    async fn append(&self, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<()>;
+    /// Adds rows to a table, within the transaction. It fails if the table would change a value. Rows that the table
+    /// silently does not take are counted in the run's progress.
+    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<()>;
 
     /// Makes the rows and the progress visible and durable, all or none.
     async fn commit(&self) -> Result<()>;

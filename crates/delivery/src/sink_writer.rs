@@ -6,7 +6,7 @@ use baton_digest::Digest;
 use baton_frontend::{Database, Worker};
 use baton_protocol::{
     bounds::MAX_REPORTED_RUNS,
-    delivery::{Report, Wanted},
+    delivery::{Progress, Report, Wanted},
     view::{Refusal, RunStatus},
 };
 use futures::{FutureExt, future::BoxFuture};
@@ -97,7 +97,7 @@ impl SinkWriter {
     }
 
     /// It also fails if rows would not get to the database. For `after`, see [`Pool::lend`].
-    pub async fn progress(&self, uids: &[&str], after: Option<Instant>) -> Result<BTreeMap<String, u64>> {
+    pub async fn progress(&self, uids: &[&str], after: Option<Instant>) -> Result<BTreeMap<String, Progress>> {
         let ask = |session: Box<dyn Session>| async move {
             let progress = session.progress(&self.connection.name, uids).await?;
             if self.echoed_at.lock().is_none_or(|at| at.elapsed() >= ECHO_GAP) {
@@ -119,7 +119,11 @@ impl SinkWriter {
     /// Asks the database, and reports what it says.
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
-        let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids, None).await };
+        let found = if runs.is_empty() {
+            Ok(BTreeMap::new())
+        } else {
+            self.progress(&uids, None).await.map(|found| Progress::versions(&found))
+        };
         let Ok(mut delivered) = found.map_err(|failure| self.note_retry_status(failure.to_string())) else {
             return Vec::new();
         };
@@ -181,7 +185,7 @@ impl SinkWriter {
             session.abort_others(run).await?;
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
-        let delivered = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or(0);
+        let delivered = session.progress(&run.connection, &[&run.uid]).await?.get(&run.uid).map_or(0, |it| it.version);
         let wanted = Wanted::Page(delivered + 1);
         let page = match self.read(run, &wanted, self.worker.read(&run.id, page_from(delivered + 1))).await {
             Ok(page) if page.status.uid == run.uid => page,
@@ -196,7 +200,7 @@ impl SinkWriter {
 
 /// Questions that come while a session is being opened all share the next one.
 impl Database for SinkWriter {
-    fn current_progress(&self, uids: Vec<Digest>) -> BoxFuture<'_, Result<BTreeMap<String, u64>, String>> {
+    fn current_progress(&self, uids: Vec<Digest>) -> BoxFuture<'_, Result<BTreeMap<String, Progress>, String>> {
         let (uids, asked_at) = (Vec::from_iter(uids.iter().map(Digest::to_string)), Instant::now());
         let ask = async move {
             let uids = Vec::from_iter(uids.iter().map(String::as_str));

@@ -51,7 +51,7 @@ pub async fn write(
                 let (id, uid, columns) = (run.id.clone(), run.uid.clone(), page.columns.sinks[position].arrow.clone());
                 let origin = Origin { id, uid, version: saved.version, offset: batch.offset };
                 let rows = Encoded::start(writer.connection.kind, columns, rows, origin).await?;
-                writer.write(run, saved.version, session.append(sink, schema, rows)).await?;
+                writer.write(run, saved.version, session.append(run, sink, schema, rows)).await?;
             }
         }
         writer.write(run, saved.version, session.commit()).await?;

@@ -13,7 +13,7 @@ use baton_protocol::{
     Version,
     bounds::MAX_REPORTED_RUNS,
     copies::Member,
-    delivery::{Destination, REPORTS, Report, variable},
+    delivery::{Destination, Progress, REPORTS, Report, variable},
     record::RunRecord,
     stored,
     view::{Diagnostic, Refusal, RunStatus},
@@ -78,18 +78,25 @@ async fn confirm(parts: &Parts, reports: Vec<(String, Report)>, runs: &mut [RunS
     let confirm_one = async |(connection, mut report): (String, Report)| {
         let uids = to_confirm(runs, &connection, &report);
         if report.retry_status.is_some() || uids.is_empty() {
-            return (connection, report);
+            return (connection, report, BTreeMap::new());
         }
         let found = timeout(patience, ask_database(parts, &connection, &report, uids)).await;
         let found = found.unwrap_or_else(|_| Ok(Err("the database is slow to confirm what it has".into())));
-        match found.unwrap_or_else(|unasked| Err(unasked.to_string())) {
-            Ok(found) => correct(&mut report, found),
-            Err(reason) => report.retry_status = Some(reason.into()),
+        let found = found.unwrap_or_else(|unasked| Err(unasked.to_string()));
+        match &found {
+            Ok(found) => correct(&mut report, Progress::versions(found)),
+            Err(reason) => report.retry_status = Some(reason.as_str().into()),
         }
-        (connection, report)
+        (connection, report, found.unwrap_or_default())
     };
-    for (connection, report) in join_all(reports.into_iter().map(confirm_one)).await {
-        runs.iter_mut().for_each(|run| report.describe(&connection, run));
+    for (connection, report, found) in join_all(reports.into_iter().map(confirm_one)).await {
+        for run in runs.iter_mut() {
+            report.describe(&connection, run);
+            let Some(progress) = found.get(&run.uid) else { continue };
+            for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
+                delivery.rows_not_taken = Some(progress.rows_not_taken.get(&delivery.table).copied().unwrap_or(0));
+            }
+        }
     }
 }
 
@@ -146,7 +153,7 @@ async fn confirmed_report(parts: &Parts, connection: &str, uid: Digest) -> Resul
         _ => return Ok(report),
     }
     match ask_database(parts, connection, &report, vec![uid]).await? {
-        Ok(found) => report.delivered = found,
+        Ok(found) => report.delivered = Progress::versions(&found),
         Err(reason) => report.retry_status = Some(reason.into()),
     }
     Ok(report)
@@ -158,7 +165,7 @@ async fn ask_database(
     connection: &str,
     report: &Report,
     uids: Vec<Digest>,
-) -> Result<Result<BTreeMap<String, Version>, String>, Unavailable> {
+) -> Result<Result<BTreeMap<String, Progress>, String>, Unavailable> {
     let sink_writer = writer_of(parts, report).await.map_err(Unavailable)?;
     let reply = parts.fleet.call(&sink_writer, &ProgressRequest { connection: connection.into(), uids }).await;
     match reply.unwrap_or_else(|error| ProgressReply::Unasked(error.to_string())) {

@@ -10,16 +10,16 @@ use std::{
 
 use baton_cluster::rpc::Rpc;
 use baton_digest::Digest;
-use baton_protocol::Version;
+use baton_protocol::delivery::Progress;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// A sink writer's way to its database.
 pub trait Database: Send + Sync {
-    /// The newest version that it has of each run, by uid, as told by a session that is opened after this call. Or else
+    /// What it has of each run, by uid, as told by a session that is opened after this call. Or else
     /// why that is not known.
-    fn current_progress(&self, uids: Vec<Digest>) -> BoxFuture<'_, Result<BTreeMap<String, Version>, String>>;
+    fn current_progress(&self, uids: Vec<Digest>) -> BoxFuture<'_, Result<BTreeMap<String, Progress>, String>>;
 }
 
 /// Asks for [`Database::current_progress`].
@@ -33,7 +33,7 @@ pub struct ProgressRequest {
 #[derive(Serialize, Deserialize)]
 pub enum ProgressReply {
     /// What the database has said, or why it cannot be asked.
-    Asked(Result<BTreeMap<String, Version>, String>),
+    Asked(Result<BTreeMap<String, Progress>, String>),
     /// The worker is not the sink writer, or does not serve.
     Unasked(String),
 }

@@ -58,6 +58,24 @@ pub struct Delivery {
     pub version: Version,
     /// Why delivery waits.
     pub reason: Option<String>,
+    /// How many rows of those versions a trigger has kept out of the table. `None` if the database has not said.
+    pub rows_not_taken: Option<u64>,
+}
+
+/// What a database has committed of a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The newest version.
+    pub version: Version,
+    /// See [`Delivery::rows_not_taken`]. It has only the tables with such rows.
+    pub rows_not_taken: BTreeMap<String, u64>,
+}
+
+impl Progress {
+    /// The versions alone, as a [`Report`] has them.
+    pub fn versions(by_uid: &BTreeMap<String, Self>) -> BTreeMap<String, Version> {
+        by_uid.iter().map(|(uid, progress)| (uid.clone(), progress.version)).collect()
+    }
 }
 
 /// What a connection's sink writer has last found.
@@ -96,7 +114,7 @@ impl Destination {
     /// The delivery, before any report.
     pub fn unreported(&self) -> Delivery {
         let Self { sink, connection, table } = self.clone();
-        Delivery { sink, connection, table, version: 0, reason: None }
+        Delivery { sink, connection, table, version: 0, reason: None, rows_not_taken: None }
     }
 }
 

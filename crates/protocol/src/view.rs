@@ -18,7 +18,7 @@ pub const API_HEADER: &str = "baton-api";
 
 /// Goes up with any change to a [`Page`] or to the wire form of rows, whose encodings have no room for either side to
 /// be newer, and when a path or a field is renamed.
-pub const API_VERSION: &str = "4";
+pub const API_VERSION: &str = "5";
 
 /// Every answer has this header too: the [origins](crate::recovery::Term::origins) of the worker's cluster, as far as it
 /// knows them, with commas between them. Two workers are of one cluster if they have an origin in common.

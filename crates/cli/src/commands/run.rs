@@ -148,5 +148,7 @@ async fn await_delivery(client: &Client, ended: RunStatus) -> Result<RunStatus> 
     let note = |status: &RunStatus| {
         status.deliveries.iter().filter(|it| it.reason.is_some()).for_each(|it| show::note(show::delivery(it)));
     };
-    Ok(client.watch(ended, note).await?)
+    let status = client.watch(ended, note).await?;
+    status.deliveries.iter().filter(|it| it.rows_not_taken > Some(0)).for_each(|it| show::note(show::delivery(it)));
+    Ok(status)
 }

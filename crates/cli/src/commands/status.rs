@@ -100,7 +100,8 @@ fn list_runs(runs: &[RunStatus]) -> String {
     let row = |run: &RunStatus| {
         let saved = format!("{} of {}", run.saved_version, run.iterations);
         let reason = run.reason.as_ref().or(run.deliveries.iter().find_map(|delivery| delivery.reason.as_ref()));
-        let reason = reason.and_then(|reason| reason.lines().next()).unwrap_or_default();
+        let lacking = run.deliveries.iter().find(|delivery| delivery.rows_not_taken > Some(0)).map(show::delivery);
+        let reason = reason.or(lacking.as_ref()).and_then(|reason| reason.lines().next()).unwrap_or_default();
         vec![run.id.clone(), run.name.clone(), run.owner.clone(), run.phase.name().into(), saved, reason.to_owned()]
     };
     show::table(&["RUN", "WORKFLOW", "OWNER", "PHASE", "SAVED", "REASON"], runs.iter().map(row).collect())

@@ -55,9 +55,12 @@ pub fn status_line(status: &RunStatus) -> String {
 
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.
 pub fn delivery(delivery: &Delivery) -> String {
-    let Delivery { sink, connection, table, version, reason } = delivery;
+    let Delivery { sink, connection, table, version, reason, rows_not_taken } = delivery;
+    let lacking = rows_not_taken.filter(|&rows| rows > 0).map(|rows| count(rows, "row"));
+    let lacking =
+        lacking.map(|rows| format!(", but for {rows} that a trigger dropped or put elsewhere")).unwrap_or_default();
     let reason = reason.as_ref().map(|reason| format!("; waiting: {}", escape(reason))).unwrap_or_default();
-    format!("{sink} is in the table {table} on {connection} up to version {version}{reason}")
+    format!("{sink} is in the table {table} on {connection} up to version {version}{lacking}{reason}")
 }
 
 /// Such as `1 row` or `12,000 rows`.

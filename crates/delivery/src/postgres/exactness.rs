@@ -5,7 +5,7 @@
 //! database is asked whether each value comes back from that type unchanged.
 
 use arrow::datatypes::{DataType, Field, Schema};
-use tokio_postgres::{Client, Row};
+use tokio_postgres::{Client, Row, types::Type};
 
 use super::{errors::promptly, rows::values_of, session::PostgresSession, types::column_type};
 use crate::sink::{Result, RetryableFailure};
@@ -40,7 +40,7 @@ pub struct DoubtfulColumn {
 /// The transaction must have written to the table already, so that no one can alter it any more.
 pub async fn doubtful_columns(client: &Client, table: &str, schema: &Schema) -> Result<Vec<DoubtfulColumn>> {
     let mut doubtful = Vec::new();
-    for column in promptly(client.query(COLUMNS, &[&table])).await? {
+    for column in promptly(client.query_typed(COLUMNS, &[(&table, Type::TEXT)])).await? {
         if let Some((position, field)) = schema.column_with_name(column.try_get(0)?) {
             doubtful.extend(DoubtfulColumn::of(position, field, &column, table)?);
         }
@@ -85,7 +85,7 @@ impl DoubtfulColumn {
     pub async fn check(&self, session: &PostgresSession, lines: &[u8]) -> Result<()> {
         let values = values_of(lines, self.position);
         let is_changed = session.patiently(async {
-            match session.client.query_one(&self.query, &[&values]).await {
+            match session.client.query_typed_one(&self.query, &[(&values, Type::TEXT_ARRAY)]).await {
                 // Class 22 is that of values that cannot be cast: what the table has is not even of the sink's type.
                 Err(error) if error.code().is_some_and(|code| code.code().starts_with("22")) => Ok(true),
                 answer => answer?.try_get(0),

@@ -6,25 +6,29 @@ use tokio_postgres::{Config, config::Host};
 
 const USUAL_PORT: u16 = 5432;
 
-/// The same settings for each host, in order. A list that makes no sense is left for the driver to refuse.
-pub(super) fn one_by_one(config: &Config) -> Vec<Config> {
-    let (hosts, addresses, ports) = (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+/// The same settings for each of these hosts, in order.
+pub(super) fn one_by_one(config: &Config, hosts: &[Host], ports: &[u16]) -> Result<Vec<Config>, &'static str> {
+    let addresses = config.get_hostaddrs();
     let count = hosts.len().max(addresses.len());
     let fits = |length: usize| length == 0 || length == count;
-    if count < 2 || !fits(hosts.len()) || !fits(addresses.len()) || !(fits(ports.len()) || ports.len() == 1) {
-        return vec![config.clone()];
+    if count == 0 || !fits(hosts.len()) || !fits(addresses.len()) || !(fits(ports.len()) || ports.len() == 1) {
+        return Err(
+            "name a host; of several, each needs a `hostaddr` if any has one, and a port unless they share one",
+        );
     }
     let single = |place: usize| {
         let mut single = without_hosts(config);
-        hosts.get(place).map(|host| match host {
-            Host::Tcp(name) => single.host(name),
-            Host::Unix(path) => single.host_path(path),
-        });
+        match hosts.get(place) {
+            Some(Host::Tcp(name)) => single.host(name),
+            Some(Host::Unix(path)) => single.host_path(path),
+            // TLS needs a name.
+            None => single.host(addresses[place].to_string()),
+        };
         addresses.get(place).map(|&address| single.hostaddr(address));
         single.port(ports.get(place).or(ports.first()).copied().unwrap_or(USUAL_PORT));
         single
     };
-    (0..count).map(single).collect()
+    Ok((0..count).map(single).collect())
 }
 
 /// The driver cannot take a host off its list.
@@ -55,5 +59,6 @@ fn each_host_keeps_every_setting() {
                     &tcp_user_timeout=4&keepalives=0&keepalives_idle=5&keepalives_interval=6&keepalives_retries=7\
                     &target_session_attrs=read-write&channel_binding=require&load_balance_hosts=random";
     let config = |hosts: &str| format!("postgres://u:p@{hosts}/d?{settings}").parse::<Config>().unwrap();
-    assert_eq!(one_by_one(&config("one:1,two,%2Frun:3")), ["one:1", "two", "%2Frun:3"].map(config));
+    let all = config("one:1,two,%2Frun:3");
+    assert_eq!(one_by_one(&all, all.get_hosts(), all.get_ports()).unwrap(), ["one:1", "two", "%2Frun:3"].map(config));
 }

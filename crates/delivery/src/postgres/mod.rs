@@ -5,20 +5,29 @@
 mod errors;
 mod exactness;
 mod hosts;
+mod insert;
 mod logins;
 mod patience;
 mod rows;
 mod session;
+mod tls;
 mod types;
 mod url;
+mod verifier;
 
 use async_trait::async_trait;
-use tokio::task::JoinSet;
-use tokio_postgres::Config;
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio::{task::JoinSet, time::timeout};
+use tokio_postgres::{
+    Config,
+    config::{Host, SslMode},
+};
 
-use self::{errors::promptly, session::PostgresSession};
-use crate::sink::{Kind, Result, Session, Sink};
+use self::{
+    errors::{TIMEOUT, failed_login, may_be_about_tls},
+    session::PostgresSession,
+    tls::Tls,
+};
+use crate::sink::{Kind, Result, RetryableFailure, Session, Sink};
 
 pub const KIND: Kind = Kind {
     schemes: &["postgres://", "postgresql://"],
@@ -32,7 +41,7 @@ pub const KIND: Kind = Kind {
 struct Postgres {
     /// One for each host, in the order in which they are tried.
     hosts: Vec<Config>,
-    tls: MakeRustlsConnect,
+    tls: Tls,
 }
 
 #[async_trait]
@@ -49,7 +58,21 @@ impl Postgres {
     }
 
     async fn open_at(&self, host: &Config) -> Result<PostgresSession> {
-        let (client, socket) = promptly(host.connect(self.tls.clone())).await?;
+        let log_in = |mode| async move { host.clone().ssl_mode(mode).connect(self.tls.connector.clone()).await };
+        let (mode, fallback) = match host.get_hosts() {
+            [Host::Unix(_)] if host.get_hostaddrs().is_empty() => (SslMode::Disable, None),
+            _ => (self.tls.mode, self.tls.fallback),
+        };
+        let logins = async {
+            match (log_in(mode).await, fallback) {
+                (Err(first), Some(mode)) if may_be_about_tls(&first) => {
+                    log_in(mode).await.map_err(|it| vec![first, it])
+                }
+                (outcome, _) => outcome.map_err(|error| vec![error]),
+            }
+        };
+        let outcome = timeout(TIMEOUT, logins).await.map_err(|_| RetryableFailure::Timeout)?;
+        let (client, socket) = outcome.map_err(|errors| failed_login(errors, host.get_user()))?;
         let mut task = JoinSet::new();
         task.spawn(async move { drop(socket.await) });
         Ok(PostgresSession { client, database: self.clone(), name: Default::default(), _socket: task })

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tokio_postgres::Client;
+use tokio_postgres::{Client, types::Type};
 
 use super::errors::promptly;
 use crate::sink::{Result, RetryableFailure};
@@ -28,9 +28,9 @@ pub struct Activity {
 impl Activity {
     /// Of the session with this name.
     pub async fn of(name: &str, observer: &Client) -> Result<Self> {
-        let is_at_work = promptly(observer.query_one(IS_AT_WORK, &[&name])).await?.try_get(0)?;
+        let is_at_work = promptly(observer.query_typed_one(IS_AT_WORK, &[(&name, Type::TEXT)])).await?.try_get(0)?;
         // That view came with PostgreSQL 14.
-        let copy = promptly(observer.query_one(COPIED_BYTES, &[&name])).await;
+        let copy = promptly(observer.query_typed_one(COPIED_BYTES, &[(&name, Type::TEXT)])).await;
         Ok(Self { is_at_work, copied_bytes: copy.ok().and_then(|row| row.try_get(0).ok()).unwrap_or(0) })
     }
 }

@@ -42,7 +42,12 @@ pub fn encode(batch: &RecordBatch, origin: &Origin, emit: fn(&[u8])) -> Result<(
 pub fn values_of(lines: &[u8], position: usize) -> Vec<String> {
     let lines = String::from_utf8_lossy(lines);
     let fields = lines.lines().filter_map(|line| line.split('\t').nth(ADDED_COLUMNS.len() + position));
-    fields.filter(|field| *field != "\\N").map(unescape).collect()
+    fields.filter_map(value_of).collect()
+}
+
+/// The text of one field of such a line, unless it is NULL.
+pub fn value_of(field: &str) -> Option<String> {
+    (field != "\\N").then(|| unescape(field))
 }
 
 /// A column's values, as PostgreSQL reads them.

@@ -1,4 +1,7 @@
 //! Every statement that a sink writer sends.
+//!
+//! Behind a pooler such as PgBouncer, each transaction may reach another session of the server. So nothing outlives one:
+//! settings are `LOCAL`, and statements have no name (the driver's `_typed` calls), but for a `COPY`, which is inside one.
 
 use std::{collections::BTreeMap, pin::pin};
 
@@ -6,18 +9,19 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
 use baton_protocol::{
     Version,
-    delivery::{Delivery, PROGRESS_TABLE},
+    delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE, Progress},
 };
 use bytes::Bytes;
 use futures::SinkExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
+use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState, types::Type};
 
 use super::{
     Postgres,
     errors::{WOULD_HIDE, promptly},
     exactness::doubtful_columns,
+    insert::{self, insert},
     patience::{Activity, while_moving},
     types::column_type,
 };
@@ -36,11 +40,13 @@ const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO"
 /// and is set too, or a reload of the server's settings could lower it before the commit.
 const DURABLE: &str = "SELECT set_config('synchronous_commit', \
                        coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'local'), true)";
-/// The table, or one of its partitions, if a crash would empty it.
+/// The table, one of its partitions, or a table behind the view, if a crash would empty it.
 const UNLOGGED_PART: &str = "\
     WITH RECURSIVE part(oid) AS ( \
-        SELECT to_regclass($1)::oid UNION SELECT inhrelid FROM pg_inherits JOIN part ON inhparent = part.oid \
-        JOIN pg_class parent ON parent.oid = inhparent WHERE parent.relkind = 'p') \
+        SELECT to_regclass($1)::oid UNION SELECT below.oid FROM part JOIN pg_class above USING (oid), LATERAL ( \
+            SELECT inhrelid FROM pg_inherits WHERE inhparent = part.oid AND above.relkind = 'p' UNION ALL \
+            SELECT refobjid FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid \
+            WHERE ev_class = part.oid AND above.relkind = 'v' AND refclassid = 'pg_class'::regclass) below(oid)) \
     SELECT oid::regclass::text FROM part JOIN pg_class USING (oid) WHERE relpersistence = 'u' AND relkind = 'r' LIMIT 1";
 /// An index can hide a table, or take its name, so it gets a name that no sink's table can have. The number is new each
 /// time, as a table that has been renamed keeps its index.
@@ -68,11 +74,37 @@ impl PostgresSession {
 
     /// A crash that emptied a sink's table would lose rows, and one that emptied the progress would double them.
     async fn require_logged(&self, table: &str) -> Result<()> {
-        let Some(row) = promptly(self.client.query_opt(UNLOGGED_PART, &[&table])).await? else { return Ok(()) };
+        let Some(row) = promptly(self.client.query_typed_opt(UNLOGGED_PART, &[(&table, Type::TEXT)])).await? else {
+            return Ok(());
+        };
         let part: &str = row.try_get(0)?;
         Err(RetryableFailure::Other(format!(
             "{part} is unlogged, so a crash would empty it: ALTER TABLE {part} SET LOGGED"
         )))
+    }
+
+    /// Gives how many of the lines the table took.
+    async fn copy(&self, target: &str, lines: &Bytes) -> Result<u64> {
+        let mut copy = pin!(promptly(self.client.copy_in::<_, Bytes>(&format!("COPY {target} FROM STDIN"))).await?);
+        let send = async {
+            for message in lines.chunks(MESSAGE_BYTES) {
+                copy.send(lines.slice_ref(message)).await?;
+            }
+            copy.finish().await
+        };
+        self.patiently(send).await
+    }
+
+    /// The count has a row in the progress table, so that it is committed and restored with the rows, and needs no other
+    /// right. It is negative there, so that no query takes it for a version.
+    async fn count_not_taken(&self, run: &Run, sink: &Delivery, rows: u64) -> Result<()> {
+        let (Run { id, uid, connection, .. }, table) = (run, &sink.table);
+        let count = format!(
+            "INSERT INTO {PROGRESS_TABLE} AS so_far (uid, connection, run, version) \
+             VALUES ('{uid}', '{connection}/{table}', '{id}', -{rows}) \
+             ON CONFLICT (uid, connection) DO UPDATE SET version = so_far.version - {rows}"
+        );
+        promptly(self.client.batch_execute(&count)).await
     }
 }
 
@@ -86,21 +118,30 @@ impl Session for PostgresSession {
         promptly(self.client.simple_query(&format!("SELECT '{}'", ".".repeat(ECHO_BYTES)))).await.map(drop)
     }
 
-    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>> {
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Progress>> {
         // Neither can hold a quote.
-        let mine = format!("connection = '{connection}' AND uid IN ('{}')", uids.join("', '"));
-        let script = format!("{LOCK_TIMEOUT}; SELECT uid, version FROM {PROGRESS_TABLE} WHERE {mine}");
+        let mine = format!("split_part(connection, '/', 1) = '{connection}' AND uid IN ('{}')", uids.join("', '"));
+        let script = format!(
+            "{LOCK_TIMEOUT}; SELECT uid, split_part(connection, '/', 2), version FROM {PROGRESS_TABLE} WHERE {mine}"
+        );
         let answers = promptly(async {
             match self.client.simple_query(&script).await {
                 Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => Ok(Vec::new()),
                 outcome => outcome,
             }
         });
-        let progress = |answer: &SimpleQueryMessage| match answer {
-            SimpleQueryMessage::Row(row) => Some((row.get(0)?.to_owned(), row.get(1)?.parse().ok()?)),
-            _ => None,
-        };
-        Ok(answers.await?.iter().filter_map(progress).collect())
+        let mut found = BTreeMap::<String, Progress>::new();
+        for answer in answers.await? {
+            let SimpleQueryMessage::Row(row) = answer else { continue };
+            let number = row.get(2).and_then(|number| number.parse::<i64>().ok());
+            let (Some(uid), Some(table), Some(number)) = (row.get(0), row.get(1), number) else { continue };
+            let progress = found.entry(uid.into()).or_default();
+            match table {
+                "" => progress.version = number.try_into().unwrap_or(0),
+                table => _ = progress.rows_not_taken.insert(table.into(), number.unsigned_abs()),
+            }
+        }
+        Ok(found)
     }
 
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
@@ -117,7 +158,7 @@ impl Session for PostgresSession {
         for (table, columns, key) in tables {
             self.require_logged(&table).await?;
             // `IF NOT EXISTS` alone needs the right to create tables.
-            let missing = promptly(self.client.query_opt(INDEX_NAME_IF_MISSING, &[&table])).await?;
+            let missing = promptly(self.client.query_typed_opt(INDEX_NAME_IF_MISSING, &[(&table, Type::TEXT)])).await?;
             if let Some(row) = missing {
                 let index = quote(row.try_get(0)?);
                 script += &creation(&table, &format!("{columns}CONSTRAINT {index} PRIMARY KEY ({key})"));
@@ -139,25 +180,27 @@ impl Session for PostgresSession {
         let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; {DURABLE}; SET LOCAL application_name = '{name}'");
         *self.name.lock() = name;
         promptly(self.client.batch_execute(&begin)).await?;
-        let update =
-            format!("UPDATE {PROGRESS_TABLE} SET version = $4 WHERE uid = $1 AND connection = $2 AND version = $3");
-        let (from, to) = (from as i64, to as i64);
-        Ok(promptly(self.client.execute(&update, &[&run.uid, &run.connection, &from, &to])).await? == 1)
+        let mine = format!("uid = '{}' AND connection = '{}'", run.uid, run.connection);
+        let update = format!("UPDATE {PROGRESS_TABLE} SET version = {to} WHERE {mine} AND version = {from}");
+        Ok(promptly(self.client.execute_typed(&update, &[])).await? == 1)
     }
 
-    async fn append(&self, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<()> {
-        let (statement, mut doubtful) = (copy_statement(table, schema), None);
+    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<()> {
+        let (target, width, mut doubtful) = (target(table, schema), ADDED_COLUMNS.len() + schema.fields().len(), None);
+        let needs_insert = insert::is_needed(self, &table_name(table)).await?;
         while let Some((piece, rest)) = rows.next().await? {
             let piece = Bytes::from(piece);
             rows = rest;
-            let mut copy = pin!(promptly(self.client.copy_in::<_, Bytes>(&statement)).await?);
-            let send = async {
-                for message in piece.chunks(MESSAGE_BYTES) {
-                    copy.send(piece.slice_ref(message)).await?;
-                }
-                copy.finish().await
+            let taken = if needs_insert {
+                insert(self, &target, width, &piece).await?
+            } else {
+                self.copy(&target, &piece).await?
             };
-            self.patiently(send).await?;
+            // A trigger has dropped the others, or put them elsewhere. That cannot be told apart, and may be meant.
+            let sent = piece.iter().filter(|&&byte| byte == b'\n').count() as u64;
+            if taken < sent {
+                self.count_not_taken(run, table, sent - taken).await?;
+            }
             if doubtful.is_none() {
                 doubtful = Some(doubtful_columns(&self.client, &table_name(table), schema).await?);
             }
@@ -177,7 +220,7 @@ impl Session for PostgresSession {
     async fn abort_others(&self, run: &Run) -> Result<()> {
         let abort = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity \
                      WHERE application_name = $1 AND wait_event_type = 'Client'";
-        promptly(self.client.execute(abort, &[&session_name(run)])).await.map(drop)
+        promptly(self.client.execute_typed(abort, &[(&session_name(run), Type::TEXT)])).await.map(drop)
     }
 }
 
@@ -200,9 +243,10 @@ fn session_name(run: &Run) -> String {
     format!("baton {} {}", run.uid, run.connection)
 }
 
-fn copy_statement(sink: &Delivery, schema: &Schema) -> String {
+/// The table, with the columns that it is sent.
+fn target(sink: &Delivery, schema: &Schema) -> String {
     let columns: String = schema.fields().iter().map(|field| format!(", {}", quote(field.name()))).collect();
-    format!("COPY {} (_run, _uid, _version, _row{columns}) FROM STDIN", table_name(sink))
+    format!("{} (_run, _uid, _version, _row{columns})", table_name(sink))
 }
 
 fn table_name(sink: &Delivery) -> String {

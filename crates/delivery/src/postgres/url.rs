@@ -1,68 +1,98 @@
-//! Reads a connection's URL.
+//! Reads a connection's URL as libpq does, so that one which works in `psql` works here or is refused by its option's name.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use reqwest::Url;
-use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, pem::PemObject},
-};
-use tokio_postgres::{
-    Config,
-    config::{SslMode, TargetSessionAttrs},
-};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use tokio_postgres::{Config, config::TargetSessionAttrs};
 
-use super::{KIND, Postgres, errors::TIMEOUT, hosts::one_by_one};
+use super::{KIND, Postgres, errors::TIMEOUT, hosts::one_by_one, tls::Tls};
+
+/// They make no difference to a client that speaks UTF-8, has no GSSAPI and needs a server that takes writes.
+const WITHOUT_EFFECT: [&str; 7] = [
+    "client_encoding",
+    "fallback_application_name",
+    "gssdelegation",
+    "gsslib",
+    "krbsrvname",
+    "sslcompression",
+    "target_session_attrs",
+];
+
+/// By name. Whoever acts on one removes it.
+pub(super) type Options = BTreeMap<String, String>;
 
 pub(super) fn parse(url: &str) -> Result<Postgres, String> {
-    let malformed = || format!("write {}", KIND.usage);
     let (base, query) = url.split_once('?').unwrap_or((url, ""));
-    // The driver would take a bare `?` as part of the password, and so we would miss an `sslmode` behind it.
-    if query.contains('@') {
+    let address: Config = base.parse().map_err(|_| malformed())?;
+    // That `?` is a part of the password.
+    if query.contains('@') && address.get_user().is_none() && address.get_dbname().is_none() {
         return Err(malformed());
     }
-    // The driver knows neither `verify-full` nor `sslrootcert`.
-    let (ours, others): (Vec<_>, Vec<_>) =
-        query.split('&').partition(|pair| pair.starts_with("sslmode=") || pair.starts_with("sslrootcert="));
-    let ours = Url::parse(&format!("postgres://?{}", ours.join("&"))).map_err(|_| malformed())?;
-    let option = |name| ours.query_pairs().find(|(key, _)| key == name).map(|(_, value)| value);
-    let mut config: Config = format!("{base}?{}", others.join("&")).parse().map_err(|_| malformed())?;
+    let mut options = options(query)?;
+    let tls = Tls::new(&mut options)?;
+    if options.remove("gssencmode").is_some_and(|mode| !matches!(&*mode, "disable" | "prefer")) {
+        return Err("`gssencmode` must be `disable` or `prefer`, as Baton encrypts only with TLS".into());
+    }
+    options.retain(|name, _| !WITHOUT_EFFECT.contains(&name.as_str()));
 
-    let roots = match (option("sslmode").as_deref(), option("sslrootcert").as_deref()) {
-        (Some("disable"), _) | (None, None) => RootCertStore::empty(),
-        (None | Some("require" | "verify-ca" | "verify-full"), file) => roots(file)?,
-        _ => return Err("sslmode is `disable` or `verify-full`; there is no falling back to plain text".into()),
-    };
-    config.ssl_mode(if roots.is_empty() { SslMode::Disable } else { SslMode::Require }).application_name("baton");
+    let mut config = with_options(base, &options)?;
+    if config.get_application_name().is_none() {
+        config.application_name("baton");
+    }
     // A server that is read-only may be an old primary, and what it has then says nothing of its successor.
     config.target_session_attrs(TargetSessionAttrs::ReadWrite);
     // So that a silent address leaves time for the next one of the same name.
     config.connect_timeout(TIMEOUT - Duration::from_secs(1));
-    #[allow(deprecated, reason = "ring lacks only the post-quantum algorithms")]
-    let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .expect("ring has the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    Ok(Postgres { hosts: one_by_one(&config), tls: MakeRustlsConnect::new(tls) })
+    let (hosts, ports) = (last(config.get_hosts(), address.get_hosts()), last(config.get_ports(), address.get_ports()));
+    Ok(Postgres { hosts: one_by_one(&config, hosts, ports)?, tls })
 }
 
-/// The authorities in a file, or else the system's. There is at least one.
-fn roots(file: Option<&str>) -> Result<RootCertStore, String> {
-    let certificates = match file {
-        None | Some("system") => rustls_native_certs::load_native_certs().certs,
-        Some(file) => CertificateDer::pem_file_iter(file)
-            .and_then(Iterator::collect)
-            .map_err(|error| format!("cannot read its sslrootcert: {error}"))?,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    if roots.is_empty() { Err("found no certificate to trust; add sslrootcert=FILE".into()) } else { Ok(roots) }
+fn malformed() -> String {
+    format!("write {}", KIND.usage)
+}
+
+/// The last value of a name counts, and an empty one is none.
+fn options(query: &str) -> Result<Options, String> {
+    let decode = |text| Some(percent_decode_str(text).decode_utf8().ok()?.into_owned());
+    let pairs = query.split_terminator('&').map(|pair| pair.split_once('='));
+    let decoded = pairs.map(|pair| pair.and_then(|(name, value)| decode(name).zip(decode(value))));
+    let mut options = decoded.collect::<Option<Options>>().ok_or_else(malformed)?;
+    options.retain(|_, value| !value.is_empty());
+    Ok(options)
+}
+
+/// The driver gets one option after another, as its own errors may quote a value.
+fn with_options(base: &str, options: &Options) -> Result<Config, String> {
+    let (mut url, encode) = (format!("{base}?"), |text| utf8_percent_encode(text, NON_ALPHANUMERIC));
+    for (name, value) in options {
+        for value in value.split(|character| name == "host" && character == ',') {
+            url += &format!("{}={}&", encode(name), encode(value));
+        }
+        match url.parse::<Config>() {
+            Ok(_) => {}
+            // It may be the rest of a password that has a bare `&`.
+            Err(_) if options.contains_key("password") => return Err(malformed()),
+            Err(_) => return Err(format!("Baton does not have the option `{name}`, or not with that value")),
+        }
+    }
+    url.parse().map_err(|_| malformed())
+}
+
+/// The driver adds the options' hosts and ports to those before the `?`, where libpq replaces them.
+fn last<'a, T>(all: &'a [T], first: &[T]) -> &'a [T] {
+    if all.len() > first.len() { &all[first.len()..] } else { all }
 }
 
 #[test]
-fn the_driver_gets_what_it_knows() {
-    let plain = parse("postgres://u:a%40b@h1,h2/d?target_session_attrs=read-write").unwrap();
-    assert_eq!((plain.hosts[1].get_password(), plain.hosts[1].get_ssl_mode()), (Some(&b"a@b"[..]), SslMode::Disable));
+fn options_mean_what_they_do_in_libpq() {
+    let hosts = |url: &str| parse(url).map(|database| database.hosts);
+    let plain = hosts("postgres://u%40x:a%40b+@h1:7,h2:7/d").unwrap();
+    assert_eq!((plain.len(), plain[1].get_password()), (2, Some(&b"a@b+"[..])));
+    let spelled_out = "postgres://h0/d?host=h1,h2&port=6&port=7&user=u@x&password=a@b+&sslrootcert=\
+                       &target_session_attrs=primary&gssencmode=disable&client_encoding=UTF8";
+    assert_eq!(hosts(spelled_out), Ok(plain));
+    for name in ["sslcrl", "sslmod", "sslmode", "gssencmode", "keepalives_idle", "sslcert", "sslrootcert"] {
+        let refusal = hosts(&format!("postgres://u:p@h/d?{name}=secret")).unwrap_err();
+        assert!(refusal.contains(&format!("`{name}`")) && !refusal.contains("secret"), "{refusal}");
+    }
 }
