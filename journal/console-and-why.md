@@ -22,9 +22,14 @@ A workflow declares no key for a sink or a state table, and I did not want to as
 
 - A sink's `order_by` looks like its key, but calibrate's is `region, place`, and an analyst has a claim's number. So a
   bare key is the first column that ends in `_id`, the answer says which that was, and any columns can be named.
-- Joining the row with the state on all common names would be right for calibrate, which has `region` and `cutoff` in
-  both. But a sink's `cutoff` may be another number, and then the wrong row, or none, would be shown as in force. We
-  match only on the leading columns that tell the state's rows apart, and say which those were.
+- State rows were first matched by name, on the leading columns that tell them apart. That was a guess, and an independent check
+  caught it: a claim that was joined by its provider's region was shown the cutoff of its own. Always showing the whole table is
+  right, but is 64 rows for calibrate, and is cut at 1,000. So `plan/src/state_links.rs` follows the equalities of joins and filters
+  to the sink's columns, and only without such a link is the whole table shown. The links are worked out for each question, and are
+  not stored, so older runs get them too. The engine's own casts compare the values.
+- My first rule was to show every state row that can affect the row. For calibrate that is all of them, because a claim is listed only
+  if its provider has three flags, in any regions. So other rows that went through the *same* join do not count. Any other total over
+  the state, a second join, or a `UNION` branch without the join gives the whole table.
 - Rules cannot be evaluated again: the columns that they name are not in the sink. Taking any list of integers for the
   rules that hit goes wrong with two rule sets, or with a list that a carried table brings from an older version. So
   `plan/src/lineage.rs` follows `rules_hit` through the graph, and without it no rule is marked.

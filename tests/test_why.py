@@ -135,6 +135,45 @@ def test_why_matches_the_states_key_as_a_join_does(in_state, in_sink, cutoffs, c
     assert [row["cutoff"] for row in thresholds["table"]["rows"]] == cutoffs
 
 
+CLAIMS = "SELECT * FROM (VALUES (1, 'north', 'south', 500)) c(claim_id, region, provider_region, score)"
+THRESHOLDS = "SELECT * FROM (VALUES ('east', 400), ('north', 900), ('south', 137)) t(region, cutoff)"
+OWN, PROVIDERS = "thresholds t ON t.region = c.region", "thresholds p ON p.region = provider_region"
+ALL = [400, 900, 137]
+# A query, and the cutoffs that are shown for its row.
+JOINS = {
+    "by a column that is left out": (f"SELECT claim_id, c.region FROM c JOIN {PROVIDERS} WHERE score > cutoff", ALL),
+    "by a column of another name": (f"SELECT c.* FROM c JOIN {PROVIDERS}", [137]),
+    "with swapped names": (f"SELECT claim_id, provider_region AS region, c.region AS home FROM c JOIN {OWN}", [900]),
+    "with the cutoff selected": (f"SELECT claim_id, c.region, cutoff AS bar FROM c JOIN {PROVIDERS}", [137]),
+    "with another cutoff": (f"SELECT claim_id, cutoff + 763 AS cutoff FROM c JOIN {PROVIDERS}", ALL),
+    "in WHERE": ("SELECT c.* FROM c, thresholds p WHERE p.region = provider_region AND score > cutoff", [137]),
+    "either way": (f"SELECT DISTINCT c.* FROM c JOIN {OWN} OR t.region = provider_region", ALL),
+    "by an expression": ("SELECT c.* FROM c JOIN thresholds t ON t.region = replace(c.region, 'nor', 'sou')", ALL),
+    "twice": (f"SELECT c.* FROM c JOIN {OWN} JOIN {PROVIDERS} WHERE score > p.cutoff", ALL),
+    "left": (f"SELECT c.* FROM c LEFT JOIN {PROVIDERS}", [137]),
+    "left, in vain": (f"SELECT c.*, cutoff FROM c LEFT JOIN {OWN} AND cutoff < 0", []),
+    "as the kept side": ("SELECT 1 AS claim_id, c.region FROM thresholds t LEFT JOIN c ON t.region = c.region", ALL),
+    "by EXISTS": ("SELECT * FROM c WHERE EXISTS (SELECT 1 FROM thresholds p WHERE p.region = provider_region)", [137]),
+    "and a total": (f"SELECT c.* FROM c JOIN {OWN} WHERE score > (SELECT min(cutoff) FROM thresholds)", ALL),
+    "and a window": (
+        "SELECT c.* FROM c JOIN (SELECT region, min(cutoff) OVER () AS low FROM thresholds) t USING (region)",
+        ALL,
+    ),
+    "in one branch": (f"SELECT c.* FROM c JOIN {OWN} WHERE score > cutoff UNION ALL SELECT * FROM c", ALL),
+    "and grouped": (f"SELECT claim_id, provider_region, count(*) AS n FROM c JOIN {PROVIDERS} GROUP BY 1, 2", [137]),
+    "never": ("SELECT * FROM c", ALL),
+}
+
+
+@pytest.mark.parametrize("joined", JOINS)
+def test_why_shows_the_state_rows_that_the_joins_prove_or_else_all(joined, cluster, tmp_path):
+    query, cutoffs = JOINS[joined]
+    run = finish(cluster, tmp_path, f"WITH c AS ({CLAIMS}) {query}", state={"thresholds": {"start": THRESHOLDS}})
+    (thresholds,) = why(cluster, run, "s", 1)[0]["in_force"]
+    assert [row["cutoff"] for row in thresholds["table"]["rows"]] == cutoffs
+    assert bool(thresholds["matched_by"]) == (cutoffs != ALL)
+
+
 def test_why_sees_only_saved_versions(cluster, tmp_path):
     run = FedRun(cluster, tmp_path)
     rows = oracle.read_output(run.want)["sinks/so_far"].to_pylist()

@@ -1,6 +1,8 @@
 //! What a run's workflow says of the tables that clients get.
 
+use baton_plan::StateLink;
 use baton_protocol::{review::Tables, view::Refusal};
+use baton_submission::NoPlan;
 
 use crate::{Worker, unavailable};
 
@@ -11,5 +13,26 @@ impl Worker {
         let entry = parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.existing(&entry, id).await?;
         Ok(parts.submissions.load(record).await.map_err(Refusal::Unavailable)?.tables.clone())
+    }
+
+    /// For each state table, its links with the sink at this position. A workflow that no longer compiles has none.
+    pub async fn state_links(&self, id: &str, uid: &str, sink: usize) -> Result<Vec<Vec<StateLink>>, Refusal> {
+        let parts = &self.parts;
+        let entry = parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.existing(&entry, id).await?;
+        if record.facts.submission.to_string() != uid {
+            return Err(Refusal::Unavailable(format!("run {id} has just been replaced")));
+        }
+        let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let compile = async {
+            let _one_at_a_time = self.planning.lock().await;
+            parts.plans.graph(self.turn(), &self.account(), &submission.definition).await
+        };
+        let graph = match self.while_wanted(compile).await? {
+            Ok(graph) => graph,
+            Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),
+            Err(_) => return Ok(vec![Vec::new(); submission.tables.state.len()]),
+        };
+        self.compute(move || graph.state_links(graph.sinks[sink].from)).await
     }
 }

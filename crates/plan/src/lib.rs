@@ -16,6 +16,7 @@ mod row_counter;
 mod size;
 mod skipping;
 mod stage;
+mod state_links;
 mod validate;
 
 pub use baton_expr::*;
@@ -29,3 +30,4 @@ pub use reuse::Reuse;
 pub use row_counter::{Count, RowCounter, Site, Subject};
 pub use skipping::Settling;
 pub use stage::*;
+pub use state_links::{Compared, Conversion, StateLink};

@@ -91,7 +91,7 @@ pub struct Appearance {
 pub struct InForce {
     /// Its name.
     pub name: String,
-    /// Those of its key columns that the sink has too. Only rows that agree with the sink's in these are given.
+    /// Columns of it that the workflow's joins tie to the sink's. Only rows that agree in these are given.
     pub matched_by: Vec<String>,
     /// For a rule set whose `rules_hit` the sink has: how many rules hit. They come first.
     pub hits: Option<usize>,

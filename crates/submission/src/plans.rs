@@ -154,7 +154,12 @@ impl Plans {
     }
 
     /// The workflow's graph without column fingerprints or ranges.
-    async fn graph(&self, turn: Turn, account: &Arc<Account>, definition: &Definition) -> Result<Arc<Graph>, NoPlan> {
+    pub async fn graph(
+        &self,
+        turn: Turn,
+        account: &Arc<Account>,
+        definition: &Definition,
+    ) -> Result<Arc<Graph>, NoPlan> {
         let definition = as_compiled(definition);
         let compile = || {
             let definition = definition.clone();

@@ -8,22 +8,39 @@ use arrow::{
     datatypes::{DataType, Float64Type},
     error::ArrowError,
 };
-use baton_columns::{Batch, Column, Evaluator, Iteration};
-use baton_plan::{Expr, ExprKind, has_floats};
+use baton_columns::{Batch, Column, Evaluator, Iteration, RuleCache};
+use baton_plan::{Conversion, EvalError, Expr, ExprKind, PredicateParser, ScopeColumn, has_floats};
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
 
 /// A column as a join compares it, with equal bits for equal values. A value that the type cannot hold becomes NULL.
-pub fn comparable(column: &ArrayRef, data_type: &DataType) -> Option<ArrayRef> {
-    if data_type.is_nested() && has_floats(data_type) {
+pub fn comparable(column: &ArrayRef, conversions: &[Conversion]) -> Option<ArrayRef> {
+    let convert = |value: Expr, conversion: &Conversion| match conversion {
+        Conversion::To(name) => Some(Expr { data_type: name.parse().ok()?, kind: ExprKind::TryCast(value.into()) }),
+        Conversion::Times(factor) => {
+            let factor = Expr::literal(ScalarValue::Decimal128(Some(*factor), 38, 0));
+            Some(Expr {
+                data_type: factor.data_type.clone(),
+                kind: ExprKind::Binary(Operator::Multiply, value.into(), factor.into()),
+            })
+        }
+    };
+    let value = conversions.iter().try_fold(Expr::column(0, column.data_type().clone()), convert)?;
+    if value.data_type.is_nested() && has_floats(&value.data_type) {
         return None;
     }
-    if column.data_type() == data_type {
-        return canonical(column).ok();
-    }
-    let value = Expr::column(0, column.data_type().clone());
-    let try_cast = Evaluator::new(&[Expr { kind: ExprKind::TryCast(value.into()), data_type: data_type.clone() }]);
     let batch = Batch::new(vec![Column::from_arrow(column)], column.len());
-    let converted = try_cast.evaluate(&batch, &Iteration::new(0, false, Vec::new(), RULECACHE)).ok()?;
-    canonical(&converted[0].to_arrow().ok()?).ok()
+    let stateless = Iteration::new(0, false, Vec::new(), RuleCache::new(Arc::new(NoRules), Vec::new()).into());
+    canonical(&Evaluator::new(&[value]).evaluate(&batch, &stateless).ok()?[0].to_arrow().ok()?).ok()
+}
+
+#[derive(Debug)]
+struct NoRules;
+
+impl PredicateParser for NoRules {
+    fn parse(&self, _: &str, _: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
+        unreachable!("a cast applies no rule")
+    }
 }
 
 /// Floats as doubles, with one zero and one NaN.

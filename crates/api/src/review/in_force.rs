@@ -1,18 +1,17 @@
 //! The part of a state table that bears on some rows of a sink.
 //!
-//! A state table declares no key. We take as its key the fewest leading columns that tell its rows apart, and match
-//! only on those: a `cutoff` in the sink may be another number than the `cutoff` in the state, but a `region` is a
-//! region.
+//! Only the workflow's own joins say which those are, and never the names of columns. Without proof, all rows are given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt64Array},
-    compute::{cast, filter_record_batch, partition, take_record_batch},
+    compute::{cast, filter_record_batch, take_record_batch},
     datatypes::{DataType, Int64Type},
     error::ArrowError,
     row::{RowConverter, SortField},
 };
+use baton_plan::StateLink;
 use baton_protocol::review::{InForce, Sink, StateTable};
 
 use super::{MAX_ROWS, equality::comparable, rows::stretch};
@@ -20,6 +19,7 @@ use super::{MAX_ROWS, equality::comparable, rows::stretch};
 pub fn in_force(
     table: &StateTable,
     state: &RecordBatch,
+    links: &[StateLink],
     sink: &Sink,
     found: &RecordBatch,
 ) -> Result<InForce, ArrowError> {
@@ -29,7 +29,7 @@ pub fn in_force(
         let (rows, hits) = hits_first(state, &lists)?;
         (rows, Vec::new(), (!lists.is_empty()).then_some(hits))
     } else {
-        let (rows, matched_by) = matching(state, found)?;
+        let (rows, matched_by) = matching(state, links, found)?;
         (rows, matched_by, None)
     };
     Ok(InForce { name: table.name.clone(), matched_by, hits, table: stretch(&rows, 0, MAX_ROWS)? })
@@ -50,61 +50,37 @@ fn hits_first(rules: &RecordBatch, lists: &[&ArrayRef]) -> Result<(RecordBatch, 
     Ok((take_record_batch(rules, &UInt64Array::from([hits, others].concat()))?, count))
 }
 
-/// The rows that agree with one of `found` in the key columns that both have; and those columns.
-fn matching(state: &RecordBatch, found: &RecordBatch) -> Result<(RecordBatch, Vec<String>), ArrowError> {
-    let (mut names, mut ours, mut theirs) = (Vec::new(), Vec::new(), Vec::new());
-    // A value that the common type cannot hold equals none on the other side, not even a NULL.
-    let (mut ours_fit, mut theirs_fit) = (vec![true; state.num_rows()], vec![true; found.num_rows()]);
-    let note_misfits = |fits: &mut [bool], before: &ArrayRef, after: &ArrayRef| {
-        (0..fits.len()).for_each(|row| fits[row] &= after.is_valid(row) || before.is_null(row));
-    };
-    for (field, column) in state.schema_ref().fields().iter().zip(state.columns()).take(key_length(state)?) {
-        let Some(other) = found.column_by_name(field.name()) else { continue };
-        let Some([our, their]) = comparable(column, other) else { continue };
-        note_misfits(&mut ours_fit, column, &our);
-        note_misfits(&mut theirs_fit, other, &their);
-        names.push(field.name().clone());
-        ours.push(our);
-        theirs.push(their);
-    }
-    if names.is_empty() {
-        return Ok((state.clone(), names));
-    }
-    let converter = RowConverter::new(ours.iter().map(|column| SortField::new(column.data_type().clone())).collect())?;
-    let (ours, theirs) = (converter.convert_columns(&ours)?, converter.convert_columns(&theirs)?);
-    let wanted: BTreeSet<_> = theirs.iter().zip(theirs_fit).filter_map(|(row, fits)| fits.then_some(row)).collect();
-    let matches = ours.iter().zip(ours_fit).map(|(row, fits)| fits && wanted.contains(&row));
-    let matches = BooleanArray::from(Vec::from_iter(matches));
-    Ok((filter_record_batch(state, &matches)?, names))
-}
-
-/// A state table is sorted by all its columns, so rows that agree in the first ones are next to each other.
-fn key_length(state: &RecordBatch) -> Result<usize, ArrowError> {
-    for length in 0..state.num_columns() {
-        let distinct = if length == 0 { 1 } else { partition(&state.columns()[..length])?.len() };
-        if distinct >= state.num_rows() {
-            return Ok(length);
+/// The rows that agree with one of `found` in all links; and the columns of those links that it took to choose them.
+fn matching(
+    state: &RecordBatch,
+    links: &[StateLink],
+    found: &RecordBatch,
+) -> Result<(RecordBatch, Vec<String>), ArrowError> {
+    // Rows that agree in the links so far share a number. One that agrees with no row of `found` has none.
+    let (mut ours, mut theirs) = (vec![Some(0); state.num_rows()], vec![Some(0); found.num_rows()]);
+    let (mut names, mut left) = (Vec::new(), state.num_rows());
+    for link in links {
+        let (our, their) = (state.column(link.state.column), found.column(link.row.column));
+        let values = comparable(our, &link.state.conversions).zip(comparable(their, &link.row.conversions));
+        // An earlier release may have saved other types than the workflow gives now.
+        let Some((our_values, their_values)) = values.filter(|(a, b)| a.data_type() == b.data_type()) else { continue };
+        let Ok(converter) = RowConverter::new(vec![SortField::new(our_values.data_type().clone())]) else { continue };
+        let keys = |groups: &[Option<usize>], column: &ArrayRef, values: ArrayRef| {
+            let rows = converter.convert_columns(std::slice::from_ref(&values))?;
+            // A value that the common type cannot hold equals none on the other side, not even a NULL.
+            let fits = |row: usize| values.is_valid(row) || column.is_null(row);
+            let key = |row: usize| Some((groups[row].filter(|_| fits(row))?, rows.row(row).owned()));
+            Ok::<_, ArrowError>(Vec::from_iter((0..groups.len()).map(key)))
+        };
+        let (our_keys, their_keys) = (keys(&ours, our, our_values)?, keys(&theirs, their, their_values)?);
+        let numbers = BTreeMap::from_iter(their_keys.iter().flatten().zip(0..));
+        let number = |key: &Option<_>| numbers.get(key.as_ref()?).copied();
+        (ours, theirs) = (our_keys.iter().map(number).collect(), their_keys.iter().map(number).collect());
+        if std::mem::replace(&mut left, ours.iter().flatten().count()) > left {
+            names.push(state.schema_ref().field(link.state.column).name().clone());
         }
     }
-    Ok(state.num_columns())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use arrow::array::{Int32Array, Int64Array};
-
-    use super::*;
-
-    #[test]
-    fn only_key_columns_are_matched() {
-        let wide = |values: &[i64]| Arc::new(Int64Array::from(values.to_vec())) as ArrayRef;
-        let columns = [("region", wide(&[1, 1, 2])), ("band", wide(&[1, 2, 1])), ("cutoff", wide(&[400, 410, 420]))];
-        let state = RecordBatch::try_from_iter(columns).unwrap();
-        let region = Arc::new(Int32Array::from(vec![1])) as ArrayRef;
-        let found = RecordBatch::try_from_iter([("cutoff", wide(&[420])), ("region", region)]).unwrap();
-        assert_eq!(matching(&state, &found).unwrap(), (state.slice(0, 2), vec!["region".to_owned()]));
-        assert_eq!(matching(&state.slice(2, 1), &found).unwrap(), (state.slice(2, 1), vec![]));
-    }
+    names.dedup();
+    let matches = BooleanArray::from(Vec::from_iter(ours.iter().map(Option::is_some)));
+    Ok((filter_record_batch(state, &matches)?, names))
 }

@@ -10,6 +10,7 @@ use axum::{
     response::Response,
 };
 use baton_frontend::{Worker, arrow_bytes, decode_sink_rows, decode_table, encode_table, schema_of};
+use baton_plan::StateLink;
 use baton_protocol::{
     Version,
     checkpoint::{SinkBatch, pack},
@@ -69,7 +70,12 @@ pub(super) async fn why(
     });
     let (matches, left_at) = find(&worker, &page, sink, &question, batches).await?;
     page.versions.retain(|saved| left_at.is_none_or(|version| saved.version < version));
-    Ok(render(&worker, View::Why(Search { page, tables, sink, question, matches, from }.into())).await?)
+    let links = if matches.is_empty() || tables.state.is_empty() {
+        Vec::new()
+    } else {
+        worker.state_links(&id, &page.status.uid, sink).await?
+    };
+    Ok(render(&worker, View::Why(Search { page, tables, sink, links, question, matches, from }.into())).await?)
 }
 
 /// The rows of these batches that have the key; and the first version that was left out, if earlier ones fill an answer.
@@ -151,6 +157,8 @@ pub struct Search {
     page: Page,
     tables: Tables,
     sink: usize,
+    /// For each state table.
+    links: Vec<Vec<StateLink>>,
     question: Question,
     matches: Vec<Matches>,
     from: Version,
@@ -204,8 +212,11 @@ impl Search {
         let first = matches.first.iter().map(|rows| decode_table(rows));
         let found = rows::excerpt(&schema_of(&self.question.columns)?, first, 0, MAX_ROWS)?;
         let sink = &self.tables.sinks[self.sink];
-        let of_table = |(table, state): (_, &NamedTable)| in_force(table, &decode_table(&state.arrow)?, sink, &found);
-        let in_force = self.tables.state.iter().zip(&saved.state).map(of_table).collect::<Result<_, _>>()?;
+        let of_table = |((table, state), links): ((_, &NamedTable), &Vec<StateLink>)| {
+            in_force(table, &decode_table(&state.arrow)?, links, sink, &found)
+        };
+        let in_force =
+            self.tables.state.iter().zip(&saved.state).zip(&self.links).map(of_table).collect::<Result<_, _>>()?;
         let found = Rows { total: matches.total, ..rows::stretch(&found, 0, MAX_ROWS)? };
         Ok(Appearance { version: saved.version, found, in_force, carried: sink.carried.clone() })
     }
