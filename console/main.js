@@ -9,17 +9,20 @@ import { run } from "./views/run.js";
 const heading = document.getElementById("heading");
 const view = document.getElementById("view");
 let leaving = new AbortController();
+let shown;
 
 async function show() {
   leaving.abort();
   const { signal } = (leaving = new AbortController());
-  const drawInto =
-    (parent) =>
-    (...children) =>
-      signal.aborted || render(parent, ...children);
-  const page = { signal, draw: drawInto(view), drawHeading: drawInto(heading) };
+  const place = Place.current();
+  supersede(place);
+  const draw = (...children) => {
+    if (signal.aborted) return;
+    render(view, ...children);
+    view.ariaBusy = false;
+  };
+  const page = { signal, draw, drawHeading: (...children) => signal.aborted || render(heading, ...children) };
   try {
-    const place = Place.current();
     await (place.run ? run : overview)({ ...page, place });
   } catch (error) {
     if (signal.aborted) return;
@@ -28,6 +31,15 @@ async function show() {
     leaving.abort();
     if (!(error instanceof Refusal)) throw error;
   }
+}
+
+/** What answered the last address goes at once. Within a tab it is only hidden, so that the controls keep the focus. */
+function supersede(place) {
+  document.title = place.run ? `${place.run} · Baton` : "Baton";
+  if (place.run !== shown?.run) render(heading);
+  if (place.run !== shown?.run || place.tab !== shown?.tab) render(view, h("div.loading"));
+  view.ariaBusy = true;
+  shown = place;
 }
 
 addEventListener("hashchange", show);

@@ -1,9 +1,11 @@
 """The web console, in a real browser against a real cluster. Any error in a page fails its test."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
+import signal
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -254,6 +256,91 @@ def test_a_token_is_asked_for_and_an_outage_is_waited_out(page, tmp_path):
         expect(page.locator("#outage")).to_be_empty()
         page.get_by_role("button", name="Sign out").click()
         expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_a_page_whose_worker_hangs_claims_nothing_about_the_present(page, tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        FedRun(cluster, tmp_path).advance(1)
+        page.goto(address(cluster))
+        claims = [page.get_by_text("3 up of 3"), page.get_by_text("1 active of 1"), card(page, "Runs").locator(".pill")]
+        for claim in claims:
+            expect(claim).to_be_visible()
+        pid = cluster.nodes("worker")[0]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        expect(page.locator("#outage")).to_contain_text("does not answer, so this page may be out of date")
+        for claim in claims:
+            expect(claim).to_be_hidden()
+        os.kill(pid, signal.SIGCONT)
+        expect(page.locator("#outage")).to_be_empty()
+        expect(claims[0]).to_be_visible()
+
+
+def growing_rules(cluster, folder, rules):
+    """A finished run of 40 versions. Each has so many rules, of which three are new, with the version as their weight."""
+    start = f"SELECT value AS rule_id, 'true' AS predicate, 1 AS weight FROM range({rules})"
+    state = {"rules": {"start": start, "next": "SELECT rule_id + 3, predicate, weight + 1 FROM rules"}}
+    steps = {"s": f"SELECT {rules} + $iteration AS claim_id"}
+    workflow = {"loop": {"iterations": 40}, "state": state, "steps": steps, "sinks": {"s": {"from": "s"}}}
+    (folder / "growing.yaml").write_text(json.dumps(workflow))
+    cluster.wait_for_phase(run := cluster.submit(folder / "growing.yaml", folder), "finished")
+    return run
+
+
+@contextlib.contextmanager
+def answers_held_back(page, pattern):
+    held, is_holding = [], True
+    page.route(pattern, lambda route: held.append(route) if is_holding else route.continue_())
+    yield
+    is_holding = False
+    for route in held:
+        route.continue_()
+
+
+def test_the_boxes_name_the_versions_that_the_table_shows(page, cluster, tmp_path):
+    page.goto(address(cluster, f"runs/{growing_rules(cluster, tmp_path, 120)}/rules"))
+    boxes, rule = [page.get_by_label(f"{end} version") for end in ("From", "To")], page.locator("tr.changed").first
+
+    def pick(box, version):
+        box.fill(str(version))
+        box.press("Enter")
+
+    def expect_versions(*versions):
+        for box, weight, version in zip(boxes, ("del", "ins"), versions, strict=True):
+            expect(rule.locator(f"{weight}:visible")).to_have_text(str(version))
+            assert box.input_value() == str(version)
+
+    pick(boxes[1], 100)
+    expect_versions(1, 40)
+    with answers_held_back(page, "**/state?*"):
+        pick(boxes[0], 5)
+        pick(boxes[1], 7)
+        page.get_by_title("The version after").first.click()
+        expect(rule).to_be_hidden()
+    expect_versions(6, 7)
+    with answers_held_back(page, "**/state?*"):
+        pick(boxes[1], 20)
+        page.go_back()
+    expect_versions(6, 7)
+
+
+@pytest.mark.parametrize("slow", ["**/v1/**", "**/sinks/*"])
+def test_nothing_of_one_run_is_shown_while_another_loads(slow, page, cluster, tmp_path):
+    first, second = (growing_rules(cluster, tmp_path, rules) for rules in (1, 2))
+    page.goto(address(cluster, f"runs/{first}/queue"))
+    expect(page.locator("tr.clickable")).to_have_text("41")
+    with answers_held_back(page, slow):
+        page.goto(address(cluster, f"runs/{second}/queue"))
+        expect(page.locator("#heading")).not_to_contain_text(first)
+        assert page.locator("tr.clickable").count() == 0
+    expect(page.locator("tr.clickable")).to_have_text("42")
+
+
+def test_a_plot_has_every_line_or_says_which_it_lacks(page, cluster, tmp_path):
+    for rules, lines, caption in [(96, 213, "weight"), (990, 1000, "weight · the newest 1,000 of 1,107 lines")]:
+        page.goto(address(cluster, f"runs/{growing_rules(cluster, tmp_path, rules)}/state"))
+        expect(page.locator("figcaption")).to_have_text(caption)
+        expect(page.locator("path.line")).to_have_count(lines)
+    expect(card(page, "rules")).to_contain_text("990 rows, of which the first 500 are shown")
 
 
 def test_every_tab_copes_with_workflows_of_other_shapes(page, cluster, tmp_path):

@@ -1,10 +1,15 @@
 // Requests to the worker that served the page. An outage is waited out, and a refusal is thrown.
+// While any request has failed or is overdue, the page is stale: it says so, and claims nothing about the present.
 
 import { LongNumber } from "./format.js";
 import { askForToken, token } from "./token.js";
 
 const RETRY_MS = 1000;
+const OVERDUE_MS = 4000;
+const SILENT = "This worker does not answer";
 const outage = document.getElementById("outage");
+/** Why the page is stale, by request. */
+const troubles = new Map();
 
 /** The cluster's own words. Asking again will not help. */
 export class Refusal extends Error {}
@@ -13,18 +18,33 @@ export class Refusal extends Error {}
 export async function get(path, query, signal) {
   const pairs = Object.entries(query).filter(([, value]) => value !== undefined);
   const url = `/v1/${path.map(encodeURIComponent).join("/")}?${new URLSearchParams(pairs)}`;
-  for (;;) {
-    const sent = token();
-    const { status, body } = await attempt(url, sent, signal);
-    signal.throwIfAborted();
-    const cause = () => String(Object.values(body ?? {})[0] ?? "This worker does not answer");
-    const isOutage = !body || status >= 500;
-    outage.textContent = isOutage ? `${cause()}. Trying again…` : "";
-    if (isOutage) await sleep(RETRY_MS, signal);
-    else if (status === 200) return body;
-    else if (status !== 401) throw new Refusal(cause());
-    else if (sent === token()) await askForToken(sent ? cause() : "");
+  const request = Symbol(url);
+  try {
+    for (;;) {
+      const sent = token();
+      const overdue = setTimeout(() => troubles.has(request) || report(request, SILENT), OVERDUE_MS);
+      const { status, body } = await attempt(url, sent, signal);
+      clearTimeout(overdue);
+      signal.throwIfAborted();
+      if (body && status === 200) return body;
+      const cause = String(Object.values(body ?? {})[0] ?? SILENT);
+      const isOutage = !body || status >= 500;
+      report(request, isOutage && cause);
+      if (isOutage) await sleep(RETRY_MS, signal);
+      else if (status !== 401) throw new Refusal(cause);
+      else if (sent === token()) await askForToken(sent ? cause : "");
+    }
+  } finally {
+    report(request, false);
   }
+}
+
+function report(request, trouble) {
+  if (trouble) troubles.set(request, trouble);
+  else troubles.delete(request);
+  const [cause] = troubles.values();
+  outage.textContent = cause ? `${cause}, so this page may be out of date. Trying again…` : "";
+  document.body.classList.toggle("stale", troubles.size > 0);
 }
 
 /**

@@ -2,13 +2,16 @@
 
 import { h } from "./dom.js";
 import { isNumber, text } from "./format.js";
+import { Place } from "./place.js";
 
 export const card = (title, tools, ...body) =>
   h("section.card", h("div.card-head", h("h2", title), h("div.tools", tools)), body);
 
 export const empty = (...words) => h("p.empty.quiet", words);
 
-export const phase = (status) => h("span.pill", { class: status.phase }, status.phase);
+/** Whatever has the class `now` is hidden while the page is stale. */
+export const phase = ({ phase, unconfirmed }) =>
+  h("span.pill.now", { class: !unconfirmed && phase }, unconfirmed ? `${phase}, unconfirmed` : phase);
 
 /** A finished run may have stopped early, by `until`. */
 export function progress({ phase, saved_version, iterations }) {
@@ -48,22 +51,27 @@ export const switcher = (choices) =>
     choices.map(([title, place, is]) => h("a", { href: place.href, "aria-current": is }, title)),
   );
 
-/** A saved version, by number or by a step. `placeOf` says where each is shown. */
-export function versionPicker(label, version, newest, placeOf) {
-  const go = (wanted) => placeOf(Math.max(1, Math.min(newest, Math.round(wanted) || 1))).go();
-  const step = (by, sign, name) =>
-    h(
-      "button",
-      { onclick: () => go(version + by), disabled: version + by < 1 || version + by > newest, title: name },
-      sign,
-    );
-  const onchange = (event) => go(event.target.valueAsNumber);
+/** A saved version, by number or by a step. It is `name` in the query of `here`, which spells out all that is shown. */
+export function versionPicker(label, name, here, newest) {
+  const version = here.query[name];
+  // The box and the address may be ahead of what is drawn, so a change starts from them.
+  const go =
+    (choose) =>
+    ({ currentTarget }) => {
+      const box = currentTarget.parentNode.querySelector("input");
+      const picked = Math.max(1, Math.min(newest, Math.round(choose(box.valueAsNumber)) || 1));
+      box.value = box.defaultValue = picked;
+      here.with({ ...Place.current().query, [name]: picked }).go();
+    };
+  const step = (by, sign, title) =>
+    h("button", { onclick: go((now) => now + by), disabled: version + by < 1 || version + by > newest, title }, sign);
+  const onchange = go((typed) => typed);
   return h(
     "span.picker",
     h("span.quiet", label),
     step(-1, "‹", "The version before"),
     h("input", { type: "number", min: 1, max: newest, value: version, "aria-label": label, onchange }),
     step(1, "›", "The version after"),
-    h("button", { onclick: () => go(newest), disabled: version === newest }, "Newest"),
+    h("button", { onclick: go(() => newest), disabled: version === newest }, "Newest"),
   );
 }

@@ -35,7 +35,7 @@ export async function graph({ place, signal, draw, live }) {
         "Operator graph",
         [isLive && when === "in_loop" && inFlight(explanation), summary(explanation, when), parts],
         h("div.scroll.canvas", drawing({ explanation, ids, trends, isLive, selected: stage, select })),
-        h("div.card-foot", legend(), h("div.findings", isLive && trends.findings(explanation, ids))),
+        h("div.card-foot", legend(), h("div.findings.now", isLive && trends.findings(explanation, ids))),
       ),
       h("div.columns", stepsCard(explanation[when]), workersCard(explanation[when], explanation.absent)),
       stage !== undefined && stageCard(explanation, stage),
@@ -74,5 +74,5 @@ function inFlight({ stages }) {
   const oldest = Math.min(...open.map(({ progress }) => progress.oldest));
   const length = Math.max(...open.map(({ progress }) => progress.newest)) + 1 - oldest;
   const chips = Array.from({ length: Math.min(length, MAX_CHIPS) }, (_, place) => versionChip(oldest + place));
-  return h("span.in-flight.quiet", "in flight", chips, length > MAX_CHIPS && `and ${length - MAX_CHIPS} more`);
+  return h("span.in-flight.now.quiet", "in flight", chips, length > MAX_CHIPS && `and ${length - MAX_CHIPS} more`);
 }

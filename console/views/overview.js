@@ -11,9 +11,7 @@ const RUNS_GAP_MS = 1000;
 const WORKERS_GAP_MS = 5000;
 const MAX_RUNS = 200;
 
-export async function overview({ signal, draw, drawHeading }) {
-  document.title = "Baton";
-  drawHeading();
+export async function overview({ signal, draw }) {
   let runs, workers;
   const redraw = () => runs && draw(listRuns(runs), workers && listWorkers(workers, runs));
   await Promise.all([
@@ -43,7 +41,7 @@ function listRuns(runs) {
     ["Reason", (run) => run.reason?.split("\n")[0], "quiet prose"],
   ];
   const more = runs.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
-  const summary = h("span.quiet", `${runs.filter(isActive).length} active of ${runs.length}${more}`);
+  const summary = h("span.quiet.now", `${runs.filter(isActive).length} active of ${runs.length}${more}`);
   return card("Runs", summary, table(columns, shown.slice(0, MAX_RUNS)));
 }
 
@@ -58,7 +56,7 @@ function listWorkers(workers, runs) {
   const shown = workers.toSorted((a, b) => (state(a) === "up") - (state(b) === "up") || byName.compare(a.name, b.name));
   const columns = [
     ["Worker", (worker) => worker.name],
-    ["State", (worker) => h("span.pill", { class: state(worker) }, state(worker))],
+    ["State", (worker) => h("span.pill.now", { class: state(worker) }, state(worker))],
     ["Machine", (worker) => worker.machine],
     ["Host", (worker) => worker.host],
     ["Address", (worker) => worker.address],
@@ -66,6 +64,6 @@ function listWorkers(workers, runs) {
   ];
   const machines = new Set(workers.map((worker) => worker.machine)).size;
   const up = workers.filter((worker) => worker.up).length;
-  const summary = h("span.quiet", `${up} up of ${workers.length}, on ${count(machines, "machine")}`);
+  const summary = h("span.quiet.now", `${up} up of ${workers.length}, on ${count(machines, "machine")}`);
   return card("Workers", summary, table(columns, shown));
 }

@@ -36,9 +36,7 @@ export async function queue({ place, signal, draw, live, tables }) {
       : empty(`Version ${version} gave this sink no ${page.total ? "more " : ""}rows.`);
   const why = place.query.why ? { key: place.query.why, appearances: [] } : undefined;
   const redraw = () => {
-    const picker = versionPicker("Version", version, live.status.saved_version, (picked) =>
-      here.with({ version: picked }),
-    );
+    const picker = versionPicker("Version", "version", here, live.status.saved_version);
     draw(
       h("div.toolbar", sinks.length > 1 && switcher(sinks), picker, finder(sink, here)),
       h(

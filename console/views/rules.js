@@ -13,17 +13,16 @@ export async function rules({ place, signal, draw, live, tables }) {
   const newest = live.status.saved_version;
   const [from, to] = [place.number("from", 1, 1, newest), place.number("to", newest, 1, newest)];
   const [before, after] = await Promise.all([from, to].map((version) => savedState(place.run, version, signal)));
-  const picker = (label, name, version) =>
-    versionPicker(label, version, live.status.saved_version, (picked) => place.with({ from, to, [name]: picked }));
+  const picker = (label, name) => versionPicker(label, name, place.with({ from, to }), live.status.saved_version);
   live.onchange = () =>
     draw(
-      h("div.toolbar", picker("From version", "from", from), picker("To version", "to", to)),
-      ruleSets.map((outline) => ruleSetCard(outline, before[outline.name], after[outline.name])),
+      h("div.toolbar", picker("From version", "from"), picker("To version", "to")),
+      ruleSets.map((outline) => ruleSetCard(outline, before[outline.name], after[outline.name], from, to)),
     );
   live.onchange();
 }
 
-function ruleSetCard({ name, columns }, before, after) {
+function ruleSetCard({ name, columns }, before, after, from, to) {
   const pairs = new Map(before.map((rule) => [text(rule.rule_id), { before: rule }]));
   for (const rule of after) pairs.set(text(rule.rule_id), { ...pairs.get(text(rule.rule_id)), after: rule });
   const differs = ({ before, after }, column) => before && after && text(before[column]) !== text(after[column]);
@@ -46,7 +45,8 @@ function ruleSetCard({ name, columns }, before, after) {
   ];
   const tally = (change) => `${all.filter((pair) => pair.change === change).length} ${change}`;
   const limit = all.length > MAX_RULES ? [`the first ${MAX_RULES} are shown`] : [];
-  const summary = [...["added", "removed", "changed", "unchanged"].map(tally), ...limit].join(" · ");
+  const tallies = ["added", "removed", "changed", "unchanged"].map(tally);
+  const summary = [`version ${from} to ${to}`, ...tallies, ...limit].join(" · ");
   return card(
     name,
     h("span.quiet", summary),

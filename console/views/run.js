@@ -11,6 +11,8 @@ import { rules } from "./rules.js";
 import { state } from "./state.js";
 
 const STATUS_GAP_MS = 500;
+/** It can then only be deleted, and its id be given to another run. */
+const SETTLED_GAP_MS = 5000;
 const TABS = new Map([
   ["graph", { title: "Graph", view: graph }],
   ["state", { title: "State", view: state, needsSaved: true }],
@@ -18,7 +20,7 @@ const TABS = new Map([
   ["queue", { title: "Review queue", view: queue, needsSaved: true }],
 ]);
 
-/** Of the run that was shown last. A worker has to compile the workflow to tell them. */
+/** Of the run that was shown last. */
 let known = {};
 
 /** Delivery may go on long after a run has ended. */
@@ -33,13 +35,13 @@ export async function run(page) {
   // A tab reads the newest status here, and may set `onchange`.
   const live = { status: await ask() };
   const { uid } = live.status;
-  document.title = `${place.run} · Baton`;
+  drawHeading(heading(live.status, place));
 
-  const follow = poll(STATUS_GAP_MS, signal, async () => {
-    drawHeading(heading(live.status, place));
-    if (isSettled(live.status)) return false;
+  const gapMs = () => (isSettled(live.status) ? SETTLED_GAP_MS : STATUS_GAP_MS);
+  const follow = poll(gapMs, signal, async () => {
     live.status = await ask();
     if (live.status.uid !== uid) throw new Refusal(`run ${place.run} was deleted, and another has its id now`);
+    drawHeading(heading(live.status, place));
     live.onchange?.();
   });
   const showTab = async () => {

@@ -2,7 +2,7 @@
 
 import { get, hasEnded, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { count, isNumber, text } from "../lib/format.js";
+import { count, isNumber, text, whole } from "../lib/format.js";
 import { card, dataTable, empty } from "../lib/parts.js";
 import { plot } from "../lib/plot.js";
 
@@ -10,7 +10,7 @@ const GAP_MS = 500;
 /** The oldest versions are left out beyond either of these. */
 const MAX_VERSIONS = 2000;
 const MAX_HISTORY_ROWS = 500_000;
-const MAX_LINES = 200;
+const MAX_LINES = 1000;
 const MAX_TABLE_ROWS = 500;
 
 export async function state({ place, signal, draw, live, tables }) {
@@ -49,19 +49,22 @@ export async function state({ place, signal, draw, live, tables }) {
 function tableCard({ name, columns, is_rule_set }, history) {
   const newest = history.at(-1);
   const rows = newest.tables[name];
-  const length = Math.max(...[history[0], newest].map((saved) => keyLength(columns, saved.tables[name])));
-  const key = is_rule_set ? ["rule_id"] : columns.slice(0, length);
-  const values = columns.filter((column) => !key.includes(column) && rows.some((row) => isNumber(row[column])));
+  const lengths = is_rule_set ? [] : history.map((saved) => keyLength(columns, saved.tables[name]));
+  const key = is_rule_set ? ["rule_id"] : columns.slice(0, Math.max(...lengths));
+  const hasNumbers = (column) => history.some((saved) => saved.tables[name].some((row) => isNumber(row[column])));
+  const values = columns.filter((column) => !key.includes(column) && hasNumbers(column));
   const plots = values.map((column) => ({ title: column, lines: linesOf(history, name, key, column) }));
   const sizes = history.map(({ version, tables }) => [version, tables[name].length]);
   plots.push({ title: "number of rows", lines: [{ name: "", points: sizes }] });
   const changes = ({ lines }) => lines.some(({ points }) => points.some(([, value]) => value !== points[0][1]));
   const shown = plots.some(changes) ? plots.filter(changes) : plots.slice(0, 1);
+  const flat = plots.filter((plot) => !shown.includes(plot)).map(({ title }) => title);
 
   const lines = key.length ? `a line for each ${key.join(" and ")}` : "one row";
-  const limit = rows.length > MAX_LINES ? `, the first ${MAX_LINES}` : "";
-  const note = `${lines}${limit} · versions ${history[0].version} to ${newest.version}`;
+  const unchanged = flat.length ? ` · unchanged: ${flat.join(", ")}` : "";
+  const note = `${lines} · versions ${history[0].version} to ${newest.version}${unchanged}`;
   const listed = rows.slice(0, MAX_TABLE_ROWS);
+  const cutOff = listed.length < rows.length ? `, of which the first ${listed.length} are shown` : "";
   return ({ pointed, redraw }) => {
     const figure = ({ title, lines }) => {
       const id = `${name}.${title}`;
@@ -69,22 +72,28 @@ function tableCard({ name, columns, is_rule_set }, history) {
         pointed.set(id, at);
         redraw();
       };
-      return h("figure", h("figcaption", title), plot(lines, pointed.get(id), point));
+      const drawn = lines.length > MAX_LINES ? lines.toSorted(byEnd).slice(-MAX_LINES) : lines;
+      const limit = drawn !== lines && ` · the newest ${whole(MAX_LINES)} of ${count(lines.length, "line")}`;
+      return h("figure", h("figcaption", title, h("span.quiet", limit)), plot(drawn, pointed.get(id), point));
     };
     const listing = h(
       "div.listing",
-      h("div.caption", `version ${newest.version}: ${count(rows.length, "row")}`),
+      h("div.caption", `version ${newest.version}: ${count(rows.length, "row")}${cutOff}`),
       dataTable(columns, listed),
     );
     return card(name, h("span.quiet", note), h("div.plots", shown.map(figure), listing));
   };
 }
 
+const byEnd = (a, b) => a.points.at(-1)[0] - b.points.at(-1)[0];
+const keyLengths = new WeakMap();
+
 /** A state table declares no key. It is taken to be the fewest leading columns that tell the rows apart. */
 function keyLength(columns, rows) {
   const isKey = (length) =>
     new Set(rows.map((row) => text(columns.slice(0, length).map((column) => row[column])))).size === rows.length;
-  return [...columns.keys()].find(isKey) ?? columns.length;
+  if (!keyLengths.has(rows)) keyLengths.set(rows, [...columns.keys()].find(isKey) ?? columns.length);
+  return keyLengths.get(rows);
 }
 
 function linesOf(history, table, key, column) {
@@ -92,8 +101,8 @@ function linesOf(history, table, key, column) {
   for (const { version, tables } of history) {
     for (const row of tables[table]) {
       const name = key.map((column) => `${column} ${text(row[column])}`).join(", ");
-      if (!lines.has(name) && lines.size < MAX_LINES) lines.set(name, { name, points: [] });
-      if (isNumber(row[column])) lines.get(name)?.points.push([version, Number(row[column])]);
+      if (!lines.has(name)) lines.set(name, { name, points: [] });
+      if (isNumber(row[column])) lines.get(name).points.push([version, Number(row[column])]);
     }
   }
   return [...lines.values()].filter((line) => line.points.length);
