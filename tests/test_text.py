@@ -268,11 +268,26 @@ def test_a_row_makes_no_line_of_its_own_in_the_error_of_a_command(fleet, tmp_pat
         assert "a\\nforged line" in shown and "\nforged line" not in shown, command
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-cli-a-name-makes-a-line-of-its-own")
 def test_nor_does_the_name_of_a_column(tmp_path):
     (tmp_path / "t.csv").write_text('"a\nforged line"\n1\n')
     workflow = write(tmp_path, inputs={"claims": "t.csv"}, **query("SELECT mistyped FROM claims"))
     assert "\nforged line" not in baton("check", workflow, "--data", tmp_path, check=False).output
+
+
+def test_nor_any_name_or_constant_in_any_command(fleet, tmp_path):
+    name = '"a\nforged line"'
+    (tmp_path / "t.csv").write_text(f"id,{name}\n1,1\n2,2\n")
+    sql = f"SELECT claims.* FROM claims JOIN seen USING ({name}) WHERE CAST(id AS VARCHAR) <> 'b\nforged line'"
+    state = {"seen": {"start": f"SELECT {name} FROM claims"}}
+    workflow = write(tmp_path, inputs={"claims": "t.csv"}, state=state, **query(sql))
+    fleet.wait_for_phase(run := fleet.submit(workflow, tmp_path), "finished")
+    asked = [("explain", run), ("state", run), ("why", run, "out", 1), ("why", run, "out", "mistyped=1")]
+    shown = [baton("explain", workflow, "--data", tmp_path), *(fleet.command(*it, check=False) for it in asked)]
+    (tmp_path / "damaged").mkdir()
+    (tmp_path / "damaged/a\nforged line.parquet").write_text("not Parquet")
+    shown.append(baton("check", write(tmp_path, inputs={"claims": "damaged/"}), "--data", tmp_path, check=False))
+    for done in shown:
+        assert "a\\nforged line" in done.output and "\nforged line" not in done.output, done.args
 
 
 def test_no_command_lets_a_name_a_row_or_an_error_steer_the_terminal(fleet, tmp_path):

@@ -1,6 +1,6 @@
 # N: A line break in a column's or a file's name makes a line of its own in what a command prints
 
-**State:** open. **Against:** P98.
+**State:** fixed. **Against:** P98.
 
 **Found by.** An independent tester of [the fix for rows](N-cli-a-row-forged-a-line-of-an-error.md).
 
@@ -9,10 +9,11 @@ Other control characters are escaped, and so are line breaks in the nodes' logs.
 
 **Cause.** These texts have several lines by design, and names are put into them in many places. The printer cannot tell their line breaks from its own.
 
-**Fix.** None. Each name would have to be escaped where it is put in.
+**Fix.** The printer takes a list of lines (`show::Lines`). Any other text is one line, whatever is in it. The escapes that some
+callers made by themselves are gone.
 
-**Test.** `tests/test_text.py::test_nor_does_the_name_of_a_column` is expected to fail.
+**Test.** `tests/test_text.py::test_nor_does_the_name_of_a_column`, and the one after it.
 
-**Cost.** None.
+**Cost.** An error is now one line, also where it quotes the end of a node's log.
 
-**Attempts that failed.** None was made.
+**Attempts that failed.** Escaping each name where it is put in, as the fix for rows did: every new message could forget it.

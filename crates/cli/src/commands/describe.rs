@@ -20,13 +20,13 @@ pub fn completions(args: CompletionsArgs, mut command: clap::Command) -> Result<
     // Straight to stdout, it would panic on a closed pipe.
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut command, "baton", &mut script);
-    show::print(String::from_utf8(script)?.trim_end());
+    show::print(show::Lines::of_own(String::from_utf8(script)?.trim_end()));
     Ok(())
 }
 
 pub fn schema(format: Format) -> Result<()> {
     let text = include_str!("../../../../docs/workflow.schema.json");
-    format.answer(serde_json::from_str::<serde_json::Value>(text)?, text.trim_end());
+    format.answer(serde_json::from_str::<serde_json::Value>(text)?, show::Lines::of_own(text.trim_end()));
     Ok(())
 }
 
@@ -49,6 +49,6 @@ pub fn config(cli: &clap::Command, format: Format) -> Result<()> {
     let head = "| variable | value | default | meaning |\n| --- | --- | --- | --- |";
     let tables = String::from_iter(tables.iter().map(|(heading, rows)| format!("\n## {heading}\n\n{head}{rows}\n")));
     let page = format!("{}{}", include_str!("configuration.md"), tables.trim_end());
-    format.answer(&page, &page);
+    format.answer(&page, show::Lines::of_own(&page));
     Ok(())
 }

@@ -75,7 +75,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         strategy: Strategy::default(),
         disabled_rules: crate::config::get().disabled_rules.into(),
     };
-    let plan = format!("{:#}", baton_optimizer::plan(graph, sizing));
-    format.answer(json!({ "plan": plan }), plan.trim_end());
+    let plan = baton_optimizer::plan(graph, sizing).describe(true);
+    format.answer(json!({ "plan": plan.join("\n") + "\n" }), show::Lines::from_iter(&plan));
     Ok(())
 }

@@ -18,10 +18,7 @@ pub mod up;
 pub mod why;
 
 use anyhow::{Result, bail};
-use baton_protocol::{
-    text::escape,
-    view::{Phase, RunStatus},
-};
+use baton_protocol::view::{Phase, RunStatus};
 
 use crate::show;
 
@@ -34,7 +31,7 @@ fn fail_if_cut_short(status: &RunStatus) -> Result<()> {
     };
     match status.phase {
         Phase::Failed => {
-            bail!("run {id} failed: {}\n{kept}", escape(status.reason.as_deref().unwrap_or("no reason given")))
+            bail!("run {id} failed: {}; {kept}", status.reason.as_deref().unwrap_or("no reason given"))
         }
         Phase::Cancelled => bail!("run {id} was cancelled; {kept}"),
         _ => Ok(()),

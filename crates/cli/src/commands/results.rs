@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use baton_client::{Download, Output, Until};
-use baton_protocol::{text::escape, view::RunStatus};
+use baton_protocol::view::RunStatus;
 use serde_json::json;
 
 use super::fail_if_cut_short;
@@ -65,7 +65,7 @@ impl Outcome {
         let mut summary = json!(status);
         summary["rows"] = json!(rows);
         summary["seconds"] = json!(seconds);
-        let (name, phase, version) = (escape(&status.name), status.phase.name(), status.saved_version);
+        let (name, phase, version) = (&status.name, status.phase.name(), status.saved_version);
         let (rows, out) = (show::count(*rows, "row"), out.display());
         let text = format!("{name}: {phase} at version {version}; wrote {rows} to {out} in {seconds:.2} s");
         format.answer(summary, text);

@@ -62,7 +62,7 @@ pub async fn run(args: Args, format: Format) -> Result<()> {
         Output::replacing(&args.out)?
     } else {
         Output::open(&args.out, &submission.id)
-            .map_err(|error| anyhow!("{error}\n(--overwrite replaces an earlier run's output)"))?
+            .map_err(|error| anyhow!("{error} (--overwrite replaces an earlier run's output)"))?
     };
     let job = Job { source: &source, submission, output, format, explain: args.explain };
     let interrupt = &mut Interrupt::catch()?;

@@ -47,11 +47,12 @@ fn print(saved: &SavedVersion, format: Format) -> Result<()> {
         show::print_json(baton_api::state_json(saved)?);
         return Ok(());
     }
-    let mut text = format!("version {}", saved.version);
+    let mut text = show::Lines::from(format!("version {}", saved.version));
     for table in &saved.state {
         let rows = baton_frontend::decode_table(&table.arrow)?;
-        text += &format!("\n\n{} ({})\n{}", table.name, show::count(rows.num_rows(), "row"), show::rows(&rows)?);
+        let title = format!("{} ({})", table.name, show::count(rows.num_rows(), "row"));
+        text = text.and("").and(title).and(show::rows(&rows)?);
     }
-    show::print(text + "\n");
+    show::print(text.and(""));
     Ok(())
 }

@@ -3,17 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_protocol::{
-    text::escape,
-    view::{RunStatus, WorkerStatus},
-};
+use baton_protocol::view::{RunStatus, WorkerStatus};
 use tokio::time::sleep;
 
 use super::fail_if_cut_short;
 use crate::{
     args::{ClusterArgs, parse_id},
     launch::ONE_HOST,
-    show::{self, Format},
+    show::{self, Format, Lines},
 };
 
 /// With `--timeout 0` an attempt can fail at once.
@@ -54,7 +51,7 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
     if !args.workers {
         let mut runs = client.runs().await?;
         runs.sort_by_key(|run| run.submitted_at_ms);
-        format.list(&runs, list_runs(&runs) + "\n");
+        format.list(&runs, list_runs(&runs).and(""));
     }
     // A script gets lines of one kind.
     if args.workers || format == Format::Text {
@@ -74,26 +71,21 @@ pub fn note_if_on_one_host(mut hosts: impl Iterator<Item = String>) {
     }
 }
 
-fn describe(status: &RunStatus) -> String {
-    let mut text = format!(
-        "{} ({}, by {}): {}",
-        status.id,
-        escape(&status.name),
-        escape(&status.owner),
-        show::status_line(status)
-    );
+fn describe(status: &RunStatus) -> Lines {
+    let mut lines =
+        vec![format!("{} ({}, by {}): {}", status.id, status.name, status.owner, show::status_line(status))];
     if let Some(coordinator) = status.coordinator.as_ref().filter(|_| !status.phase.has_ended()) {
         let workers = show::count(status.workers.len(), "worker");
-        text += &format!("\nepoch {}, on {workers}, coordinated by {coordinator}", status.epoch);
+        lines.push(format!("epoch {}, on {workers}, coordinated by {coordinator}", status.epoch));
     }
-    text.extend(status.deliveries.iter().map(|delivery| format!("\n{}", show::delivery(delivery))));
+    lines.extend(status.deliveries.iter().map(show::delivery));
     if status.unconfirmed {
-        text += "\nno catalog quorum can be reached, so this status may be out of date";
+        lines.push("no catalog quorum can be reached, so this status may be out of date".into());
     }
-    text
+    lines.into_iter().collect()
 }
 
-fn list_runs(runs: &[RunStatus]) -> String {
+fn list_runs(runs: &[RunStatus]) -> Lines {
     if runs.is_empty() {
         return "no runs; start one with `baton submit`".into();
     }
@@ -107,7 +99,7 @@ fn list_runs(runs: &[RunStatus]) -> String {
     show::table(&["RUN", "WORKFLOW", "OWNER", "PHASE", "SAVED", "REASON"], runs.iter().map(row).collect())
 }
 
-fn list_workers(workers: &[WorkerStatus]) -> String {
+fn list_workers(workers: &[WorkerStatus]) -> Lines {
     let row = |worker: &WorkerStatus| {
         let reason = worker.reason.clone().unwrap_or_default();
         vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), worker.state().to_owned(), reason]

@@ -35,7 +35,7 @@ pub async fn send(client: &Client, source: &Source, submission: &Submit, format:
     client.submit(submission).await.map_err(|error| match error {
         Error::Refused(Refusal::Diagnostics(diagnostics)) => show::diagnostics(source, &diagnostics, format),
         Error::Refused(Refusal::Unavailable(_)) | Error::Unreachable(_) => anyhow::anyhow!(
-            "{error}\nthe run may or may not have been accepted; try again with `--id {}`, which starts no second one",
+            "{error}; the run may or may not have been accepted; try again with `--id {}`, which starts no second one",
             submission.id
         ),
         error => error.into(),

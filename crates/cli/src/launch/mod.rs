@@ -118,6 +118,6 @@ impl Node {
         let log = fs::read(self.log()).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().filter(|line| !line.is_empty()).collect();
-        lines[lines.len().saturating_sub(6)..].iter().map(|line| format!("\n  {line}")).collect()
+        lines[lines.len().saturating_sub(6)..].iter().map(|line| format!(" | {line}")).collect()
     }
 }

@@ -3,7 +3,7 @@
 use baton_protocol::view::Diagnostic;
 use serde_json::json;
 
-use super::{Format, count, note, print_json};
+use super::{Format, Lines, count, note, print_json};
 use crate::args::Source;
 
 /// Shows each diagnostic, and gives the error with which the command ends.
@@ -18,27 +18,27 @@ pub fn diagnostics(source: &Source, diagnostics: &[Diagnostic], format: Format) 
     anyhow::anyhow!("{} has {}; nothing was run", source.file, count(diagnostics.len(), "error"))
 }
 
-fn render(file: &str, text: &str, diagnostic: &Diagnostic) -> String {
+fn render(file: &str, text: &str, diagnostic: &Diagnostic) -> Lines {
     let Diagnostic { line, column, cause, hint } = diagnostic;
     let margin = " ".repeat(line.to_string().len());
-    let mut shown = format!("{file}:{line}:{column}: {cause}\n");
+    let mut shown = Lines::from(format!("{file}:{line}:{column}: {cause}"));
     if let Some(source) = line.checked_sub(1).and_then(|index| text.lines().nth(index)) {
         let before = source.chars().take(column.saturating_sub(1));
         let indent: String = before.map(|c| if c == '\t' { c } else { ' ' }).collect();
-        shown += &format!(" {line} | {source}\n {margin} | {indent}^\n");
+        shown = shown.and(format!(" {line} | {source}")).and(format!(" {margin} | {indent}^"));
     }
     if !hint.is_empty() {
-        shown += &format!(" {margin} hint: {hint}\n");
+        shown = shown.and(format!(" {margin} hint: {hint}"));
     }
-    shown
+    shown.and("")
 }
 
 #[test]
 fn points_at_the_column() {
     let diagnostic = Diagnostic { line: 2, column: 13, cause: "no column `y`".into(), hint: "try `x`".into() };
     assert_eq!(
-        render("w.yaml", "steps:\n  é: SELECT y\n", &diagnostic),
-        "w.yaml:2:13: no column `y`\n 2 |   é: SELECT y\n   |             ^\n   hint: try `x`\n"
+        render("w.yaml", "steps:\n  é: SELECT y\n", &diagnostic).escaped(),
+        "w.yaml:2:13: no column `y`\n 2 |   é: SELECT y\n   |             ^\n   hint: try `x`\n\n"
     );
-    assert!(!render("w.yaml", "", &diagnostic).contains('|'));
+    assert!(!render("w.yaml", "", &diagnostic).escaped().contains('|'));
 }

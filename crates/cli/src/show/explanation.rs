@@ -1,16 +1,13 @@
 //! A run's plan with its figures: first every stage, then the steps by their cost, where the eye comes to rest.
 
-use baton_protocol::{
-    explanation::{Explanation, Part, Stage, When},
-    text::escape,
-};
+use baton_protocol::explanation::{Explanation, Part, Stage, When};
 use indicatif::{HumanBytes, HumanCount};
 
-use super::{count, status_line};
+use super::{Lines, count, status_line};
 
-pub fn explanation(explanation: &Explanation) -> String {
+pub fn explanation(explanation: &Explanation) -> Lines {
     let Explanation { status, first_version, epochs, versions, absent, replans, .. } = explanation;
-    let mut lines = vec![format!("{} ({}): {}", status.id, escape(&status.name), status_line(status))];
+    let mut lines = vec![format!("{} ({}): {}", status.id, status.name, status_line(status))];
     lines.extend(
         replans.iter().map(|replan| format!("Planned again after version {}: {}.", replan.after, replan.reason)),
     );
@@ -38,7 +35,7 @@ pub fn explanation(explanation: &Explanation) -> String {
         lines.push(String::new());
         describe_part(title, part, &mut lines);
     }
-    lines.join("\n")
+    lines.into_iter().collect()
 }
 
 fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<String>) {

@@ -7,11 +7,8 @@ mod table;
 mod terminal;
 mod why;
 
-use std::fmt::Display;
-
 use baton_protocol::{
     delivery::Delivery,
-    text::escape,
     view::{Phase, RunStatus},
 };
 pub use diagnostics::diagnostics;
@@ -19,7 +16,7 @@ pub use explanation::explanation;
 pub use progress::Progress;
 use serde_json::json;
 pub use table::{rows, table};
-pub use terminal::{note, print, print_json};
+pub use terminal::{Lines, note, print, print_json};
 pub use why::{key, why};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,7 +27,7 @@ pub enum Format {
 
 impl Format {
     /// Prints an answer in the form that was asked for.
-    pub fn answer(self, json: impl serde::Serialize, text: impl Display) {
+    pub fn answer(self, json: impl serde::Serialize, text: impl Into<Lines>) {
         match self {
             Self::Text => print(text),
             Self::Json => print_json(json!(json)),
@@ -38,7 +35,7 @@ impl Format {
     }
 
     /// As [`Self::answer`], with a line of JSON for each item.
-    pub fn list(self, items: &[impl serde::Serialize], text: impl Display) {
+    pub fn list(self, items: &[impl serde::Serialize], text: impl Into<Lines>) {
         match self {
             Self::Text => print(text),
             Self::Json => items.iter().for_each(|item| print_json(json!(item))),
@@ -48,7 +45,7 @@ impl Format {
 
 /// Such as `paused at version 7 of 100: no catalog quorum`.
 pub fn status_line(status: &RunStatus) -> String {
-    let reason = status.reason.as_ref().map(|reason| format!(": {}", escape(reason))).unwrap_or_default();
+    let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
     format!("{} at version {}{limit}{reason}", status.phase.name(), status.saved_version)
 }
@@ -59,7 +56,7 @@ pub fn delivery(delivery: &Delivery) -> String {
     let lacking = rows_not_taken.filter(|&rows| rows > 0).map(|rows| count(rows, "row"));
     let lacking =
         lacking.map(|rows| format!(", but for {rows} that a trigger dropped or put elsewhere")).unwrap_or_default();
-    let reason = reason.as_ref().map(|reason| format!("; waiting: {}", escape(reason))).unwrap_or_default();
+    let reason = reason.as_ref().map(|reason| format!("; waiting: {reason}")).unwrap_or_default();
     format!("{sink} is in the table {table} on {connection} up to version {version}{lacking}{reason}")
 }
 

@@ -101,7 +101,7 @@ impl Progress {
             Style::Quiet => {}
         }
         if is_news && !status.phase.has_ended() {
-            note(format_args!("{}: {}", escape(&status.name), status_line(status)));
+            note(format_args!("{}: {}", status.name, status_line(status)));
         }
     }
 }

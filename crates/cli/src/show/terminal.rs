@@ -12,9 +12,45 @@ use super::progress;
 
 const MAX_LINE_BYTES: usize = 16 << 10;
 
-/// Lines of text on stdout.
-pub fn print(text: impl Display) {
-    write_to_stdout(&safe_lines(text));
+/// A text of several lines. Only this type makes a new line: a line break inside any other text is someone's data, and
+/// is printed as `\n`.
+#[derive(Default)]
+pub struct Lines(Vec<String>);
+
+impl Lines {
+    /// For a text that Baton itself has laid out, and that has no one's data in it.
+    pub fn of_own(text: &str) -> Self {
+        text.split('\n').collect()
+    }
+
+    /// With more lines below.
+    pub fn and(mut self, more: impl Into<Self>) -> Self {
+        self.0.extend(more.into().0);
+        self
+    }
+
+    /// Tabs stay, as a workflow's own line may have them.
+    pub(super) fn escaped(&self) -> String {
+        let safe = |line: &String| Vec::from_iter(cut(line, MAX_LINE_BYTES).split('\t').map(escape)).join("\t") + "\n";
+        self.0.iter().map(safe).collect()
+    }
+}
+
+impl<T: Display> From<T> for Lines {
+    fn from(line: T) -> Self {
+        Self(vec![line.to_string()])
+    }
+}
+
+impl<T: Into<Lines>> FromIterator<T> for Lines {
+    fn from_iter<I: IntoIterator<Item = T>>(parts: I) -> Self {
+        parts.into_iter().fold(Self::default(), Self::and)
+    }
+}
+
+/// Text on stdout.
+pub fn print(text: impl Into<Lines>) {
+    write_to_stdout(&text.into().escaped());
 }
 
 /// One line of JSON on stdout. It is never cut, and its escapes leave its value as it is.
@@ -22,16 +58,9 @@ pub fn print_json(json: impl Display) {
     write_to_stdout(&format!("{}\n", escape(&json.to_string())));
 }
 
-/// Lines of text on stderr, above the progress bar if there is one.
-pub fn note(text: impl Display) {
-    progress::above_the_bar(|| drop(io::stderr().write_all(safe_lines(text).as_bytes())));
-}
-
-/// Line breaks and tabs stay, as they are the text's own layout.
-fn safe_lines(text: impl Display) -> String {
-    let safe = |line| Vec::from_iter(cut(line, MAX_LINE_BYTES).split('\t').map(escape)).join("\t") + "\n";
-    let text = text.to_string();
-    text.split('\n').map(safe).collect()
+/// Text on stderr, above the progress bar if there is one.
+pub fn note(text: impl Into<Lines>) {
+    progress::above_the_bar(|| drop(io::stderr().write_all(text.into().escaped().as_bytes())));
 }
 
 /// With one write, so that a reader never sees half of a line.

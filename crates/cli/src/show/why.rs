@@ -9,23 +9,23 @@ use baton_protocol::{
 };
 use serde_json::value::RawValue;
 
-use super::{count, table};
+use super::{Lines, count, table};
 
 /// Such as `region = 3, place = 1`.
 pub fn key(key: &[(String, String)]) -> String {
     key.iter().map(|(column, value)| format!("{column} = {value}")).collect::<Vec<_>>().join(", ")
 }
 
-pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<String> {
+pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<Lines> {
     let appearances = &why.appearances;
     let stretches = appearances.chunk_by(|a, b| a.version + 1 == b.version).map(versions).collect::<Vec<_>>();
-    let mut parts = vec![format!(
+    let mut parts = vec![Lines::from(format!(
         "{} is in {sink} in {} of {}: {}",
         key(&why.key),
         appearances.len(),
         count(why.next - 1, "saved version"),
         stretches.join(", ")
-    )];
+    ))];
 
     let (mut history, mut cut_off) = (Vec::new(), Vec::new());
     let is_same = |a: &Rows, b: &Rows| a.total == b.total && a.rows.get() == b.rows.get();
@@ -38,23 +38,26 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<String> {
     }
     parts.push(with_first_column("versions", &shown.found, history));
     if !cut_off.is_empty() {
-        parts.push(format!("Not all rows with this key are shown, but {}.", cut_off.join(", ")));
+        parts.push(format!("Not all rows with this key are shown, but {}.", cut_off.join(", ")).into());
     }
 
     for state in &shown.in_force {
         parts.push(in_force(state, shown.version)?);
     }
     if !shown.carried.is_empty() {
-        parts.push(format!(
-            "The row also depends on the carried {}, whose past versions are not kept. To see such values here, \
+        parts.push(
+            format!(
+                "The row also depends on the carried {}, whose past versions are not kept. To see such values here, \
              select them into the sink.",
-            shown.carried.join(" and ")
-        ));
+                shown.carried.join(" and ")
+            )
+            .into(),
+        );
     }
-    Ok(parts.join("\n\n"))
+    Ok(parts.into_iter().reduce(|above, part| above.and("").and(part)).unwrap_or_default())
 }
 
-fn in_force(InForce { name, matched_by, hits, table: state }: &InForce, version: Version) -> Result<String> {
+fn in_force(InForce { name, matched_by, hits, table: state }: &InForce, version: Version) -> Result<Lines> {
     let rows = cells(state)?;
     let mut title = format!("{name}, in force in version {version}");
     if !matched_by.is_empty() {
@@ -73,10 +76,10 @@ fn in_force(InForce { name, matched_by, hits, table: state }: &InForce, version:
             with_first_column("hit", state, rows.into_iter().enumerate().map(marked).collect())
         }
     };
-    Ok(format!("{title}:\n{rows}"))
+    Ok(Lines::from(title + ":").and(rows))
 }
 
-fn with_first_column(first: &str, others: &Rows, rows: Vec<Vec<String>>) -> String {
+fn with_first_column(first: &str, others: &Rows, rows: Vec<Vec<String>>) -> Lines {
     table(&Vec::from_iter([first].into_iter().chain(others.columns.iter().map(String::as_str))), rows)
 }
 

@@ -16,11 +16,20 @@ use crate::{
 /// The alternate form also says which rows each stage skips.
 impl Display for Plan {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.describe(f.alternate()).iter().try_for_each(|line| writeln!(f, "{line}"))
+    }
+}
+
+impl Plan {
+    /// The whole plan, line by line.
+    pub fn describe(&self, with_skipping: bool) -> Vec<String> {
         let in_loop = |stage: StageId| self.stages[stage].scope == Scope::EachVersion;
         let stages = (0..self.stages.len()).filter(|stage| in_loop(*stage)).count();
         let exchanges = self.edges.iter().filter(|edge| in_loop(edge.from) && edge.route != Route::Local).count();
-        writeln!(f, "{}, on {} workers", self.graph.name, self.sizing.workers)?;
-        writeln!(f, "In each iteration, stages: {stages}; places where rows cross the network (==>): {exchanges}.")?;
+        let mut lines = vec![
+            format!("{}, on {} workers", self.graph.name, self.sizing.workers),
+            format!("In each iteration, stages: {stages}; places where rows cross the network (==>): {exchanges}."),
+        ];
         for (scope, title) in [
             (Scope::Once, "Once, before the loop"),
             (Scope::EachVersion, "In each iteration"),
@@ -28,21 +37,19 @@ impl Display for Plan {
         ] {
             let mut stages = self.stages.iter().enumerate().filter(|(_, stage)| stage.scope == scope).peekable();
             if stages.peek().is_some() {
-                writeln!(f, "\n{title}")?;
+                lines.extend([String::new(), title.into()]);
             }
             for (id, _) in stages {
-                writeln!(f, "\n  {}", self.describe_stage(id))?;
-                self.describe_operators(id).iter().try_for_each(|line| writeln!(f, "    {line}"))?;
-                if f.alternate() {
-                    self.describe_skipping(id).iter().try_for_each(|line| writeln!(f, "    {line}"))?;
+                lines.extend([String::new(), format!("  {}", self.describe_stage(id))]);
+                lines.extend(self.describe_operators(id).iter().map(|line| format!("    {line}")));
+                if with_skipping {
+                    lines.extend(self.describe_skipping(id).iter().map(|line| format!("    {line}")));
                 }
             }
         }
-        Ok(())
+        lines
     }
-}
 
-impl Plan {
     /// One line: where a stage runs, and what it reads.
     pub fn describe_stage(&self, id: StageId) -> String {
         let stage = &self.stages[id];

@@ -38,7 +38,7 @@ impl Findings {
     }
 
     /// A few regions' cutoffs, over the versions.
-    pub fn thresholds(&self) -> Result<String> {
+    pub fn thresholds(&self) -> Result<show::Lines> {
         let mut histories: BTreeMap<i64, Vec<i64>> = BTreeMap::new();
         for (region, cutoff) in
             numbers(&self.thresholds, "region")?.into_iter().zip(numbers(&self.thresholds, "cutoff")?)
@@ -50,11 +50,11 @@ impl Findings {
             vec![region.to_string(), first.to_string(), sparkline(cutoffs), last.to_string()]
         });
         let table = show::table(&["region", "first", "cutoff, version by version", "last"], rows.collect());
-        Ok(format!("The thresholds settle:\n{table}"))
+        Ok(show::Lines::from("The thresholds settle:").and(table))
     }
 
     /// The highest scores of the last version.
-    pub fn top_of_the_queue(&self) -> Result<String> {
+    pub fn top_of_the_queue(&self) -> Result<show::Lines> {
         let (versions, scores) = (numbers(&self.queue, "_version")?, numbers(&self.queue, "score")?);
         let mut top: Vec<usize> = (0..versions.len()).filter(|&row| Some(&versions[row]) == versions.last()).collect();
         top.sort_by_key(|&row| std::cmp::Reverse(scores[row]));
@@ -63,7 +63,7 @@ impl Findings {
         let columns = names.map(|name| self.queue.schema_ref().index_of(name));
         let shown = self.queue.project(&columns.into_iter().collect::<Result<Vec<_>, _>>()?)?;
         let table = show::rows(&take_record_batch(&shown, &top)?)?;
-        Ok(format!("The top of the final review queue, with the rules that each claim hit:\n{table}"))
+        Ok(show::Lines::from("The top of the final review queue, with the rules that each claim hit:").and(table))
     }
 }
 

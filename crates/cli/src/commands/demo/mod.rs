@@ -20,7 +20,7 @@ use crate::{
     args::{Source, parse_count},
     interrupt::Interrupt,
     launch::{Attached, ONE_HOST},
-    show::{self, Format},
+    show::{self, Format, Lines},
 };
 
 const WORKFLOW: &str = include_str!("../../../../../examples/calibrate.yaml");
@@ -61,22 +61,23 @@ pub async fn demo(args: Args, format: Format) -> Result<()> {
     let source = interrupt.unless(prepare(root, args.claims)).await?;
     let mut demo = Demo { source, workers: args.workers, format, interrupt };
 
-    show::note(format_args!(
+    show::note(Lines::of_own(&format!(
         "\nRunning calibrate on {} worker processes. Each of its 100 iterations scores every claim, and moves each\n\
          region's cutoff toward flagging 1 claim in 100.\n({ONE_HOST})",
         args.workers
-    ));
+    )));
     let calm = demo.run(&root.join("out"), |_, _| {}).await?;
-    let text = format!("\n{}\n\n{}", calm.thresholds()?, calm.top_of_the_queue()?);
+    let text = Lines::from("").and(calm.thresholds()?).and("").and(calm.top_of_the_queue()?);
     format.answer(json!({ "claims": args.claims, "rows": calm.rows() }), text);
 
     if args.chaos {
         demo.again_with_kills(&root.join("out-chaos"), &calm).await?;
     }
+    show::note("");
     show::note(match (&args.dir, args.chaos) {
-        (Some(dir), _) => format!("\nThe workflow, the data and the results are in {}.", dir.display()),
-        (None, false) => "\nNext, `baton demo --chaos` kills workers in mid-run, and --dir DIR keeps the files.".into(),
-        (None, true) => "\nNext, `baton demo --dir DIR` keeps the files, to edit and give to `baton run`.".into(),
+        (Some(dir), _) => format!("The workflow, the data and the results are in {}.", dir.display()),
+        (None, false) => "Next, `baton demo --chaos` kills workers in mid-run, and --dir DIR keeps the files.".into(),
+        (None, true) => "Next, `baton demo --dir DIR` keeps the files, to edit and give to `baton run`.".into(),
     });
     Ok(())
 }
@@ -112,7 +113,7 @@ impl Demo {
     }
 
     async fn again_with_kills(&mut self, out: &Path, calm: &Findings) -> Result<()> {
-        show::note("\nRunning it again, and this time killing workers with SIGKILL.");
+        show::note(Lines::of_own("\nRunning it again, and this time killing workers with SIGKILL."));
         for _ in 0..TRIES {
             let mut injector = FaultInjector::default();
             if self.run(out, |cluster, status| injector.watch(cluster, status)).await? != *calm {
@@ -122,13 +123,13 @@ impl Demo {
                 let (kills, rows) = (show::count(injector.kills, "kill"), show::count(calm.rows(), "row"));
                 let all = format!("all {rows} of the queue and the state, in order");
                 let text = format!("\nAfter {kills}, the output is identical: {all}.");
-                self.format.answer(json!({ "kills": injector.kills, "identical": true }), text);
+                self.format.answer(json!({ "kills": injector.kills, "identical": true }), Lines::of_own(&text));
                 return Ok(());
             }
             show::note("That run ended before a kill could disturb it.");
         }
         let text = "\nThese runs are too short to be disturbed, so they show nothing; give more --claims.";
-        self.format.answer(json!({ "kills": 0, "identical": true }), text.to_owned());
+        self.format.answer(json!({ "kills": 0, "identical": true }), Lines::of_own(text));
         Ok(())
     }
 }
