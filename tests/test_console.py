@@ -276,7 +276,7 @@ def test_a_page_whose_worker_hangs_claims_nothing_about_the_present(page, tmp_pa
 
 
 def growing_rules(cluster, folder, rules):
-    """A finished run of 40 versions. Each has so many rules, of which three are new, with the version as their weight."""
+    """A run of 40 versions. Each has so many rules, of which three are new, whose weight is the version."""
     start = f"SELECT value AS rule_id, 'true' AS predicate, 1 AS weight FROM range({rules})"
     state = {"rules": {"start": start, "next": "SELECT rule_id + 3, predicate, weight + 1 FROM rules"}}
     steps = {"s": f"SELECT {rules} + $iteration AS claim_id"}

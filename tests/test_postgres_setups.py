@@ -105,7 +105,8 @@ def test_a_table_with_policies_and_a_view_get_the_same_rows_as_a_plain_table(dat
             "CREATE TABLE guarded (LIKE plain); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;"
             "ALTER TABLE guarded ALTER _row ADD GENERATED ALWAYS AS IDENTITY;"
             "CREATE POLICY positive ON guarded WITH CHECK (id >= 0);"
-            "CREATE TABLE behind (LIKE plain); CREATE VIEW front AS SELECT * FROM behind WHERE id >= 0 WITH CHECK OPTION;"
+            "CREATE TABLE behind (LIKE plain);"
+            "CREATE VIEW front AS SELECT * FROM behind WHERE id >= 0 WITH CHECK OPTION;"
             "GRANT INSERT ON guarded, front TO baton"
         )
         rows = "SELECT _row, id, note, words, bytes, share FROM {} ORDER BY 1".format
