@@ -130,7 +130,8 @@ SUMMER_MIDNIGHT = "TIMESTAMP '2150-07-03' AT TIME ZONE 'America/New_York'"
 )
 def test_why_matches_the_states_key_as_a_join_does(in_state, in_sink, cutoffs, cluster, tmp_path):
     state = {"thresholds": {"start": f"SELECT {in_state} AS band, value AS cutoff FROM range(10)"}}
-    run = finish(cluster, tmp_path, f"SELECT 1 AS id, {in_sink} AS band", state=state)
+    query = f"SELECT c.* FROM (SELECT 1 AS id, {in_sink} AS band) c LEFT JOIN thresholds t ON t.band = c.band"
+    run = finish(cluster, tmp_path, query, state=state)
     (thresholds,) = why(cluster, run, "s", 1)[0]["in_force"]
     assert [row["cutoff"] for row in thresholds["table"]["rows"]] == cutoffs
 
