@@ -1,4 +1,4 @@
-//! What is known about a file of an input.
+//! What is known about a file of an input. The list of those is the input's manifest.
 
 use std::{fs::Metadata, hash::Hash, ops::Range, os::unix::fs::MetadataExt};
 
@@ -20,9 +20,31 @@ pub struct File {
     pub(crate) revision: Revision,
     pub(crate) layout: Layout,
     pub(crate) real_place: Option<String>,
+    #[serde(default)]
+    pub(crate) part: Part,
+}
+
+/// What its source knows of a file's rows without opening it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Part {
+    pub partition: Partition,
+}
+
+/// The columns that have one value throughout a file, each with that value as its source writes it. `None` is NULL.
+pub(crate) type Partition = Vec<(String, Option<String>)>;
+
+impl Part {
+    pub fn partition_columns(&self) -> impl Iterator<Item = &str> {
+        self.partition.iter().map(|(name, _)| name.as_str())
+    }
 }
 
 impl File {
+    pub(crate) fn new(path: String, bytes: u64, revision: Revision, layout: Layout) -> Self {
+        Self { path, bytes, revision, layout, real_place: None, part: Part::default() }
+    }
+
     /// If a symbolic link led to it: where it really was when it was listed, or where its folder was. Copies on other
     /// machines may be elsewhere, so no digest has this.
     pub fn real_place(&self) -> Option<&str> {

@@ -20,8 +20,7 @@
 //! in streams. Its files are pinned by content, a folder that also holds other data is refused, and it runs in a
 //! sandbox, all without code of its own. Tests of this crate have no sandbox, so try it on a cluster too.
 //!
-//! Which of a folder's files count is decided in one place, `source/files/`. Partition folders, and tables with a log
-//! such as Delta, are refused there today, and that is where reading them belongs.
+//! Which of a folder's files count is decided in one place, `source/files/`.
 
 pub mod by_column;
 mod confine;
@@ -29,6 +28,7 @@ mod error;
 mod file;
 mod format;
 mod listing;
+mod mapping;
 mod parallel;
 mod probe;
 mod reader;
@@ -44,6 +44,7 @@ pub use error::InputError;
 pub use file::{File, identity};
 pub use format::DECODE_TASK;
 pub use listing::{ListedBytes, limit_listings};
+pub use mapping::ColumnMapping;
 pub use probe::Probe;
 pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, poll_gap, resolve_root};

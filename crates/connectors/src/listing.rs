@@ -42,7 +42,11 @@ pub struct ListedBytes(usize);
 impl ListedBytes {
     /// Counts the batch of the stream at `path`. After an error, all later calls give one.
     pub fn add(&mut self, path: &str, files: &[File]) -> Result<()> {
-        self.0 += files.iter().map(|file| file.path.len() + FILE_BYTES).sum::<usize>();
+        self.add_paths(path, files.iter().map(|file| &file.path))
+    }
+
+    pub(crate) fn add_paths<'a>(&mut self, path: &str, files: impl Iterator<Item = &'a String>) -> Result<()> {
+        self.0 += files.map(|file| file.len() + FILE_BYTES).sum::<usize>();
         check_bytes(path, self.0)
     }
 }

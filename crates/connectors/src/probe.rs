@@ -4,7 +4,12 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{File, InputError, Split, root::inside, source, store::OpenFile};
+use crate::{
+    File, InputError, Split,
+    root::inside,
+    source,
+    store::{OpenFile, Store},
+};
 
 /// A probe goes to every worker, so it names only a sample of a large folder.
 const MOST_NEIGHBOURS: usize = 256;
@@ -40,7 +45,8 @@ impl Probe {
     /// Notes the paths of the files that the run has seen. Only if one of those is still there can this one count as
     /// removed. Otherwise its folder may be a mount point with nothing mounted on it.
     pub fn among<'a>(mut self, known: impl IntoIterator<Item = &'a str>) -> Self {
-        let folder = Path::new(&self.file.path).parent().unwrap_or(Path::new(""));
+        let folder = Path::new(&self.file.path).ancestors().nth(1 + self.file.part.partition.len());
+        let folder = folder.unwrap_or(Path::new(""));
         let paths = known.into_iter().filter_map(|path| inside(path).ok());
         let near = Vec::from_iter(paths.filter(|path| *path != self.file.path && Path::new(path).starts_with(folder)));
         let step = near.len().div_ceil(MOST_NEIGHBOURS).max(1);
@@ -61,10 +67,18 @@ impl Probe {
         let Some(store) = source.store() else { return Ok(()) };
         let offset = self.offset.min(self.file.bytes);
         match OpenFile::open(store, &self.file) {
-            Err(InputError::Missing { .. }) if store.is_removed(path, &self.neighbours)? => {
+            Err(InputError::Missing { .. }) if self.is_removed(store)? => {
                 Err(InputError::changed(path, 0, format!("it is no longer in {root}")))
             }
             opened => opened?.read(offset, 1.min(self.file.bytes - offset)).map(drop),
         }
+    }
+
+    fn is_removed(&self, store: &dyn Store) -> Result<bool, InputError> {
+        if self.file.part.partition.is_empty() {
+            return store.is_removed(&self.file.path, &self.neighbours);
+        }
+        // Writers replace or drop a partition as a whole, so the other partitions must show that the input is mounted.
+        self.neighbours.iter().map(|path| store.exists(path)).find(|exists| *exists != Ok(false)).unwrap_or(Ok(false))
     }
 }

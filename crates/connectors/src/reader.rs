@@ -14,7 +14,7 @@ use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use baton_host::crash;
 
 use crate::{
-    BATCH_ROWS, InputError, InputSpec, Split,
+    BATCH_ROWS, ColumnMapping, InputError, InputSpec, Split,
     error::Result,
     root::inside,
     source::{self, Decoder, Source, Wanted},
@@ -40,7 +40,7 @@ pub struct Reader {
     pieces: VecDeque<Piece>,
 }
 
-/// Reads the `columns` of `schema`, in that order, from a split. Every file must have exactly the columns of `schema`.
+/// Reads the `columns` of `schema`, in that order, from a split. The `mapping` is that of the input's snapshot.
 /// Text may come as `Utf8`, `Utf8View` or a dictionary, and an `Int32`, `Int64` or `Date32` as any signed integers that
 /// hold its values. That may differ from batch to batch.
 ///
@@ -49,10 +49,17 @@ pub fn read(
     root: &str,
     split: &Split,
     spec: &Arc<InputSpec>,
+    mapping: &Arc<ColumnMapping>,
     schema: &SchemaRef,
     columns: &[usize],
 ) -> Result<Reader, InputError> {
-    let wanted = Wanted { spec: spec.clone(), schema: schema.clone(), columns: columns.into(), batch_rows: BATCH_ROWS };
+    let wanted = Wanted {
+        spec: spec.clone(),
+        mapping: mapping.clone(),
+        schema: schema.clone(),
+        columns: columns.into(),
+        batch_rows: BATCH_ROWS,
+    };
     let (source, pieces) = (source::open(root)?.into(), split.pieces.clone().into());
     let mut reader = Reader { source, wanted, current: None, opening: VecDeque::new(), pieces };
     reader.open_ahead();

@@ -7,7 +7,7 @@ use baton_types::map_leaves;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    File, InputError, InputSpec, block_bytes,
+    ColumnMapping, File, InputError, InputSpec, block_bytes,
     error::Result,
     file::fingerprint,
     format, is_bucket, parallel,
@@ -26,7 +26,7 @@ const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 /// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, so it has no value of a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// Its files, by name.
+    /// Its manifest: its files, by name.
     pub files: Vec<File>,
     /// How many rows they have. For a batch of a synthetic stream this is an estimate.
     pub rows: u64,
@@ -44,6 +44,9 @@ pub struct Snapshot {
     pub column_fingerprints: Vec<u128>,
     #[serde(with = "as_flatbuffer")]
     schema: SchemaRef,
+    /// How its columns are found in its files.
+    #[serde(default)]
+    pub mapping: Arc<ColumnMapping>,
 }
 
 impl Snapshot {
@@ -167,7 +170,7 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints } =
+    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints, mapping } =
         source::open(root)?.survey(spec, &mut files)?;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
@@ -181,11 +184,29 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         columns: Vec::new(),
     };
     let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
-    let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout)));
+    let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout, &file.part)));
     let InputSpec { path, version, columns, csv } = spec;
-    let fingerprint =
-        fingerprint((root, path.contains(ITERATION).then_some(path), version, columns, csv, outlines, contents));
-    Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, schema })
+    let fingerprint = fingerprint((
+        root,
+        path.contains(ITERATION).then_some(path),
+        version,
+        columns,
+        csv,
+        &mapping,
+        outlines,
+        contents,
+    ));
+    Ok(Snapshot {
+        files,
+        rows,
+        variety,
+        ranges,
+        sorted_columns,
+        fingerprint,
+        column_fingerprints,
+        schema,
+        mapping: mapping.into(),
+    })
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

@@ -79,7 +79,7 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
         Layout::Rows => Layout::Rows,
     };
     let file =
-        File { path: file.path.clone(), bytes: file.bytes, revision: file.revision.clone(), layout, real_place: None };
+        File { part: file.part.clone(), ..File::new(file.path.clone(), file.bytes, file.revision.clone(), layout) };
     let ends = starts.iter().skip(1).chain([&file.bytes]);
     starts
         .iter()

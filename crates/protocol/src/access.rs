@@ -110,10 +110,11 @@ impl Clearance {
 impl Sources {
     fn new(root: &str, paths: &[String]) -> Self {
         let tidy = |path: &str| Path::new(path).components().collect::<std::path::PathBuf>().to_string_lossy().into();
-        // Of a stream, only the folders above the first `{iteration}` are known.
+        // Of a stream, only the folders above the first `{iteration}` are known, and of a glob those above a wildcard.
         let fixed_part = |path: &String| {
             let parts = path.split('/').filter(|part| !matches!(*part, "" | "."));
-            Vec::from_iter(parts.take_while(|part| !part.contains("{iteration}"))).join("/")
+            Vec::from_iter(parts.take_while(|part| !part.contains("{iteration}") && !part.contains(['*', '?', '['])))
+                .join("/")
         };
         let mut paths = Vec::from_iter(paths.iter().map(fixed_part));
         paths.sort();
@@ -168,6 +169,9 @@ mod tests {
             ("/mnt/a", "siu/t"),
             ("/srv", "a"),
             ("/srv/a", "si{iteration}/t"),
+            ("/srv", "a/*/t"),
+            ("/srv/a", "s[i]u/t"),
+            ("s3://b", "s?u/t"),
             ("s3://b", "siu/t"),
             ("s3://b/siu/", "t"),
             ("synthetic:claims=9", "claims/"),

@@ -15,8 +15,9 @@ fn any_file() -> impl Strategy<Value = File> {
     let row_groups = (any::<Option<u64>>(), vec((0..3_u16, 0..3_u16), 0..8))
         .prop_map(|(count, block_columns)| Layout::RowGroups { count, block_columns });
     let layout = prop_oneof![4 => row_groups, 1 => vec(any::<u64>(), 0..3).prop_map(|cuts| Layout::Records { cuts })];
-    (any::<(String, u64, Option<String>)>(), revision, layout)
-        .prop_map(|((path, bytes, real_place), revision, layout)| File { path, bytes, revision, layout, real_place })
+    (any::<(String, u64, Option<String>)>(), revision, layout).prop_map(
+        |((path, bytes, real_place), revision, layout)| File { real_place, ..File::new(path, bytes, revision, layout) },
+    )
 }
 
 proptest! {
@@ -64,6 +65,7 @@ impl Table {
                 revision: Revision::Contents(Digests { block_bytes, list }),
                 layout: Layout::RowGroups { count: Some(FILE_BYTES / self.row_group_bytes), block_columns },
                 real_place: None,
+                part: Default::default(),
             };
             (file, columns)
         };

@@ -1,6 +1,9 @@
 //! An input's columns: where each is in a file, and whether its type there fits.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions},
@@ -8,19 +11,14 @@ use arrow::{
 };
 use baton_types::map_leaves;
 
-use crate::{InputError, error::Result};
+use crate::{ColumnMapping, InputError, error::Result, source::Wanted};
 
 /// In one file, counting the fields of structs.
 pub(super) const MAX_COLUMNS: usize = 10_000;
 
 /// For each of an input's columns, its position among those that the file at `path` has. Both must have the same.
 pub(super) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {
-    let mut by_name = HashMap::with_capacity(found.len());
-    for (position, &name) in found.iter().enumerate() {
-        if by_name.insert(name, position).is_some() {
-            return Err(InputError::unsupported(path, format!("has two columns named `{name}`")));
-        }
-    }
+    let mut by_name = by_name(path, found)?;
     let find = |name| by_name.remove(name).ok_or_else(|| InputError::columns(path, format!("it lacks `{name}`")));
     let positions = wanted.iter().map(find).collect::<Result<_>>()?;
     match by_name.values().min() {
@@ -29,12 +27,83 @@ pub(super) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<V
     }
 }
 
+/// For each of an input's columns, its position among those `found` in the file at `path`. Only an optional column may
+/// be absent. The file may have further ones, as a stream's later batch does once a column has been added.
+pub(super) fn locate(path: &str, wanted: &Wanted, found: &[&str]) -> Result<Vec<Option<usize>>> {
+    let by_name = by_name(path, found)?;
+    let position = |name: &str| match by_name.get(name) {
+        Some(&position) => Ok(Some(position)),
+        None if wanted.mapping.optional.contains(name) => {
+            check_spelling(path, name, found.iter().copied()).map(|()| None)
+        }
+        None => Err(InputError::columns(path, format!("it lacks `{name}`"))),
+    };
+    names(&wanted.schema).into_iter().map(position).collect()
+}
+
+fn by_name<'a>(path: &str, found: &[&'a str]) -> Result<HashMap<&'a str, usize>> {
+    let mut by_name = HashMap::with_capacity(found.len());
+    for (position, &name) in found.iter().enumerate() {
+        if by_name.insert(name, position).is_some() {
+            return Err(InputError::unsupported(path, format!("has two columns named `{name}`")));
+        }
+    }
+    Ok(by_name)
+}
+
+/// `Paid` in one file and `paid` in another are hardly meant as two columns, each of which is NULL in half of the rows.
+pub(crate) fn check_spelling<'a>(path: &str, name: &str, others: impl Iterator<Item = &'a str>) -> Result<()> {
+    let alike = Vec::from_iter(others.filter(|other| other.trim().eq_ignore_ascii_case(name.trim())));
+    match alike.first().filter(|_| !alike.contains(&name)) {
+        Some(other) => Err(InputError::columns(path, format!("`{name}` is also spelt `{other}`; use one spelling"))),
+        None => Ok(()),
+    }
+}
+
+/// The columns of several files together, in the order in which they first appear.
+#[derive(Default)]
+pub(super) struct Union {
+    names: Vec<String>,
+    /// Those that some file lacks.
+    optional: BTreeSet<String>,
+}
+
+impl Union {
+    /// Adds the columns of the file at `path`. Gives the position in that file of each column so far.
+    pub fn add(&mut self, path: &str, found: &[&str]) -> Result<Vec<Option<usize>>> {
+        let (mut unknown, known) = (by_name(path, found)?, self.names.len());
+        let mut order = Vec::from_iter(self.names.iter().map(|name| unknown.remove(name.as_str())));
+        // It is another table's file, or one without a header.
+        if known > 0 && order.iter().all(Option::is_none) {
+            return Err(InputError::columns(path, format!("it lacks `{}`, and all the others too", self.names[0])));
+        } else if known + unknown.len() > MAX_COLUMNS {
+            return Err(InputError::unsupported(path, format!("takes its input over {MAX_COLUMNS} columns")));
+        }
+        for (name, _) in self.names.iter().zip(&order).filter(|(_, position)| position.is_none()) {
+            if !self.optional.contains(name) {
+                self.optional.insert(name.clone());
+            }
+        }
+        for (position, &name) in found.iter().enumerate().filter(|(_, name)| unknown.contains_key(*name)) {
+            check_spelling(path, name, self.names[..known].iter().map(String::as_str))?;
+            self.optional.extend((known > 0).then(|| name.into()));
+            self.names.push(name.into());
+            order.push(Some(position));
+        }
+        Ok(order)
+    }
+
+    pub fn into_mapping(self) -> ColumnMapping {
+        ColumnMapping { optional: self.optional }
+    }
+}
+
 pub(super) fn names(schema: &Schema) -> Vec<&str> {
     schema.fields().iter().map(|field| field.name().as_str()).collect()
 }
 
 /// A batch of the given columns of `schema`, each stored in whichever way its array is.
-pub(super) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, rows: usize) -> RecordBatch {
+pub(crate) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, rows: usize) -> RecordBatch {
     let field = |(&column, array): (&usize, &ArrayRef)| match &schema.fields()[column] {
         field if field.data_type() == array.data_type() && field.is_nullable() => field.clone(),
         field => Arc::new(Field::new(field.name(), array.data_type().clone(), true)),

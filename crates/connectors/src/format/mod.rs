@@ -10,6 +10,10 @@ mod survey;
 use std::{ops::Range, sync::Arc};
 
 pub use self::sandboxed::DECODE_TASK;
+pub(crate) use self::{
+    columns::{batch, check_spelling},
+    csv::values::{parse_text, type_of_texts},
+};
 use self::{
     sandboxed::Sandboxed,
     survey::{Opener, survey_each},
@@ -41,7 +45,7 @@ pub(crate) trait Format: Sync {
     /// judged without the others, [`survey_each`] does most of this. A sandbox calls it with one file at a time.
     fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey>;
 
-    /// The rows of a piece of `file`. It is an error if the file has other columns than `wanted.schema`.
+    /// The rows of a piece of `file`. [`columns::locate`] says which columns it must have.
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
 
     /// See [`crate::omissible_columns`]. Like the next function it runs in the worker's process, so only a format that

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Opener, guarded, survey::FileSurvey};
 use crate::{
-    BATCH_ROWS, File, InputError, InputSpec,
+    BATCH_ROWS, ColumnMapping, File, InputError, InputSpec,
     error::Result,
     snapshot::as_flatbuffer,
     source::{Decoder, Survey, Wanted},
@@ -52,6 +52,7 @@ enum Work {
         #[serde(with = "as_flatbuffer")]
         schema: SchemaRef,
         columns: Arc<[usize]>,
+        mapping: Arc<ColumnMapping>,
         batch_rows: usize,
         part: Bytes,
         skip: u64,
@@ -109,8 +110,15 @@ impl Sandboxed {
         let mut job = match self.job.take() {
             Some(job) => job,
             None => {
-                let Wanted { schema, columns, .. } = self.wanted.clone();
-                let work = Work::Decode { schema, columns, batch_rows, part: self.part.clone(), skip: self.rows_given };
+                let Wanted { schema, columns, mapping, .. } = self.wanted.clone();
+                let work = Work::Decode {
+                    schema,
+                    columns,
+                    mapping,
+                    batch_rows,
+                    part: self.part.clone(),
+                    skip: self.rows_given,
+                };
                 start(&self.file, &self.wanted.spec, work, memory_bytes, retries)?
             }
         };
@@ -184,9 +192,9 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
             let [File { layout, .. }] = files;
             Ok(FileSurvey { schema: schema.into(), rows, layout, fingerprints: None })
         })),
-        Work::Decode { schema, columns, batch_rows, part, skip } => {
+        Work::Decode { schema, columns, mapping, batch_rows, part, skip } => {
             let rows = guarded(&path, || {
-                format.resume(open, &part, skip, Wanted { spec: spec.into(), schema, columns, batch_rows })
+                format.resume(open, &part, skip, Wanted { spec: spec.into(), schema, columns, mapping, batch_rows })
             });
             encode(&rows.and_then(|mut rows| {
                 while let Some(batch) = guarded(&path, || rows.next_batch())? {
@@ -255,14 +263,19 @@ fn a_second_attempt_goes_on_where_the_first_ended() {
 
     let (format, text) = (super::csv::Csv, Bytes::from("n\n0\n1\n2\n3\n4\n"));
     let bytes = text.len() as u64;
-    let file =
-        File { path: "t.csv".into(), bytes, revision: Revision::Synthetic, layout: format.layout(), real_place: None };
+    let file = File::new("t.csv".into(), bytes, Revision::Synthetic, format.layout());
     let piece = encode(&Piece { file, start: 0, end: bytes, count: 1 });
     // All of the file is in its tail, so the parent is never asked.
     let open = Arc::new(OpenFile::new("t.csv".into(), bytes, text, Box::new(Parent)));
     let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, true)]));
     for skip in 0..=5 {
-        let wanted = Wanted { spec: Arc::default(), schema: schema.clone(), columns: [0].into(), batch_rows: 2 };
+        let wanted = Wanted {
+            spec: Arc::default(),
+            mapping: Arc::default(),
+            schema: schema.clone(),
+            columns: [0].into(),
+            batch_rows: 2,
+        };
         let (mut rows, mut found) = (format.resume(open.clone(), &piece, skip, wanted).unwrap(), Vec::<i64>::new());
         while let Some(batch) = rows.next_batch().unwrap() {
             assert!((1..=2).contains(&batch.num_rows()));

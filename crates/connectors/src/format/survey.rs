@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use super::columns::{check_type, completed, names, positions};
+use super::columns::{Union, check_type, completed, names};
 use crate::{
     File,
     error::Result,
@@ -61,55 +61,59 @@ pub(super) struct FileSurvey {
     pub fingerprints: Option<Fingerprints>,
 }
 
-/// Surveys each file by itself, and refuses files whose columns disagree. For `grain`, see [`Opener::map`].
+/// Surveys each file by itself, and refuses files whose types disagree. For `grain`, see [`Opener::map`].
 pub(super) fn survey_each(
     opener: &Opener,
     files: &mut [File],
     grain: usize,
     survey: impl Fn(&File) -> Result<FileSurvey> + Sync,
 ) -> Result<Survey> {
-    let mut common: Option<Schema> = None;
+    let (mut common, mut union) = (Schema::empty(), Union::default());
     let (mut rows, mut fingerprints) = (0_u64, Some(Fingerprints::default()));
     for files in files.chunks_mut(FILES_AT_ONCE) {
         let surveys = opener.map(files, grain, &survey);
         for (file, survey) in files.iter_mut().zip(surveys) {
             let survey = survey?;
             (file.layout, rows) = (survey.layout, rows.saturating_add(survey.rows));
-            let mut order = Vec::from_iter(0..survey.schema.fields().len());
-            if common.as_ref() != Some(&survey.schema) {
-                let known = common.as_ref().unwrap_or(&survey.schema);
-                order = positions(&file.path, &names(known), &names(&survey.schema))?;
-                common = Some(merge(&file.path, known, &survey.schema, &order)?);
+            let mut order = Vec::from_iter((0..survey.schema.fields().len()).map(Some));
+            if common != *survey.schema {
+                order = union.add(&file.path, &names(&survey.schema))?;
+                common = merge(&file.path, &common, &survey.schema, &order)?;
             }
             fingerprints = fingerprints.zip(survey.fingerprints).map(|(all, own)| chained(&all, &own, &order));
         }
     }
     Ok(Survey {
-        schema: common.unwrap_or_else(Schema::empty),
+        schema: common,
         rows,
         variety: Vec::new(),
         ranges: Vec::new(),
         sorted_columns: Vec::new(),
         fingerprints,
+        mapping: union.into_mapping(),
     })
 }
 
 /// The fingerprints of the `earlier` files and one more, in which the input's columns have the positions in `order`.
-fn chained(earlier: &Fingerprints, file: &Fingerprints, order: &[usize]) -> Fingerprints {
-    let column =
-        |(column, &position): (usize, &usize)| fingerprint((earlier.columns.get(column), file.columns[position]));
+fn chained(earlier: &Fingerprints, file: &Fingerprints, order: &[Option<usize>]) -> Fingerprints {
+    let column = |(column, position): (usize, &Option<usize>)| {
+        fingerprint((earlier.columns.get(column), position.map(|it| file.columns[it])))
+    };
     Fingerprints {
         rows: fingerprint((earlier.rows, file.rows)),
         columns: order.iter().enumerate().map(column).collect(),
     }
 }
 
-/// `order` has the position in `found` of each known column.
-fn merge(path: &str, known: &Schema, found: &Schema, order: &[usize]) -> Result<Schema> {
-    let merged = known.fields().iter().zip(order).map(|(field, &position)| {
-        let stored = found.field(position).data_type();
-        let field = Field::new(field.name(), completed(field.data_type(), stored), true);
-        check_type(path, &field, stored).map(|()| field)
+/// `order` has the position in `found` of each known column, and then of each new one.
+fn merge(path: &str, known: &Schema, found: &Schema, order: &[Option<usize>]) -> Result<Schema> {
+    let merged = order.iter().enumerate().map(|(column, position)| {
+        let Some(stored) = position.map(|position| found.field(position)) else {
+            return Ok(known.field(column).clone());
+        };
+        let field = known.fields().get(column).map_or(stored, AsRef::as_ref);
+        let field = Field::new(field.name(), completed(field.data_type(), stored.data_type()), true);
+        check_type(path, &field, stored.data_type()).map(|()| field)
     });
     Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))
 }

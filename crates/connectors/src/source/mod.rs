@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::files::join;
 use crate::{
-    File, InputError, InputSpec, confine,
+    ColumnMapping, File, InputError, InputSpec, confine,
     error::Result,
     split::Piece,
     store::{Store, folder, s3},
@@ -58,6 +58,7 @@ pub(crate) struct Survey {
     pub sorted_columns: Vec<usize>,
     /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.
     pub fingerprints: Option<Fingerprints>,
+    pub mapping: ColumnMapping,
 }
 
 /// Digests of the pinned contents of one file, or of several.
@@ -77,6 +78,7 @@ pub(crate) struct Wanted {
     pub schema: SchemaRef,
     /// Positions in `schema`, in the order in which a batch must have them.
     pub columns: std::sync::Arc<[usize]>,
+    pub mapping: std::sync::Arc<ColumnMapping>,
     /// The most rows in a batch.
     pub batch_rows: usize,
 }

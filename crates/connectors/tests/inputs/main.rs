@@ -4,6 +4,7 @@ mod changes;
 mod csv;
 mod folders;
 mod parquet;
+mod partitions;
 mod synthetic;
 
 use std::{fs, path::PathBuf, sync::Arc};
@@ -14,7 +15,7 @@ use arrow::{
     datatypes::SchemaRef,
     util::display::{ArrayFormatter, FormatOptions},
 };
-use baton_connectors::{File, InputError, Snapshot, block_bytes, digest, list_batch, pin, read, split};
+use baton_connectors::{ColumnMapping, File, InputError, Snapshot, block_bytes, digest, list_batch, pin, read, split};
 
 /// A data root that lasts for one test.
 struct Data(tempfile::TempDir);
@@ -41,7 +42,7 @@ impl Data {
 
     fn rows(&self, path: &str, target_bytes: u64) -> Result<Vec<String>, InputError> {
         let snapshot = self.pin(path)?;
-        rows(self.root(), &snapshot.files, &snapshot.schema(), target_bytes)
+        mapped_rows(self.root(), &snapshot.files, &snapshot.mapping, &snapshot.schema(), target_bytes)
     }
 }
 
@@ -51,10 +52,20 @@ fn pin_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>
 
 /// Every row, as its values joined by `|`.
 fn rows(root: &str, files: &[File], schema: &SchemaRef, target_bytes: u64) -> Result<Vec<String>, InputError> {
+    mapped_rows(root, files, &Default::default(), schema, target_bytes)
+}
+
+fn mapped_rows(
+    root: &str,
+    files: &[File],
+    mapping: &Arc<ColumnMapping>,
+    schema: &SchemaRef,
+    target_bytes: u64,
+) -> Result<Vec<String>, InputError> {
     let columns = Vec::from_iter(0..schema.fields().len());
     let mut rows = Vec::new();
     for split in split(files, target_bytes) {
-        for batch in read(root, &split, &Default::default(), schema, &columns)? {
+        for batch in read(root, &split, &Default::default(), mapping, schema, &columns)? {
             rows.extend(render(&batch?));
         }
     }

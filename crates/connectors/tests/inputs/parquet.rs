@@ -58,8 +58,10 @@ fn every_row_is_read_once_however_a_file_is_cut() {
             for target_bytes in [900, 7001, 30_000, 70_000, 1 << 30] {
                 assert!(rows(data.root(), &files, &snapshot.schema(), target_bytes).unwrap() == wanted);
                 let batches = split(&files, target_bytes).into_iter();
-                let batches = batches
-                    .flat_map(|split| read(data.root(), &split, &Default::default(), &snapshot.schema(), &[]).unwrap());
+                let batches = batches.flat_map(|split| {
+                    read(data.root(), &split, &Default::default(), &Default::default(), &snapshot.schema(), &[])
+                        .unwrap()
+                });
                 assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 5000);
             }
         }
@@ -106,6 +108,7 @@ fn integers_and_texts_come_as_they_were_written_and_the_integers_narrow() {
         let reader = read(
             data.root(),
             &split(&snapshot.files, 1 << 30)[0],
+            &Default::default(),
             &Default::default(),
             &snapshot.schema(),
             &[0, 1, 2, 3, 4, 5],
@@ -166,9 +169,15 @@ fn columns_come_in_the_order_asked_for_and_repeated_text_as_a_dictionary() {
     let data = Data::new();
     data.write("t.parquet", encode(&sample(1000), None));
     let snapshot = data.pin("t.parquet").unwrap();
-    let mut reader =
-        read(data.root(), &split(&snapshot.files, 1 << 30)[0], &Default::default(), &snapshot.schema(), &[2, 0, 1, 0])
-            .unwrap();
+    let mut reader = read(
+        data.root(),
+        &split(&snapshot.files, 1 << 30)[0],
+        &Default::default(),
+        &Default::default(),
+        &snapshot.schema(),
+        &[2, 0, 1, 0],
+    )
+    .unwrap();
     let batch = reader.next().unwrap().unwrap();
     assert_eq!(render(&batch)[1], "a long note about 1|1|k1|1");
     assert_eq!(batch.column(0).data_type(), &DataType::Utf8View);

@@ -5,7 +5,7 @@ mod quoting;
 mod records;
 mod rows;
 mod survey;
-mod values;
+pub(super) mod values;
 
 use std::sync::Arc;
 
@@ -43,6 +43,7 @@ impl Format for Csv {
             ranges: Vec::new(),
             sorted_columns: Vec::new(),
             fingerprints: None,
+            mapping: Default::default(),
         })
     }
 

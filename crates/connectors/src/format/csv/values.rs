@@ -242,3 +242,16 @@ impl Builder {
         }
     }
 }
+
+/// The type of a column with these fields.
+pub(crate) fn type_of_texts<'a>(texts: impl Iterator<Item = &'a str>) -> DataType {
+    let mut candidates = Candidates::ANY;
+    texts.for_each(|text| candidates.observe(text));
+    candidates.data_type()
+}
+
+/// One field as a value of this type, if it is one.
+pub(crate) fn parse_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    let mut builder = Builder::new(data_type);
+    builder.push(text).map(|()| builder.finish())
+}

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 
 use super::{
     footer::Footer,
@@ -32,8 +32,8 @@ pub(super) struct Rows {
     wanted: Wanted,
     /// The positions in the file of the columns to decode, ascending.
     decoded: Vec<usize>,
-    /// For each wanted column, its place in `decoded`.
-    order: Vec<usize>,
+    /// For each wanted column, its place in `decoded`, if the file has it.
+    order: Vec<Option<usize>>,
     spans: VecDeque<Span>,
     /// The spans that come before those, each with its reading unless it is for a sandbox.
     next: VecDeque<(Span, Option<Reading>)>,
@@ -60,15 +60,15 @@ impl Rows {
 
     fn without_spans(file: Arc<OpenFile>, wanted: Wanted) -> Result<Self> {
         let footer = Footer::read(&file)?;
-        let positions =
-            columns::positions(&file.path, &columns::names(&wanted.schema), &columns::names(&footer.schema))?;
-        for (field, &position) in wanted.schema.fields().iter().zip(&positions) {
+        let positions = columns::locate(&file.path, &wanted, &columns::names(&footer.schema))?;
+        for (field, position) in wanted.schema.fields().iter().zip(&positions) {
+            let Some(position) = *position else { continue };
             check_type(&file.path, field, footer.schema.field(position).data_type())?;
         }
-        let mut decoded: Vec<usize> = wanted.columns.iter().map(|&column| positions[column]).collect();
+        let mut decoded: Vec<usize> = wanted.columns.iter().filter_map(|&column| positions[column]).collect();
         decoded.sort_unstable();
         decoded.dedup();
-        let order = wanted.columns.iter().map(|&column| decoded.partition_point(|&p| p < positions[column])).collect();
+        let order = wanted.columns.iter().map(|&column| decoded.binary_search(&positions[column]?).ok()).collect();
         Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), next: VecDeque::new(), current: None })
     }
 
@@ -90,11 +90,18 @@ impl Rows {
                         }
                     };
                     let Wanted { schema, columns, .. } = &self.wanted;
-                    let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| match &decoded[place] {
-                        (array, true) => Ok(array.clone()),
-                        (array, false) => convert(array, schema.field(column).data_type()).map_err(|error| {
-                            format!("in row group {}, column `{}`: {error}", rest.group, schema.field(column).name())
-                        }),
+                    let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| {
+                        match place.map(|it| &decoded[it]) {
+                            None => Ok(new_null_array(schema.field(column).data_type(), rows)),
+                            Some((array, true)) => Ok(array.clone()),
+                            Some((array, false)) => convert(array, schema.field(column).data_type()).map_err(|error| {
+                                format!(
+                                    "in row group {}, column `{}`: {error}",
+                                    rest.group,
+                                    schema.field(column).name()
+                                )
+                            }),
+                        }
                     });
                     let arrays = arrays.collect::<Result<_, _>>().map_err(|error| group.explain(error))?;
                     return Ok(Some(columns::batch(schema, columns, arrays, rows)));

@@ -48,7 +48,7 @@ impl Source for Synthetic {
         let contents = Contents::at(&path)?;
         let row_bytes = if contents.table == Table::Claims { 54 } else { 12 };
         let bytes = contents.rows(&self.0).max(1) * row_bytes;
-        Ok(vec![File { path, bytes, revision: Revision::Synthetic, layout: Layout::Rows, real_place: None }])
+        Ok(vec![File::new(path, bytes, Revision::Synthetic, Layout::Rows)])
     }
 
     /// Every day has arrived, and no batch ever comes after the last.
@@ -66,6 +66,7 @@ impl Source for Synthetic {
             ranges: Vec::new(),
             sorted_columns: vec![0],
             fingerprints: None,
+            mapping: Default::default(),
         })
     }
 
