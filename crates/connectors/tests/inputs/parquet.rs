@@ -192,8 +192,8 @@ fn columns_are_matched_by_name() {
     assert_eq!(data.rows("t", 1 << 20).unwrap(), ["1|NULL", "3|4"]);
     let narrow: ArrayRef = Arc::new(Int32Array::from(vec![1]));
     for (columns, difference) in [
-        (vec![("a", longs([1]))], "lacks `b`"),
-        (vec![("a", longs([1])), ("b", longs([1])), ("c", longs([1]))], "also has `c`"),
+        (vec![("c", longs([1]))], "lacks `a`"),
+        (vec![("a", longs([1])), ("B", longs([1]))], "`B` is also spelt `b`"),
         (vec![("a", longs([1])), ("b", narrow)], "`b` is Int32, not Int64"),
     ] {
         data.write("t/2.parquet", encode(&columns, None));
