@@ -3,6 +3,8 @@
 use std::{fs::Metadata, hash::Hash, ops::Range, os::unix::fs::MetadataExt};
 
 use baton_digest::{Digest, Digester};
+use bytes::Bytes;
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{by_column::BlockColumns, store::folder::Digests};
@@ -29,6 +31,29 @@ pub struct File {
 #[serde(default)]
 pub(crate) struct Part {
     pub partition: Partition,
+    /// How many rows it stores, with the deleted ones.
+    pub rows: Option<u64>,
+    pub deleted: Option<Deleted>,
+}
+
+/// The rows of a file that its table has deleted. They are part of the manifest, so no later change to the table reaches them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Deleted {
+    pub rows: u64,
+    /// In the portable format of 64-bit Roaring bitmaps.
+    positions: Bytes,
+}
+
+impl Deleted {
+    pub fn new(positions: RoaringTreemap) -> Self {
+        let mut encoded = Vec::new();
+        positions.serialize_into(&mut encoded).expect("a vector takes any bytes");
+        Self { rows: positions.len(), positions: encoded.into() }
+    }
+
+    pub fn positions(&self) -> Option<RoaringTreemap> {
+        RoaringTreemap::deserialize_from(&self.positions[..]).ok()
+    }
 }
 
 /// The columns that have one value throughout a file, each with that value as its source writes it. `None` is NULL.
@@ -54,7 +79,7 @@ impl File {
     /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before
     /// it.
     pub(crate) fn is_object(&self) -> bool {
-        matches!(self.revision, Revision::Object { .. })
+        matches!(self.revision, Revision::Object { .. } | Revision::Logged { is_object: true, .. })
     }
 
     /// Whether it has only been listed, and cannot be read before it has been through [`crate::digest`].
@@ -92,7 +117,7 @@ pub fn identity(files: &[File]) -> u128 {
         let contents = match &file.revision {
             Revision::Contents(digests) => digests.as_bytes(),
             Revision::Object { tag, .. } => tag.as_bytes(),
-            Revision::Listed(_) | Revision::Synthetic => &[],
+            Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } => &[],
         };
         for part in [file.path.as_bytes(), &file.bytes.to_le_bytes(), contents] {
             digester.add(part);
@@ -112,6 +137,8 @@ pub(crate) enum Revision {
     Object { tag: String, version: Option<String> },
     /// Its data root says all there is to say.
     Synthetic,
+    /// In a table with a log, whose writers never use a name twice. A reader checks its size and its count of rows.
+    Logged { modified_ms: i64, is_object: bool },
 }
 
 /// What the file system says about a file's last change. Stamps are compared for equality, and never put in order.

@@ -1,4 +1,4 @@
-//! Reads a run's inputs: Parquet and CSV files in a folder or in S3, streams of them, and synthetic claims.
+//! Reads a run's inputs: Parquet and CSV files and Delta tables in a folder or in S3, streams of files, and synthetic claims.
 //!
 //! An input is first *pinned*, which fixes its files and their contents. That has three steps, so that a fleet can share
 //! the second: [`list`], [`digest`] and [`survey`]. [`pin`] does all three. The pinned files are cut into splits
@@ -20,7 +20,9 @@
 //! in streams. Its files are pinned by content, a folder that also holds other data is refused, and it runs in a
 //! sandbox, all without code of its own. Tests of this crate have no sandbox, so try it on a cluster too.
 //!
-//! Which of a folder's files count is decided in one place, `source/files/`.
+//! Which of a folder's files count is decided in one place, `source/files/`. For a table with a log it leaves that to
+//! the format's own library, as in `source/delta/`. Either way the result is a *manifest*: a list of [`File`]s, each with its
+//! identity, its partition values, and what is known of its rows.
 
 pub mod by_column;
 mod confine;
@@ -49,9 +51,10 @@ pub use probe::Probe;
 pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, poll_gap, resolve_root};
 pub use snapshot::{
-    Snapshot, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, omissible_columns, pin,
-    preview, survey,
+    Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches,
+    omissible_columns, pin, preview, survey,
 };
+pub use source::delta::DELTA_LOG_TASK;
 pub use split::{Split, split};
 pub use store::{
     folder::{block_bytes, watch_mounts},

@@ -9,4 +9,17 @@ use serde::{Deserialize, Serialize};
 pub struct ColumnMapping {
     /// The columns that are NULL in a file that lacks them. Some file did at submission.
     pub(crate) optional: BTreeSet<String>,
+    /// For each column of a table with a log, what its files call it. They may lack any, or have it in a narrower type.
+    #[serde(default)]
+    pub(crate) stored: Option<Vec<StoredColumn>>,
+}
+
+/// What a table's files call a column, or a child of one. That stays the same when it is renamed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct StoredColumn {
+    pub name: String,
+    /// Its Parquet field id, if that counts and not its name.
+    pub id: Option<i64>,
+    /// One for each child of its type in a plan.
+    pub children: Vec<StoredColumn>,
 }

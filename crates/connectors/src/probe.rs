@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     File, InputError, Split,
+    file::Revision,
     root::inside,
     source,
     store::{OpenFile, Store},
@@ -75,7 +76,11 @@ impl Probe {
     }
 
     fn is_removed(&self, store: &dyn Store) -> Result<bool, InputError> {
-        if self.file.part.partition.is_empty() {
+        if let Revision::Logged { .. } = self.file.revision {
+            // A vacuum may leave none of the files, but it leaves the log.
+            let mut folders = Path::new(&self.file.path).ancestors().skip(1).filter_map(Path::to_str);
+            return folders.try_fold(false, |is_table, folder| Ok(is_table || source::delta::is_at(store, folder)?));
+        } else if self.file.part.partition.is_empty() {
             return store.is_removed(&self.file.path, &self.neighbours);
         }
         // Writers replace or drop a partition as a whole, so the other partitions must show that the input is mounted.

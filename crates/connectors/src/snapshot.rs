@@ -47,6 +47,20 @@ pub struct Snapshot {
     /// How its columns are found in its files.
     #[serde(default)]
     pub mapping: Arc<ColumnMapping>,
+    /// If it is a table with a log.
+    #[serde(default)]
+    pub table: Option<TableVersion>,
+}
+
+/// Which version of which table a snapshot is of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableVersion {
+    /// `delta`.
+    pub format: String,
+    /// Tells the table from an earlier one at the same path.
+    pub id: String,
+    /// What a workflow's `version` would say.
+    pub version: u64,
 }
 
 impl Snapshot {
@@ -66,7 +80,7 @@ pub fn pin(root: &str, spec: &InputSpec) -> Result<Snapshot, InputError> {
 /// more than footers, and gives `None` where that is not enough, or on any error.
 pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
     (!is_bucket(root)).then_some(())?;
-    let listed = list(root, spec).ok().filter(|listed| listed.len() <= MOST_PREVIEWED_FILES)?;
+    let listed = list(root, spec).ok().filter(|listed| (1..=MOST_PREVIEWED_FILES).contains(&listed.len()))?;
     let omitted = omissible_columns(root, &listed);
     let read_whole = listed.iter().filter(|it| it.needs_digest() && (omitted.is_empty() || !it.may_omit_columns()));
     (read_whole.map(|file| file.bytes).sum::<u64>() <= MOST_PREVIEWED_BYTES).then_some(())?;
@@ -74,7 +88,8 @@ pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
     Some(Snapshot { files: Vec::new(), column_fingerprints: Vec::new(), ..snapshot })
 }
 
-/// The files of the input, or of its first batch if it is a stream. There is at least one.
+/// The files of the input, or of its first batch if it is a stream. There are none only for a table with a log, whose
+/// [`survey`] finds them.
 pub fn list(root: &str, spec: &InputSpec) -> Result<Vec<File>, InputError> {
     let own = spec.clone();
     on_one_helper(root, &spec.path, move |root, _| source::open(root)?.list(&own))
@@ -170,7 +185,7 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints, mapping } =
+    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints, mapping, table } =
         source::open(root)?.survey(spec, &mut files)?;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
@@ -193,6 +208,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         columns,
         csv,
         &mapping,
+        table.as_ref().map(|table| &table.id),
         outlines,
         contents,
     ));
@@ -206,6 +222,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         column_fingerprints,
         schema,
         mapping: mapping.into(),
+        table,
     })
 }
 

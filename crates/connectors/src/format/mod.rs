@@ -3,21 +3,19 @@
 
 mod columns;
 mod csv;
-mod parquet;
-mod sandboxed;
+pub(crate) mod parquet;
+pub(crate) mod sandboxed;
 mod survey;
 
 use std::{ops::Range, sync::Arc};
 
 pub use self::sandboxed::DECODE_TASK;
+pub(crate) use self::survey::Opener;
 pub(crate) use self::{
     columns::{batch, check_spelling},
     csv::values::{parse_text, type_of_texts},
 };
-use self::{
-    sandboxed::Sandboxed,
-    survey::{Opener, survey_each},
-};
+use self::{sandboxed::Sandboxed, survey::survey_each};
 use crate::{
     File, InputError, InputSpec,
     error::Result,

@@ -82,7 +82,7 @@ pub(super) fn survey(open: &OpenFile, spec: &InputSpec, file: &File) -> Result<F
         match job.and_then(|mut job| next_output(&mut job, open, memory_bytes)) {
             Ok(Output::Done(survey)) => return survey,
             Ok(Output::Batch(_)) => unreachable!("a survey gives no rows"),
-            Err(stop) => retries.wait_after(stop, MAY_YIELD).map_err(|stop| explain(open, stop))?,
+            Err(stop) => retries.wait_after(stop, MAY_YIELD).map_err(|stop| explain(&open.path, stop))?,
         }
     }
 }
@@ -141,7 +141,7 @@ impl Decoder for Sandboxed {
             match self.try_batch(&retries) {
                 Ok(outcome) => return outcome,
                 Err(Stop::Memory(_)) if self.attempt + 1 < ATTEMPTS.len() => self.attempt += 1,
-                Err(stop) => retries.wait_after(stop, MAY_YIELD).map_err(|stop| explain(&self.file, stop))?,
+                Err(stop) => retries.wait_after(stop, MAY_YIELD).map_err(|stop| explain(&self.file.path, stop))?,
             }
         }
     }
@@ -172,8 +172,8 @@ fn next_output<T: DeserializeOwned>(job: &mut Job, file: &OpenFile, memory_bytes
     }
 }
 
-fn explain(file: &OpenFile, stop: Stop) -> InputError {
-    let (path, cause) = (file.path.clone(), stop.to_string());
+pub(crate) fn explain(path: &str, stop: Stop) -> InputError {
+    let (path, cause) = (path.into(), stop.to_string());
     match stop {
         Stop::Memory(_) | Stop::Time | Stop::Crash(_) => InputError::TooCostly { path, cause },
         Stop::Cancelled | Stop::Crowded(_) | Stop::Unavailable(_) => InputError::Io { path, cause, transient: true },
@@ -183,7 +183,8 @@ fn explain(file: &OpenFile, stop: Stop) -> InputError {
 /// The child's side.
 fn serve(request: Vec<u8>) -> Vec<u8> {
     let Request { path, bytes, tail, spec, work } = decode(&request);
-    let format = super::of(&path).expect("the worker has found its format");
+    // A table's files may have any names.
+    let format = super::of(&path).unwrap_or(&super::parquet::Parquet);
     let open = Arc::new(OpenFile::new(path.clone(), bytes, tail, Box::new(Parent)));
     match work {
         Work::Survey(file) => encode(&guarded(&path, || {
@@ -247,11 +248,11 @@ fn stream(batch: RecordBatch) -> Vec<u8> {
     written.expect("Arrow can write any batch to memory")
 }
 
-fn encode(message: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("a vector takes any bytes")
 }
 
-pub(super) fn decode<T: DeserializeOwned>(message: &[u8]) -> T {
+pub(crate) fn decode<T: DeserializeOwned>(message: &[u8]) -> T {
     postcard::from_bytes(message).expect("this same program has encoded it")
 }
 

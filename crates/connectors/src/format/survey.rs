@@ -83,15 +83,7 @@ pub(super) fn survey_each(
             fingerprints = fingerprints.zip(survey.fingerprints).map(|(all, own)| chained(&all, &own, &order));
         }
     }
-    Ok(Survey {
-        schema: common,
-        rows,
-        variety: Vec::new(),
-        ranges: Vec::new(),
-        sorted_columns: Vec::new(),
-        fingerprints,
-        mapping: union.into_mapping(),
-    })
+    Ok(Survey { fingerprints, mapping: union.into_mapping(), ..Survey::new(common, rows) })
 }
 
 /// The fingerprints of the `earlier` files and one more, in which the input's columns have the positions in `order`.

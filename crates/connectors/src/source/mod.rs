@@ -1,5 +1,6 @@
 //! The kinds of data root. A source finds the inputs in a root, and turns their pieces into rows.
 
+pub(crate) mod delta;
 mod files;
 mod synthetic;
 
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::files::join;
 use crate::{
-    ColumnMapping, File, InputError, InputSpec, confine,
+    ColumnMapping, File, InputError, InputSpec, TableVersion, confine,
     error::Result,
     split::Piece,
     store::{Store, folder, s3},
@@ -29,14 +30,14 @@ const SOURCES: &[Parse] = &[
 
 /// One data root. Every worker must get the same rows from a [`Piece`], or an error, for as long as a run lasts.
 pub(crate) trait Source: Send + Sync {
-    /// The parts of the input, or of its first batch if it is a stream. There is at least one.
+    /// The parts of the input, or of its first batch if it is a stream. There are none if only a survey can tell.
     fn list(&self, spec: &InputSpec) -> Result<Vec<File>>;
 
     /// The parts that a stream has for `iteration`, or `None` if they are not complete yet.
     fn list_batch(&self, path: &str, iteration: u64) -> Result<Option<Vec<File>>>;
 
     /// Finds the columns and rows of the pinned `files`, and notes in each where it can be cut.
-    fn survey(&self, spec: &InputSpec, files: &mut [File]) -> Result<Survey>;
+    fn survey(&self, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey>;
 
     /// The rows of a piece.
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
@@ -59,6 +60,15 @@ pub(crate) struct Survey {
     /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.
     pub fingerprints: Option<Fingerprints>,
     pub mapping: ColumnMapping,
+    pub table: Option<TableVersion>,
+}
+
+impl Survey {
+    /// Of an input of which nothing else is known.
+    pub fn new(schema: Schema, rows: u64) -> Self {
+        let (variety, ranges, sorted_columns, fingerprints, mapping, table) = Default::default();
+        Self { schema, rows, variety, ranges, sorted_columns, fingerprints, mapping, table }
+    }
 }
 
 /// Digests of the pinned contents of one file, or of several.

@@ -35,12 +35,20 @@ pub(crate) trait Store: Send + Sync {
     /// Describes each of the `files` of the folder `path`, in order.
     fn stat(&self, path: &str, files: &[String]) -> Result<Vec<Stat>>;
 
+    /// The names and sizes of the files in the folder `path`. Unlike [`Store::stat`] it pins nothing.
+    fn sizes(&self, path: &str) -> Result<Vec<(String, u64)>>;
+
     /// Whether there is a file at `path`.
     fn exists(&self, path: &str) -> Result<bool>;
 
     /// What tells the folder at `path` from its copies, and stays the same while files come and go in it.
     fn folder_id(&self, _path: &str) -> Option<u128> {
         None
+    }
+
+    /// [`File::real_place`], for the files of the folder `path`.
+    fn real_place(&self, _path: &str) -> Result<Option<String>> {
+        Ok(None)
     }
 
     /// Whether the pinned file at `path` is gone for good, although opening it has only said that it is missing. Its

@@ -36,15 +36,7 @@ impl Format for Csv {
 
     fn survey(&self, opener: &Opener, _: &InputSpec, files: &mut [File]) -> Result<Survey> {
         let (schema, rows) = survey::survey(opener, files)?;
-        Ok(Survey {
-            schema,
-            rows,
-            variety: Vec::new(),
-            ranges: Vec::new(),
-            sorted_columns: Vec::new(),
-            fingerprints: None,
-            mapping: Default::default(),
-        })
+        Ok(Survey::new(schema, rows))
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

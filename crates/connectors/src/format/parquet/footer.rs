@@ -17,7 +17,7 @@ use crate::{InputError, error::Result, format::guarded, store::OpenFile};
 /// Decoded, a footer takes up to twenty times as much.
 const MAX_FOOTER_BYTES: u64 = 32 << 20;
 
-pub(super) struct Footer {
+pub(crate) struct Footer {
     pub metadata: Arc<ParquetMetaData>,
     /// With a plan's types.
     pub schema: Schema,

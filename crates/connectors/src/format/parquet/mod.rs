@@ -18,7 +18,7 @@ mod variety;
 
 use std::{ops::Range, sync::Arc};
 
-use self::{footer::Footer, rows::Rows};
+pub(crate) use self::{footer::Footer, rows::Rows, variety::with_guesses};
 use super::{Format, Opener, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{
     File, InputSpec,
@@ -29,7 +29,7 @@ use crate::{
     store::OpenFile,
 };
 
-pub(super) struct Parquet;
+pub(crate) struct Parquet;
 
 impl Format for Parquet {
     fn name(&self) -> &'static str {
@@ -57,7 +57,8 @@ impl Format for Parquet {
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        Ok(Box::new(Rows::new(file, piece, wanted)?))
+        let footer = Footer::read(&file)?;
+        Ok(Box::new(Rows::new(file, footer, piece, wanted)?))
     }
 
     fn omissible_columns(&self, file: &OpenFile) -> Result<Vec<String>> {

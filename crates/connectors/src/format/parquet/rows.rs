@@ -26,7 +26,9 @@ use crate::{
 const AHEAD_BYTES: u64 = 8 << 20;
 
 /// The rows of one piece.
-pub(super) struct Rows {
+pub(crate) struct Rows {
+    /// The position in the file of the piece's first row. The others follow it without a gap.
+    pub first_row: u64,
     file: Arc<OpenFile>,
     footer: Footer,
     wanted: Wanted,
@@ -46,20 +48,24 @@ enum Current {
 }
 
 impl Rows {
-    pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
-        let mut rows = Self::without_spans(file, wanted)?;
+    pub fn new(file: Arc<OpenFile>, footer: Footer, piece: &Piece, wanted: Wanted) -> Result<Self> {
+        let mut rows = Self::without_spans(file, footer, wanted)?;
         rows.spans = spans(&rows.footer, piece);
+        if let Some(Span { group, rows: span }) = rows.spans.front() {
+            let earlier = rows.footer.metadata.row_groups()[..*group].iter().map(|group| group.num_rows() as u64);
+            rows.first_row = earlier.sum::<u64>() + span.start;
+        }
         guarded(&piece.file.path, || rows.fetch_ahead())?;
         Ok(rows)
     }
 
     pub fn of_span(file: Arc<OpenFile>, mut span: Span, skip: u64, wanted: Wanted) -> Result<Self> {
         span.rows.start += skip;
-        Ok(Self { spans: [span].into(), ..Self::without_spans(file, wanted)? })
+        let footer = Footer::read(&file)?;
+        Ok(Self { spans: [span].into(), ..Self::without_spans(file, footer, wanted)? })
     }
 
-    fn without_spans(file: Arc<OpenFile>, wanted: Wanted) -> Result<Self> {
-        let footer = Footer::read(&file)?;
+    fn without_spans(file: Arc<OpenFile>, footer: Footer, wanted: Wanted) -> Result<Self> {
         let positions = columns::locate(&file.path, &wanted, &columns::names(&footer.schema))?;
         for (field, position) in wanted.schema.fields().iter().zip(&positions) {
             let Some(position) = *position else { continue };
@@ -69,7 +75,17 @@ impl Rows {
         decoded.sort_unstable();
         decoded.dedup();
         let order = wanted.columns.iter().map(|&column| decoded.binary_search(&positions[column]?).ok()).collect();
-        Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), next: VecDeque::new(), current: None })
+        Ok(Self {
+            first_row: 0,
+            file,
+            footer,
+            wanted,
+            decoded,
+            order,
+            spans: VecDeque::new(),
+            next: VecDeque::new(),
+            current: None,
+        })
     }
 
     fn advance(&mut self) -> Result<Option<RecordBatch>> {

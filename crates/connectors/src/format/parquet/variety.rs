@@ -23,7 +23,7 @@ const ENTRY_BYTES: i64 = 4;
 const MOST_DICTIONARY_BYTES: i64 = 128 << 10;
 
 /// Adds those guesses to a survey. The first and the last file are enough to span a column that the files are sorted by.
-pub(super) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> Survey {
+pub(crate) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> Survey {
     let ends = files.iter().take(1).chain(files.iter().skip(1).next_back());
     let read = |file| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
     let footers: Vec<Footer> = ends.filter_map(|file| read(file).ok()).collect();

@@ -3,17 +3,29 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, DictionaryArray, Int32Array, RecordBatch, StringArray, new_null_array},
-    compute::take,
+    array::{
+        ArrayRef, BooleanArray, BooleanBufferBuilder, DictionaryArray, Int32Array, RecordBatch, StringArray,
+        new_null_array,
+    },
+    compute::{filter_record_batch, take},
     datatypes::{DataType, Field, Schema},
 };
+use roaring::RoaringTreemap;
 
-use super::{names, partitions};
+use super::{
+    evolution::{Conversion, Found},
+    names, partitions,
+};
 use crate::{
-    File,
+    File, InputError,
     error::Result,
-    format,
-    source::{Decoder, Wanted},
+    file::Deleted,
+    format::{
+        self,
+        parquet::{Footer, Rows},
+    },
+    mapping::StoredColumn,
+    source::{Decoder, Wanted, delta},
     split::Piece,
     store::OpenFile,
 };
@@ -21,19 +33,30 @@ use crate::{
 /// Where the values of a wanted column come from.
 enum Column {
     /// This column of the format's batches.
-    Decoded(usize),
+    Decoded(usize, Option<Conversion>),
     /// One value, or as many of it as a batch has needed so far.
     Constant(ArrayRef),
 }
 
 struct Assembled {
+    path: String,
     rows: Box<dyn Decoder>,
     columns: Vec<Column>,
     wanted: Wanted,
+    /// The positions in the file of the rows to leave out.
+    deleted: RoaringTreemap,
+    next_row: u64,
 }
 
-/// The rows of a piece of a plain file.
+/// The rows of a piece.
 pub(super) fn decode(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+    match &wanted.mapping.clone().stored {
+        Some(stored) => of_table(file, piece, stored, wanted),
+        None => of_folder(file, piece, wanted),
+    }
+}
+
+fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     let (format, part) = (names::format_of(&piece.file.path)?, &piece.file.part);
     if part.partition.is_empty() {
         return format::decode(format, file, piece, wanted);
@@ -50,12 +73,56 @@ pub(super) fn decode(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Bo
         Ok(value) => Column::Constant(value.clone()),
         Err(position) => {
             decoded.push(*position);
-            Column::Decoded(decoded.len() - 1)
+            Column::Decoded(decoded.len() - 1, None)
         }
     };
     let columns = wanted.columns.iter().map(column).collect();
     let of_file = Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), ..wanted.clone() };
-    Ok(Box::new(Assembled { rows: format::decode(format, file, piece, of_file)?, columns, wanted }))
+    let (path, rows) = (piece.file.path.clone(), format::decode(format, file, piece, of_file)?);
+    Ok(Box::new(Assembled { path, rows, columns, wanted, deleted: RoaringTreemap::new(), next_row: 0 }))
+}
+
+fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Wanted) -> Result<Box<dyn Decoder>> {
+    let (File { path, part, .. }, footer) = (&piece.file, Footer::read(&file)?);
+    let deleted = part.deleted.as_ref().map_or(Some(RoaringTreemap::new()), Deleted::positions);
+    let fits = |deleted: &RoaringTreemap| {
+        part.rows.is_none_or(|rows| rows == footer.rows) && deleted.max() < Some(footer.rows)
+    };
+    let deleted =
+        deleted.filter(fits).ok_or_else(|| InputError::damaged(path, "it has other rows than its table's log says"))?;
+
+    // Those that are not wanted are checked too, so that no plan decides whether a run fails.
+    let found = Found { meant: footer.schema.fields(), numbered: footer.decoded.fields() };
+    let source = |column: usize| {
+        let field = wanted.schema.field(column);
+        if let Some(value) = partition_value(&piece.file, field, delta::parse_partition)? {
+            return Ok(Column::Constant(value));
+        }
+        match Conversion::new(&stored[column], field.data_type(), found) {
+            Ok(Some(conversion)) => Ok(Column::Decoded(conversion.position, Some(conversion))),
+            Ok(None) => Ok(Column::Constant(new_null_array(field.data_type(), 1))),
+            Err((own, table)) => Err(InputError::columns(path, format!("`{}` has {own}, not {table}", field.name()))),
+        }
+    };
+    (0..stored.len()).try_for_each(|column| source(column).map(drop))?;
+    let (mut columns, mut decoded) =
+        (wanted.columns.iter().map(|&it| source(it)).collect::<Result<Vec<_>>>()?, Vec::new());
+    for column in &mut columns {
+        if let Column::Decoded(place, _) = column {
+            decoded.push(std::mem::replace(place, decoded.len()));
+        }
+    }
+    let (schema, mapping) = (footer.schema.clone().into(), Arc::default());
+    let of_file = Wanted { schema, mapping, columns: decoded.into(), ..wanted.clone() };
+    let rows = Rows::new(file.into(), footer, piece, of_file)?;
+    Ok(Box::new(Assembled {
+        path: path.clone(),
+        next_row: rows.first_row,
+        rows: Box::new(rows),
+        columns,
+        wanted,
+        deleted,
+    }))
 }
 
 /// The column's one value, if the file is partitioned by it.
@@ -79,20 +146,44 @@ fn parse_folder(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     }
 }
 
+impl Assembled {
+    /// The format's next batch that has rows left once the deleted ones are gone.
+    fn next_live(&mut self) -> Result<Option<RecordBatch>> {
+        while let Some(batch) = self.rows.next_batch()? {
+            let (first, mut deleted) = (self.next_row, self.deleted.iter());
+            self.next_row += batch.num_rows() as u64;
+            deleted.advance_to(first);
+            let deleted = Vec::from_iter(deleted.take_while(|&row| row < self.next_row));
+            if deleted.is_empty() {
+                return Ok(Some(batch));
+            } else if deleted.len() < batch.num_rows() {
+                let mut live = BooleanBufferBuilder::new(batch.num_rows());
+                live.append_n(batch.num_rows(), true);
+                deleted.iter().for_each(|row| live.set_bit((row - first) as usize, false));
+                let live = filter_record_batch(&batch, &BooleanArray::new(live.finish(), None));
+                return live.map(Some).map_err(|error| InputError::damaged(&self.path, error));
+            }
+        }
+        Ok(None)
+    }
+}
+
 impl Decoder for Assembled {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(batch) = self.rows.next_batch()? else { return Ok(None) };
+        let Some(batch) = self.next_live()? else { return Ok(None) };
         let rows = batch.num_rows();
         let array = |column: &mut Column| match column {
-            Column::Decoded(place) => batch.column(*place).clone(),
+            Column::Decoded(place, None) => Ok(batch.column(*place).clone()),
+            Column::Decoded(place, Some(conversion)) => conversion.apply(batch.column(*place)),
             Column::Constant(values) => {
                 if values.len() < rows {
                     *values = repeated(values, rows);
                 }
-                values.slice(0, rows)
+                Ok(values.slice(0, rows))
             }
         };
-        let arrays = self.columns.iter_mut().map(array).collect();
+        let arrays = self.columns.iter_mut().map(array).collect::<Result<_, _>>();
+        let arrays = arrays.map_err(|error| InputError::damaged(&self.path, error))?;
         Ok(Some(format::batch(&self.wanted.schema, &self.wanted.columns, arrays, rows)))
     }
 }

@@ -1,6 +1,7 @@
 //! Inputs that are files: any [`Format`](format::Format), in any [`Store`].
 
 mod assembled;
+mod evolution;
 mod glob;
 mod names;
 mod partitions;
@@ -9,7 +10,7 @@ mod walk;
 
 use self::glob::Glob;
 pub(crate) use self::names::join;
-use super::{Decoder, Source, Survey, Wanted};
+use super::{Decoder, Source, Survey, Wanted, delta};
 use crate::{
     File, InputError, InputSpec,
     error::Result,
@@ -29,20 +30,22 @@ pub(super) fn in_store(store: impl Store + 'static) -> Option<Result<Box<dyn Sou
 
 impl<S: Store> Source for Files<S> {
     fn list(&self, InputSpec { path, version, .. }: &InputSpec) -> Result<Vec<File>> {
-        if version.is_some() {
-            return Err(InputError::path(path, "is no table with versions; remove `version`"));
-        }
         let first = path.replace(ITERATION, "1");
         let place = inside(&first)?;
         let (top, files) = if path.contains(ITERATION) {
             let missing = "has no _SUCCESS file; a stream's first batch must be there at submission, as a folder";
             (place.as_str(), self.batch_at(&place)?.ok_or_else(|| InputError::missing(&first, missing))?)
+        } else if delta::is_at(&self.0, &place)? {
+            return Ok(Vec::new());
         } else {
             // A name that exists means itself, whatever characters it has.
             let (top, found, glob) = match self.0.find(&place) {
                 Err(missing @ InputError::Missing { .. }) => {
                     let (top, glob) = Glob::parse(&place)?.ok_or(missing)?;
                     (top, self.0.find(top)?, Some(glob))
+                }
+                Ok(Found::Folder(entries)) if entries.iter().any(|entry| entry.name == delta::LOG) => {
+                    return Ok(Vec::new());
                 }
                 found => (place.as_str(), found?, None),
             };
@@ -52,6 +55,9 @@ impl<S: Store> Source for Files<S> {
             None => {
                 let (holds, kinds) = (if top == place { "holds" } else { "matches" }, format::extensions(" or "));
                 return Err(InputError::missing(&first, format!("{holds} no {kinds} file to take the columns from")));
+            }
+            _ if version.is_some() => {
+                return Err(InputError::path(path, "is no table with versions; remove `version`"));
             }
             // Whoever names one file means that file, wherever it is.
             Some(file) if file.path == place => {}
@@ -72,8 +78,12 @@ impl<S: Store> Source for Files<S> {
         Ok(Some(files))
     }
 
-    fn survey(&self, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
-        let first = files.first().ok_or_else(|| InputError::missing(&spec.path, "holds no file"))?;
+    fn survey(&self, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
+        let Some(first) = files.first() else {
+            let survey;
+            (*files, survey) = delta::survey(&self.0, &inside(&spec.path)?, spec)?;
+            return Ok(survey);
+        };
         let mut survey = format::survey(names::format_of(&first.path)?, &self.0, spec, files)?;
         partitions::add_columns(&mut survey, spec, files)?;
         Ok(survey)

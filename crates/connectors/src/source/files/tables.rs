@@ -4,6 +4,7 @@ use super::names::join;
 use crate::{
     InputError,
     error::Result,
+    source::delta,
     store::{Entry, Store},
 };
 
@@ -11,7 +12,7 @@ const DELTA: &str = "a Delta table";
 const ICEBERG: &str = "an Iceberg table";
 /// The folders that hold a log, with what they show.
 const LOGS: [(&str, &str); 3] =
-    [("_delta_log", DELTA), (".hoodie", "a Hudi table"), ("_spark_metadata", "the output of a Spark streaming query")];
+    [(delta::LOG, DELTA), (".hoodie", "a Hudi table"), ("_spark_metadata", "the output of a Spark streaming query")];
 
 /// Refuses the folder at `path` if its `entries` show it to be a table.
 pub(super) fn check_is_none(store: &dyn Store, path: &str, entries: &[Entry]) -> Result<()> {
@@ -67,7 +68,11 @@ fn is_iceberg(store: &dyn Store, path: &str, location: &str) -> Result<bool> {
 }
 
 /// `what` says that `path` is such a `table`, or a part of one.
-fn refusal(path: &str, _table: &str, what: &str) -> InputError {
+fn refusal(path: &str, table: &str, what: &str) -> InputError {
+    if table == DELTA {
+        let advice = "give the table's own folder, with no wildcard and no `{iteration}`";
+        return InputError::path(path, format!("{what}. Its files alone would include deleted rows; {advice}"));
+    }
     let why = "Baton cannot read its log yet, and its files alone would include deleted rows";
     InputError::path(path, format!("{what}. {why}; export the table to a folder of plain Parquet files"))
 }

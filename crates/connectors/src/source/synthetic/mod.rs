@@ -57,17 +57,9 @@ impl Source for Synthetic {
         StreamBatch::in_folder(&folder).map(|_| self.list(&folder.as_str().into())).transpose()
     }
 
-    fn survey(&self, InputSpec { path, .. }: &InputSpec, _: &mut [File]) -> Result<Survey> {
+    fn survey(&self, InputSpec { path, .. }: &InputSpec, _: &mut Vec<File>) -> Result<Survey> {
         let contents = Contents::at(&inside(&path.replace(ITERATION, "1"))?)?;
-        Ok(Survey {
-            schema: contents.table.schema(),
-            rows: contents.rows(&self.0),
-            variety: Vec::new(),
-            ranges: Vec::new(),
-            sorted_columns: vec![0],
-            fingerprints: None,
-            mapping: Default::default(),
-        })
+        Ok(Survey { sorted_columns: vec![0], ..Survey::new(contents.table.schema(), contents.rows(&self.0)) })
     }
 
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

@@ -1,5 +1,6 @@
 //! Reads a pinned file in a folder. No byte is handed on before its block has matched the pinned digest, so a reader
 //! gets the pinned contents or an error, whatever the file's times say and whichever machine's copy it is.
+//! Only a table's file has no digests, as it is never written twice.
 
 use std::{
     collections::VecDeque,
@@ -24,7 +25,7 @@ pub(crate) struct LocalFile {
     root: PathBuf,
     path: String,
     bytes: u64,
-    digests: Digests,
+    digests: Option<Digests>,
     handle: Arc<fs::File>,
     /// The blocks of the latest short reads, with their offsets, as the next read is likely to be in them too.
     windows: Mutex<VecDeque<(u64, Bytes)>>,
@@ -34,11 +35,19 @@ impl LocalFile {
     /// Opens a file, if it has the pinned size.
     pub fn open(root: &Path, file: &File) -> Result<Self> {
         let path = &file.path;
-        let Revision::Contents(digests) = file.revision.clone() else {
-            return Err(InputError::path(path, "was not pinned in a folder"));
+        let digests = match &file.revision {
+            Revision::Contents(digests) => Some(digests.clone()),
+            Revision::Logged { .. } => None,
+            _ => return Err(InputError::path(path, "was not pinned in a folder")),
         };
-        let (handle, bytes) = mount::call(root, path, 0, |root, path| {
-            let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
+        // Nothing has looked at a file that a log names, and opening a pipe would block.
+        let is_known = digests.is_some();
+        let open = move |file: PathBuf| match is_known || fs::metadata(&file)?.is_file() {
+            true => fs::File::open(file),
+            false => Err(std::io::Error::other("it is not a regular file")),
+        };
+        let (handle, bytes) = mount::call(root, path, 0, move |root, path| {
+            let handle = confine::with(root.join(path), open).map_err(|error| match error.kind() {
                 // Only a `Probe` knows enough to tell whether it has been removed.
                 ErrorKind::NotFound => {
                     InputError::missing(path, format!("is not in {}; is it mounted?", root.display()))
@@ -64,17 +73,22 @@ impl LocalFile {
     /// The file from `offset` on, which must be where its tail begins.
     pub fn read_tail(&self, offset: u64) -> Result<Bytes> {
         let tail = self.read_unchecked(offset..self.bytes)?;
-        if self.digests.has_tail(&tail) { Ok(tail) } else { Err(self.differs(offset)) }
+        if self.digests.as_ref().is_none_or(|digests| digests.has_tail(&tail)) {
+            Ok(tail)
+        } else {
+            Err(self.differs(offset))
+        }
     }
 
     /// The whole blocks that cover `range`, and where they begin.
     fn read_blocks(&self, range: Range<u64>) -> Result<(u64, Bytes)> {
-        let size = self.digests.block_bytes();
+        let size = self.gap_bytes();
         let start = range.start / size * size;
         let bytes = self.read_unchecked(start..range.end.next_multiple_of(size).min(self.bytes))?;
+        let Some(digests) = &self.digests else { return Ok((start, bytes)) };
         let mut blocks = (start..).step_by(size as usize).zip(bytes.chunks(size as usize));
-        match blocks.find(|(offset, block)| !self.digests.has_block(*offset, block)) {
-            Some((offset, _)) if self.digests.omits_block(offset) => {
+        match blocks.find(|(offset, block)| !digests.has_block(*offset, block)) {
+            Some((offset, _)) if digests.omits_block(offset) => {
                 Err(InputError::damaged(&self.path, "it refers to bytes of a column that was left out of the run"))
             }
             Some((offset, _)) => Err(self.differs(offset)),
@@ -101,7 +115,7 @@ impl Handle for LocalFile {
             Some(window) => window,
             None => self.read_blocks(range)?,
         };
-        if length <= self.digests.block_bytes() {
+        if length <= self.gap_bytes() {
             windows.truncate(MAX_WINDOWS - 1);
             windows.push_front((start, bytes.clone()));
         }
@@ -109,6 +123,6 @@ impl Handle for LocalFile {
     }
 
     fn gap_bytes(&self) -> u64 {
-        self.digests.block_bytes()
+        self.digests.as_ref().map_or_else(|| super::block_bytes(&[]), Digests::block_bytes)
     }
 }

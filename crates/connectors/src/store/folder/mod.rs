@@ -66,6 +66,25 @@ impl Store for Folder {
         Ok(stats.into_iter().collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
     }
 
+    fn sizes(&self, path: &str) -> Result<Vec<(String, u64)>> {
+        let entries = entries(&self.0, path)?.map_err(|error| InputError::io(path, error))?;
+        listing::check(path, &entries)?;
+        let mut sizes = Vec::new();
+        for entries in entries.chunks(8 * FILES_PER_CALL) {
+            let names = Vec::from_iter(entries.iter().filter(|entry| !entry.is_folder).map(|entry| entry.name.clone()));
+            let look = move |root: &Path, path: &str| {
+                let size = |name: String| match confine::with(root.join(path).join(&name), fs::metadata) {
+                    // A writer's temporary file.
+                    Err(error) if error.kind() == ErrorKind::NotFound => None,
+                    found => Some(found.map(|file| (name, file.len())).map_err(|error| InputError::io(path, error))),
+                };
+                names.into_iter().filter_map(size).collect::<Result<Vec<_>>>()
+            };
+            sizes.extend(mount::call(&self.0, path, 0, look)?);
+        }
+        Ok(sizes)
+    }
+
     fn exists(&self, path: &str) -> Result<bool> {
         mount::call(&self.0, path, 0, |root, path| match confine::with(root.join(path), fs::metadata) {
             Ok(_) => Ok(true),
@@ -82,6 +101,11 @@ impl Store for Folder {
         let look = |root: &Path, path: &str| Ok(confine::with(root.join(path), fs::metadata).ok());
         let folder = mount::call(&self.0, path, 0, look).ok()??;
         Some(fingerprint((folder.ino(), folder.created().ok())))
+    }
+
+    fn real_place(&self, path: &str) -> Result<Option<String>> {
+        let real = self.locations(path)?.pop().map(|location| format!("/{location}"));
+        Ok(real.filter(|real| Path::new(real) != self.0.join(path)))
     }
 
     fn is_removed(&self, path: &str, neighbours: &[String]) -> Result<bool> {

@@ -154,6 +154,13 @@ impl Store for Prefix {
         wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
     }
 
+    fn sizes(&self, path: &str) -> Result<Vec<(String, u64)>> {
+        let (store, key) = (self.store()?, self.key(path)?);
+        let listing = wait(async move { store.list_with_delimiter(Some(&key)).await });
+        let objects = listing.map_err(|error| request_error(path, &error))?.objects;
+        Ok(objects.iter().filter_map(|object| Some((object.location.filename()?.into(), object.size))).collect())
+    }
+
     fn digest(&self, files: &[(File, Coverage)], _: u64) -> Result<Vec<File>> {
         Ok(files.iter().map(|(file, _)| file.clone()).collect())
     }
@@ -212,12 +219,15 @@ fn request_error(path: &str, error: &Error) -> InputError {
     if let Error::InvalidPath { source } = error {
         return InputError::path(path, format!("holds an object whose name cannot be read; rename it: {source}"));
     }
-    let status = causes(error).find_map(|error| error.downcast_ref::<object_store::RetryError>()?.status());
     let cause = first_cause(error);
-    if status.is_some_and(|status| !status.is_server_error() && ![404, 408, 429].contains(&status.as_u16())) {
+    if status(error).is_some_and(|status| !matches!(status, 404 | 408 | 429 | 500..600)) {
         return InputError::denied(path, cause);
     }
     outage(path, cause)
+}
+
+fn status(error: &Error) -> Option<u16> {
+    causes(error).find_map(|error| Some(error.downcast_ref::<object_store::RetryError>()?.status()?.as_u16()))
 }
 
 fn outage(path: &str, cause: impl Display) -> InputError {

@@ -30,14 +30,17 @@ struct Pin {
     key: Path,
     path: String,
     bytes: u64,
-    tag: String,
+    /// A table's file has none, as it is never written twice.
+    tag: Option<String>,
     version: Option<String>,
 }
 
 impl Object {
     pub fn new(store: Arc<AmazonS3>, key: Path, file: &File) -> Result<Self> {
-        let Revision::Object { tag, version } = file.revision.clone() else {
-            return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket"));
+        let (tag, version) = match file.revision.clone() {
+            Revision::Object { tag, version } => (Some(tag), version),
+            Revision::Logged { .. } => (None, None),
+            _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
         let pin = Pin { store, key, path: file.path.clone(), bytes: file.bytes, tag, version };
         Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
@@ -88,16 +91,18 @@ impl Pin {
                 InputError::changed(&self.path, 0, "it is no longer in the bucket")
             }
             Error::Precondition { .. } => overwritten(),
+            // It has become shorter.
+            error if self.tag.is_none() && super::status(&error) == Some(416) => overwritten(),
             error => request_error(&self.path, &error),
         };
         let get = async |version| {
-            let (if_match, range) = (Some(self.tag.clone()), Some(range.clone().into()));
+            let (if_match, range) = (self.tag.clone(), Some(range.clone().into()));
             let options = GetOptions { if_match, version, range, ..GetOptions::default() };
             self.store.get_opts(&self.key, options).await.map_err(explain)
         };
         let answer = match get(self.version.clone()).await {
             // An object that is older than its bucket's versioning is kept too, though it has named no version.
-            Err(changed @ InputError::Changed { .. }) if self.version.is_none() => {
+            Err(changed @ InputError::Changed { .. }) if self.version.is_none() && self.tag.is_some() => {
                 get(Some(NULL_VERSION.into())).await.map_err(|error| match error {
                     InputError::Io { .. } => error,
                     _ => changed,
@@ -106,7 +111,7 @@ impl Pin {
             answer => answer?,
         };
         // Not every store heeds `If-Match`.
-        if answer.meta.e_tag.as_ref() != Some(&self.tag) || answer.meta.size != self.bytes {
+        if (self.tag.is_some() && answer.meta.e_tag != self.tag) || answer.meta.size != self.bytes {
             return Err(overwritten());
         }
         match answer.bytes().await.map_err(explain)? {

@@ -1,0 +1,239 @@
+//! What `delta_kernel` needs of its host: the files of one table, and decoders for those of the log. It never writes.
+
+use std::{collections::HashMap, io::Cursor, sync::Arc};
+
+use arrow::json::ReaderBuilder;
+use bytes::Bytes;
+use delta_kernel::{
+    Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize, FileSlice,
+    FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator, ParquetFooter, ParquetHandler,
+    PredicateRef, StorageHandler,
+    engine::{arrow_conversion::TryFromArrow, arrow_expression::ArrowEvaluationHandler, arrow_utils, reader_options},
+    keep_listing,
+    schema::{SchemaRef, StructType},
+};
+use parking_lot::Mutex;
+use parquet::arrow::{
+    ProjectionMask,
+    arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder},
+};
+use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::root::inside;
+
+/// The kernel is not told where the table really is.
+pub(super) const ROOT: &str = "baton:///table/";
+/// Files are asked for together, so that the requests to a bucket overlap.
+pub(super) const FILES_AT_ONCE: usize = 32;
+const BYTES_AT_ONCE: u64 = 32 << 20;
+/// The kernel goes through the log twice: for the columns, and for the files.
+const MOST_KEPT_BYTES: usize = 64 << 20;
+
+/// A file to be read whole.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Needed {
+    /// In the table's folder.
+    pub path: String,
+    pub bytes: Option<u64>,
+}
+
+/// Gives `None` if nobody waits for the replay any longer.
+pub(super) type Ask = Box<dyn Fn(Vec<Needed>) -> Option<Vec<Bytes>> + Send + Sync>;
+
+#[derive(Clone)]
+pub(super) struct TableFiles(Arc<Shared>);
+
+struct Shared {
+    /// One listing serves the whole replay, so a commit that comes meanwhile changes nothing.
+    log: Vec<FileMeta>,
+    ask: Ask,
+    kept: Mutex<HashMap<Url, Bytes>>,
+}
+
+/// The path in the table's folder that a log means by `uri`. Who may read a table is judged by that folder alone, so
+/// nothing outside it is read.
+pub(super) fn path_in_table(uri: &str) -> KernelResult<String> {
+    let decoded = percent_decode_str(uri).decode_utf8().ok().filter(|_| Url::parse(uri).is_err());
+    decoded.and_then(|path| inside(&path).ok()).ok_or_else(|| {
+        let advice = "for a shallow clone, read its source or make a deep one";
+        KernelError::unsupported(format!("`{uri:.200}` is not a relative path inside the table's folder; {advice}"))
+    })
+}
+
+impl TableFiles {
+    /// `log` has the names and sizes of the log's files.
+    pub fn new(log: Vec<(String, u64)>, ask: Ask) -> KernelResult<Self> {
+        let root = Url::parse(ROOT)?;
+        let file = |(name, bytes): (String, u64)| {
+            let mut url = root.clone();
+            url.path_segments_mut().expect("the root has a path").pop_if_empty().extend([super::LOG, &name]);
+            FileMeta::new(url, 0, bytes)
+        };
+        let mut log = Vec::from_iter(log.into_iter().map(file));
+        log.sort_unstable();
+        Ok(Self(Arc::new(Shared { log, ask, kept: Mutex::default() })))
+    }
+
+    /// The contents of the files, whose sizes may be known. They are kept at least until the next call.
+    pub fn fetch(&self, files: &[(&Url, Option<u64>)]) -> KernelResult<Vec<Bytes>> {
+        let mut kept = self.0.kept.lock();
+        let new = Vec::from_iter(files.iter().filter(|(url, _)| !kept.contains_key(url)));
+        if !new.is_empty() {
+            if kept.values().map(Bytes::len).sum::<usize>() > MOST_KEPT_BYTES {
+                kept.retain(|old, _| files.iter().any(|(url, _)| *url == old));
+            }
+            let needed = |&&(url, bytes): &&(&Url, _)| {
+                Ok(Needed { path: path_in_table(url.as_str().strip_prefix(ROOT).unwrap_or(url.as_str()))?, bytes })
+            };
+            let contents = (self.0.ask)(new.iter().map(needed).collect::<KernelResult<_>>()?);
+            kept.extend(new.iter().map(|(url, _)| (*url).clone()).zip(contents.ok_or(KernelError::Cancelled)?));
+        }
+        Ok(files.iter().map(|(url, _)| kept[*url].clone()).collect())
+    }
+
+    /// The batches of each file in turn.
+    fn decode_each(
+        &self,
+        files: &[FileMeta],
+        decode: impl Fn(Bytes, String) -> KernelResult<FileDataReadResultIterator> + Send + 'static,
+    ) -> FileDataReadResultIterator {
+        let (this, files) = (self.clone(), files.to_vec());
+        let mut fetched = Vec::new().into_iter();
+        Box::new((0..files.len()).flat_map(move |next| {
+            let mut open = || {
+                if fetched.len() == 0 {
+                    let mut bytes = 0_u64;
+                    let ahead = files[next..].iter().take(FILES_AT_ONCE).take_while(|file| {
+                        let has_room = bytes < BYTES_AT_ONCE;
+                        bytes = bytes.saturating_add(file.size);
+                        has_room
+                    });
+                    fetched = this.fetch(&Vec::from_iter(ahead.map(|it| (&it.location, Some(it.size)))))?.into_iter();
+                }
+                decode(fetched.next().expect("it has been fetched"), files[next].location.to_string())
+            };
+            open().unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))
+        }))
+    }
+}
+
+impl Engine for TableFiles {
+    fn evaluation_handler(&self) -> Arc<dyn EvaluationHandler> {
+        Arc::new(ArrowEvaluationHandler)
+    }
+
+    fn storage_handler(&self) -> Arc<dyn StorageHandler> {
+        Arc::new(self.clone())
+    }
+
+    fn json_handler(&self) -> Arc<dyn JsonHandler> {
+        Arc::new(self.clone())
+    }
+
+    fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
+        Arc::new(self.clone())
+    }
+}
+
+impl StorageHandler for TableFiles {
+    fn list_from(&self, start: &Url, end: Option<&Url>) -> KernelResult<Box<dyn KernelResultIterator<FileMeta>>> {
+        let later = self.0.log[self.0.log.partition_point(|file| file.location <= *start)..].iter().cloned().map(Ok);
+        Ok(Box::new(Vec::from_iter(later.take_while(|file| keep_listing(file, end))).into_iter()))
+    }
+
+    fn read_files(&self, files: Vec<FileSlice>) -> KernelResult<Box<dyn KernelResultIterator<Bytes>>> {
+        let this = self.clone();
+        Ok(Box::new(files.into_iter().map(move |(url, range)| {
+            // It only shortens a listing, which has been made already. And it is the one file that writers replace.
+            if url.path().ends_with("/_last_checkpoint") {
+                return Err(KernelError::file_not_found(url));
+            }
+            let whole = this.fetch(&[(&url, this.head(&url).ok().map(|file| file.size))])?.remove(0);
+            Ok(range.map_or(whole.clone(), |range| whole.slice(range.start as usize..range.end as usize)))
+        })))
+    }
+
+    fn head(&self, url: &Url) -> KernelResult<FileMeta> {
+        let position = self.0.log.binary_search_by_key(&url, |file| &file.location);
+        position.map(|position| self.0.log[position].clone()).map_err(|_| KernelError::file_not_found(url))
+    }
+
+    fn copy_atomic(&self, _: &Url, _: &Url) -> KernelResult<()> {
+        read_only()
+    }
+
+    fn put(&self, _: &Url, _: Bytes, _: bool) -> KernelResult<()> {
+        read_only()
+    }
+
+    fn delete(&self, _: &Url) -> KernelResult<()> {
+        read_only()
+    }
+}
+
+impl JsonHandler for TableFiles {
+    fn parse_json(&self, texts: Box<dyn EngineData>, schema: SchemaRef) -> KernelResult<Box<dyn EngineData>> {
+        arrow_utils::parse_json(texts, schema)
+    }
+
+    fn read_json_files(
+        &self,
+        files: &[FileMeta],
+        schema: SchemaRef,
+        _: Option<PredicateRef>,
+    ) -> KernelResult<FileDataReadResultIterator> {
+        let stored = Arc::new(arrow_utils::json_arrow_schema(&schema)?);
+        let order = Arc::new(arrow_utils::build_json_reorder_indices(&schema)?);
+        Ok(self.decode_each(files, move |contents, url| {
+            let reader = ReaderBuilder::new(stored.clone()).with_coerce_primitive(true);
+            let (batches, order) = (reader.build(Cursor::new(contents))?, order.clone());
+            Ok(Box::new(
+                batches.map(move |batch| Ok(Box::new(arrow_utils::fixup_json_read(batch?, &order, &url)?) as _)),
+            ))
+        }))
+    }
+
+    fn write_json_file(
+        &self,
+        _: &Url,
+        _: Box<dyn KernelResultIterator<FilteredEngineData> + '_>,
+        _: bool,
+    ) -> KernelResult<FileSize> {
+        read_only()
+    }
+}
+
+impl ParquetHandler for TableFiles {
+    fn read_parquet_files(
+        &self,
+        files: &[FileMeta],
+        schema: SchemaRef,
+        _: Option<PredicateRef>,
+    ) -> KernelResult<FileDataReadResultIterator> {
+        Ok(self.decode_each(files, move |contents, url| {
+            let (footer, schema) = (ArrowReaderMetadata::load(&contents, reader_options())?, schema.clone());
+            let (order, columns) = arrow_utils::parquet_read_plan(&schema, &footer)?;
+            let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(contents, footer);
+            let batches = reader.with_projection(columns.unwrap_or_else(ProjectionMask::all)).build()?;
+            Ok(Box::new(batches.map(move |batch| {
+                Ok(Box::new(arrow_utils::fixup_parquet_read(batch?, &order, None, Some(&url), Some(&schema))?) as _)
+            })))
+        }))
+    }
+
+    fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
+        let contents = self.fetch(&[(&file.location, Some(file.size))])?.remove(0);
+        let footer = ArrowReaderMetadata::load(&contents, reader_options())?;
+        Ok(ParquetFooter { schema: StructType::try_from_arrow(footer.schema().as_ref())?.into() })
+    }
+
+    fn write_parquet_file(&self, _: Url, _: FileDataReadResultIterator) -> KernelResult<FileSize> {
+        read_only()
+    }
+}
+
+fn read_only<T>() -> KernelResult<T> {
+    Err(KernelError::unsupported("Baton does not write to a table"))
+}

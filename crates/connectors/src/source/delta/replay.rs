@@ -1,0 +1,210 @@
+//! From a table's log to its manifest at one version.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use arrow::datatypes::{self, Field, Schema, SchemaRef};
+use delta_kernel::{
+    Engine, Error, KernelError, Snapshot,
+    actions::deletion_vector::DeletionVectorDescriptor,
+    engine::arrow_conversion::TryFromKernel,
+    scan::{StatsOptions, state::ScanFile},
+    schema::{DataType, PrimitiveType, StructField},
+    table_features::ColumnMappingMode,
+};
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use super::engine::{Ask, FILES_AT_ONCE, ROOT, TableFiles, path_in_table};
+use crate::{
+    ColumnMapping, File, InputError, TableVersion,
+    error::Result,
+    file::{Deleted, Part, Revision},
+    format::{Format, parquet::Parquet},
+    mapping::StoredColumn,
+    snapshot::as_flatbuffer,
+    source::join,
+};
+
+/// No store holds a larger file. With this bound the sizes of a manifest can be added up.
+const MOST_FILE_BYTES: u64 = 1 << 42;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Request {
+    /// Of the table, in the data root.
+    pub path: String,
+    pub version: Option<u64>,
+    pub is_remote: bool,
+    /// The names and sizes of the log's files.
+    pub log: Vec<(String, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Replayed {
+    pub table: TableVersion,
+    #[serde(with = "as_flatbuffer")]
+    pub schema: SchemaRef,
+    pub mapping: ColumnMapping,
+    pub files: Vec<File>,
+}
+
+pub(super) fn replay(mut request: Request, ask: Ask) -> Result<Replayed> {
+    let commits = request.log.iter().filter_map(|(name, _)| name.strip_suffix(".json")?.parse::<u64>().ok());
+    let (oldest, newest) = (commits.clone().min(), commits.max());
+    let log = std::mem::take(&mut request.log);
+    let cause = match baton_sandbox::catch_panic(|| manifest(&request, &TableFiles::new(log, ask)?)) {
+        Ok(Ok(replayed)) => return Ok(replayed),
+        Ok(Err(Error::Kernel(error))) => without_preamble(error),
+        Ok(Err(error)) => error.to_string(),
+        Err(panic) => panic,
+    };
+    let problem = match (request.version, oldest.zip(newest)) {
+        (Some(version), Some((_, newest))) if version > newest => {
+            format!("has no version {version}; its newest is {newest}")
+        }
+        (Some(version), Some((oldest, _))) if version < oldest => {
+            format!("no longer has version {version}; its log begins with {oldest}")
+        }
+        _ => format!("cannot be read: {cause:.500}"),
+    };
+    Err(InputError::unsupported(&request.path, format!("is a Delta table that {problem}")))
+}
+
+fn without_preamble(error: KernelError) -> String {
+    match error {
+        KernelError::Backtraced { source, .. } => without_preamble(*source),
+        KernelError::Generic(cause) | KernelError::Unsupported(cause) => cause,
+        error => error.to_string(),
+    }
+}
+
+fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
+    let builder = request.version.into_iter().fold(Snapshot::builder_for(ROOT), |it, version| it.at_version(version));
+    let snapshot = builder.build(engine)?;
+    let (configuration, columns) = (snapshot.table_configuration(), snapshot.schema());
+    let mode = configuration.column_mapping_mode();
+    let stored = columns.fields().map(|column| stored_column(column, mode)).collect::<Result<_, _>>()?;
+    let schema = Schema::new(columns.fields().map(field).collect::<Result<Vec<_>, _>>()?);
+    let partition_column = |name: &String| {
+        let column = columns.field(name).or_else(|| columns.fields().find(|it| it.name().eq_ignore_ascii_case(name)));
+        column
+            .ok_or_else(|| KernelError::generic(format!("it is partitioned by `{name}`, which is none of its columns")))
+    };
+    let partitioned_by: Vec<_> =
+        configuration.logical_partition_columns().iter().map(partition_column).collect::<Result<_, _>>()?;
+
+    let scan =
+        snapshot.clone().scan_builder().with_stats(StatsOptions::json_only()).without_row_transforms().build()?;
+    let (mut files, mut vectors) = (Vec::new(), Vec::new());
+    for batch in scan.scan_metadata(engine)? {
+        for mut added in batch?.visit_scan_files(Vec::new(), Vec::push)? {
+            vectors.extend(deletion_vector(&added)?.map(|vector| (files.len(), vector)));
+            let mut value = |column: &StructField| added.partition_values.remove(column.physical_name(mode));
+            let partition = partitioned_by.iter().map(|column| (column.name().clone(), value(column))).collect();
+            let part = Part { partition, rows: added.stats.as_ref().map(|stats| stats.num_records), deleted: None };
+            files.push(File { part, ..file(request, &added)? });
+        }
+    }
+    read_vectors(engine, snapshot.table_root(), vectors, &mut files)?;
+    files.sort_unstable_by(|one, other| one.path.cmp(&other.path));
+    check(&files, &schema)?;
+    let id = configuration.metadata().id().chars().take(64).collect();
+    let table = TableVersion { format: "delta".into(), id, version: snapshot.version() };
+    let mapping = ColumnMapping { stored: Some(stored), ..Default::default() };
+    Ok(Replayed { table, schema: Arc::new(schema), mapping, files })
+}
+
+fn file(request: &Request, added: &ScanFile) -> Result<File, KernelError> {
+    let path = join(&request.path, &path_in_table(&added.path)?);
+    let bytes = u64::try_from(added.size).ok().filter(|bytes| (1..MOST_FILE_BYTES).contains(bytes));
+    let bytes = bytes.ok_or_else(|| KernelError::generic(format!("its log gives `{path}` {} bytes", added.size)))?;
+    let revision = Revision::Logged { modified_ms: added.modification_time, is_object: request.is_remote };
+    Ok(File::new(path, bytes, revision, Parquet.layout()))
+}
+
+/// Finds at submission what would otherwise give rows twice, or fail in mid-run.
+fn check(files: &[File], schema: &Schema) -> Result<(), KernelError> {
+    if let Some([file, _]) = files.array_windows().find(|[one, other]| one.path == other.path) {
+        return Err(KernelError::generic(format!("its log has `{}` twice", file.path)));
+    }
+    for (name, value) in BTreeSet::from_iter(files.iter().flat_map(|file| &file.part.partition)) {
+        let data_type = schema.field_with_name(name)?.data_type();
+        if let Some(value) = value.as_ref().filter(|value| super::parse_partition(value, data_type).is_none()) {
+            return Err(KernelError::generic(format!("`{name}` is {data_type}, but a partition has `{value:.60}`")));
+        }
+    }
+    Ok(())
+}
+
+fn field(column: &StructField) -> Result<Field, KernelError> {
+    let data_type = datatypes::DataType::try_from_kernel(column.data_type())?;
+    Ok(Field::new(column.name(), baton_types::in_plan(&data_type), true))
+}
+
+/// How the files name a column and its fields. This also refuses the types that a plan cannot have.
+fn stored_column(column: &StructField, mode: ColumnMappingMode) -> Result<StoredColumn, KernelError> {
+    let id = column.column_mapping_id().filter(|_| mode == ColumnMappingMode::Id);
+    let children = stored_children(column.name(), column.data_type(), mode)?;
+    Ok(StoredColumn { name: column.physical_name(mode).into(), id, children })
+}
+
+fn stored_children(
+    column: &str,
+    data_type: &DataType,
+    mode: ColumnMappingMode,
+) -> Result<Vec<StoredColumn>, KernelError> {
+    use PrimitiveType::*;
+    let named = |name: &str, children| StoredColumn { name: name.into(), id: None, children };
+    let child = |name, data_type| stored_children(column, data_type, mode).map(|children| named(name, children));
+    match data_type {
+        DataType::Struct(fields) if fields.fields().len() > 0 => {
+            fields.fields().map(|it| stored_column(it, mode)).collect()
+        }
+        DataType::Array(list) => Ok(vec![child(Field::LIST_FIELD_DEFAULT_NAME, list.element_type())?]),
+        DataType::Map(map) => {
+            Ok(vec![named("entries", vec![child("key", map.key_type())?, child("value", map.value_type())?])])
+        }
+        DataType::Primitive(Boolean | Byte | Short | Integer | Long | Float | Double | Decimal(_))
+        | DataType::Primitive(String | Binary | Date | Timestamp | TimestampNtz | Void) => Ok(Vec::new()),
+        other => {
+            Err(KernelError::unsupported(format!("its column `{column}` has the type {other}, which is not supported")))
+        }
+    }
+}
+
+/// The kernel shows where a vector is stored only in its serialized form.
+fn deletion_vector(added: &ScanFile) -> Result<Option<DeletionVectorDescriptor>, KernelError> {
+    #[derive(Deserialize)]
+    struct Serialized {
+        deletion_vector: DeletionVectorDescriptor,
+    }
+    let read = || serde_json::to_value(&added.dv_info).and_then(serde_json::from_value::<Serialized>);
+    Ok(added.dv_info.has_vector().then(read).transpose()?.map(|it| it.deletion_vector))
+}
+
+/// Puts each vector into the manifest, at the file with that position. Many vectors may be stored in one file.
+fn read_vectors(
+    engine: &TableFiles,
+    root: &Url,
+    vectors: Vec<(usize, DeletionVectorDescriptor)>,
+    files: &mut [File],
+) -> Result<(), Error> {
+    let mut by_place = BTreeMap::<_, Vec<_>>::new();
+    for (position, vector) in vectors {
+        by_place.entry(vector.absolute_path(root)?).or_default().push((position, vector));
+    }
+    for places in Vec::from_iter(by_place).chunks(FILES_AT_ONCE) {
+        engine.fetch(&Vec::from_iter(places.iter().filter_map(|(url, _)| Some((url.as_ref()?, None)))))?;
+        for (position, vector) in places.iter().flat_map(|(_, vectors)| vectors) {
+            let (file, deleted) = (&mut files[*position], Deleted::new(vector.read(engine.storage_handler(), root)?));
+            if Ok(deleted.rows) != vector.cardinality.try_into() {
+                let cause = format!("the deletion vector of `{}` has other rows than the log says", file.path);
+                return Err(KernelError::generic(cause).into());
+            }
+            file.part.deleted = Some(deleted);
+        }
+    }
+    Ok(())
+}
