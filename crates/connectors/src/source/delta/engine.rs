@@ -187,6 +187,10 @@ impl JsonHandler for TableFiles {
         let stored = Arc::new(arrow_utils::json_arrow_schema(&schema)?);
         let order = Arc::new(arrow_utils::build_json_reorder_indices(&schema)?);
         Ok(self.decode_each(files, move |contents, url| {
+            // No writer commits nothing, so its actions have been lost.
+            if contents.is_empty() {
+                return Err(KernelError::generic(format!("`{}` is empty", url.trim_start_matches(ROOT))));
+            }
             let reader = ReaderBuilder::new(stored.clone()).with_coerce_primitive(true);
             let (batches, order) = (reader.build(Cursor::new(contents))?, order.clone());
             Ok(Box::new(
