@@ -100,7 +100,9 @@ impl Definition {
         }
         let diagnostic = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
             let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
-            let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
+            let hint = format!(
+                "give a Parquet or CSV file, a folder or glob of them, or a Delta table, relative to the data root {data}"
+            );
             Some(Diagnostic { line: input.line, column: input.column, cause, hint })
         };
         let mut diagnostics: Vec<_> = paths.iter().zip(&pins).filter_map(diagnostic).collect();

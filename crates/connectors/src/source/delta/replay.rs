@@ -76,7 +76,9 @@ fn without_preamble(error: KernelError) -> String {
     match error {
         KernelError::Backtraced { source, .. } => without_preamble(*source),
         KernelError::Generic(cause) | KernelError::Unsupported(cause) => cause,
-        KernelError::MaxCatalogVersion(_) => "it has the feature catalogManaged, so only its catalog knows its commits".into(),
+        KernelError::MaxCatalogVersion(_) => {
+            "it has the feature catalogManaged, so only its catalog knows its commits".into()
+        }
         error => error.to_string(),
     }
 }
