@@ -41,8 +41,8 @@ pub struct Reader {
 }
 
 /// Reads the `columns` of `schema`, in that order, from a split. The `mapping` is that of the input's snapshot.
-/// Text may come as `Utf8`, `Utf8View` or a dictionary, and an `Int32`, `Int64` or `Date32` as any signed integers that
-/// hold its values. That may differ from batch to batch.
+/// Text may come as `Utf8`, `Utf8View` or a dictionary, and an `Int32`, `Int64`, `Date32` or decimal as any signed integers
+/// that hold its units. That may differ from batch to batch.
 ///
 /// This does not wait. From a bucket it begins to fetch, so make the next split's reader while this one is at work.
 pub fn read(

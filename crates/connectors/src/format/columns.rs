@@ -94,7 +94,7 @@ impl Union {
     }
 
     pub fn into_mapping(self) -> ColumnMapping {
-        ColumnMapping { optional: self.optional }
+        ColumnMapping { optional: self.optional, stored: None }
     }
 }
 

@@ -96,7 +96,7 @@ pub(crate) struct Wanted {
 /// Turns one piece into batches, none of which is empty or has more than [`Wanted::batch_rows`] rows.
 ///
 /// A batch has the [`Wanted::columns`], with their types in [`Wanted::schema`], except that text may stay a `Utf8View`
-/// or a dictionary, and an `Int32`, `Int64` or `Date32` may come as any signed integers that hold its values.
+/// or a dictionary, and an `Int32`, `Int64`, `Date32` or decimal may come as any signed integers that hold its units.
 /// If no column is wanted, it must still have its number of rows. The rows must come in the same order
 /// each time, because after a sandbox has run out of memory, the next skips as many rows as were already given.
 pub(crate) trait Decoder: Send {

@@ -59,7 +59,7 @@ impl Rows {
         Ok(rows)
     }
 
-    pub fn of_span(file: Arc<OpenFile>, mut span: Span, skip: u64, wanted: Wanted) -> Result<Self> {
+    pub(super) fn of_span(file: Arc<OpenFile>, mut span: Span, skip: u64, wanted: Wanted) -> Result<Self> {
         span.rows.start += skip;
         let footer = Footer::read(&file)?;
         Ok(Self { spans: [span].into(), ..Self::without_spans(file, footer, wanted)? })

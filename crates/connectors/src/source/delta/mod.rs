@@ -84,7 +84,12 @@ fn read(store: &dyn Store, table: &str, needed: &Needed) -> Result<Bytes> {
         return Err(InputError::unsupported(&path, format!("is over {most} MiB; write checkpoints in several parts")));
     }
     let revision = Revision::Logged { modified_ms: 0, is_object: store.is_remote() };
-    Ok(store.open(&File::new(path, bytes, revision, Layout::Rows), 0..bytes)?.1)
+    let was_listed = needed.path.rsplit_once('/').is_some_and(|(folder, _)| folder == LOG);
+    match store.open(&File::new(path, bytes, revision, Layout::Rows), 0..bytes) {
+        // Only the log speaks for it, so another try would not help.
+        Err(InputError::Changed { path, how, .. }) if !was_listed => Err(InputError::damaged(&path, how)),
+        opened => Ok(opened?.1),
+    }
 }
 
 /// A log need not have a file's count of rows. Such a file is taken to be like the others.

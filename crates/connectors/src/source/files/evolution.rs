@@ -75,16 +75,19 @@ impl Conversion {
 
     fn cast(&self, array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         let exactly = CastOptions { safe: false, ..CastOptions::default() };
-        // A decoder may give a date as integers of any width.
-        let array =
-            if self.own == DataType::Date32 { &cast_with_options(array, &DataType::Int32, &exactly)? } else { array };
-        let mut array = cast_with_options(array, &self.own, &exactly)?;
+        // A decoder may give a date's days and a decimal's digits as integers of any width.
+        let ticks = match self.own {
+            DataType::Date32 => DataType::Int32,
+            DataType::Decimal128(..) if array.data_type().is_integer() => DataType::Decimal128(38, 0),
+            _ => self.own.clone(),
+        };
         // The log says whether a time is an instant, which an INT96 does not. A cast might shift it.
-        if let (DataType::Timestamp(unit, _), DataType::Timestamp(_, zone)) = (&self.own, &self.wanted) {
-            let zoned = array.to_data().into_builder().data_type(DataType::Timestamp(*unit, zone.clone()));
-            array = make_array(zoned.build()?);
-        }
-        cast_with_options(&array, &self.wanted, &exactly)
+        let meant = match (&self.own, &self.wanted) {
+            (DataType::Timestamp(unit, _), DataType::Timestamp(_, zone)) => DataType::Timestamp(*unit, zone.clone()),
+            _ => self.own.clone(),
+        };
+        let values = cast_with_options(array, &ticks, &exactly)?.to_data().into_builder().data_type(meant).build()?;
+        cast_with_options(&make_array(values), &self.wanted, &exactly)
     }
 }
 
