@@ -79,7 +79,7 @@ impl Probe {
         if let Revision::Logged { .. } = self.file.revision {
             // A vacuum may leave none of the files, but it leaves the log.
             let mut folders = Path::new(&self.file.path).ancestors().skip(1).filter_map(Path::to_str);
-            return folders.try_fold(false, |is_table, folder| Ok(is_table || source::delta::is_at(store, folder)?));
+            return Ok(folders.any(|folder| source::delta::is_at(store, folder)));
         } else if self.file.part.partition.is_empty() {
             return store.is_removed(&self.file.path, &self.neighbours);
         }

@@ -30,15 +30,10 @@ pub(crate) const LOG: &str = "_delta_log";
 /// A file of the log is read whole.
 const MOST_LOG_FILE_BYTES: u64 = 256 << 20;
 
-/// Whether there is a table at `path`. This does not list its data files, of which there may be very many.
-pub(crate) fn is_at(store: &dyn Store, path: &str) -> Result<bool> {
-    match store.is_remote() {
-        true => Ok(!store.some_names_at(path, &join(&store.locations(path)?[0], LOG))?.is_empty()),
-        // If it cannot be looked at, listing the folder will say why.
-        false => {
-            store.exists(&join(path, LOG)).or_else(|error| if error.is_transient() { Err(error) } else { Ok(false) })
-        }
-    }
+/// Whether a table can be seen at `path`. This does not list its data files, of which there may be very many.
+pub(crate) fn is_at(store: &dyn Store, path: &str) -> bool {
+    let has_names = || Ok(!store.some_names_at(path, &join(&store.locations(path)?[0], LOG))?.is_empty());
+    Ok(true) == if store.is_remote() { has_names() } else { store.exists(&join(path, LOG)) }
 }
 
 /// The manifest and the columns of the table at `path`.

@@ -35,7 +35,7 @@ impl<S: Store> Source for Files<S> {
         let (top, files) = if path.contains(ITERATION) {
             let missing = "has no _SUCCESS file; a stream's first batch must be there at submission, as a folder";
             (place.as_str(), self.batch_at(&place)?.ok_or_else(|| InputError::missing(&first, missing))?)
-        } else if delta::is_at(&self.0, &place)? {
+        } else if delta::is_at(&self.0, &place) {
             return Ok(Vec::new());
         } else {
             // A name that exists means itself, whatever characters it has.
