@@ -40,6 +40,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears all machines but one; orders are counted; tombstones go behind a horizon.
 - [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears its witnesses; orders are counted; what tombstones are for.
 - [evidence-for-the-catalog](evidence-for-the-catalog.md): An old disk excuses no absent witness, dead witnesses are retired, and tombstones stay.
+- [the-catalogs-rule](the-catalogs-rule.md): Whole copies on `f + 2` machines; the model, what it found, and a fixed panel as the rival.
+- [replacing-the-catalog](replacing-the-catalog.md): The plan: which files go and come, the migration, and a trial of `etcd-client`.
+- [stored-types](stored-types.md): A version and named fields; format 8 is frozen, and upgraded as it is read.
 
 ## SQL and inputs
 

@@ -1,0 +1,46 @@
+//! How batches are named and ordered.
+
+use crate::roster::Roster;
+
+/// Drawn at random when a cluster is founded or restored.
+pub type ClusterId = u64;
+
+/// Drawn at random each time that the catalog closes.
+pub type Tag = u64;
+
+/// One attempt to open the catalog, and the time for which it then stays open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Term {
+    /// Above that of every term which the catalog knew of.
+    pub count: u64,
+    /// A catalog that has gone back in time uses a count again, but never a tag.
+    pub tag: Tag,
+}
+
+/// Names a batch for good. Within a cluster, the greater is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    /// Whose it is.
+    pub cluster: ClusterId,
+    /// The term in which it was cut.
+    pub term: Term,
+    /// One more than that of the batch before.
+    pub number: u64,
+}
+
+/// All that the rule needs to know of a batch, or of a copy that ends with it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Header<N> {
+    /// Which batch.
+    pub position: Position,
+    /// The roster that is in force once it is confirmed.
+    pub roster: Roster<N>,
+    /// The others that may be in force until then.
+    pub outgoing: Vec<Roster<N>>,
+}
+
+impl<N> Header<N> {
+    pub(crate) fn rosters(&self) -> impl Iterator<Item = &Roster<N>> {
+        self.outgoing.iter().chain([&self.roster])
+    }
+}
