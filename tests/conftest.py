@@ -21,7 +21,16 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "alone: takes so much memory that `scripts/test` runs no other test beside it")
+    config.addinivalue_line("markers", "alone: takes so much memory that `scripts/test` runs one such test at a time")
+    config.addinivalue_line("markers", "answers: uses the shared clusters, on which nothing fails and nothing is timed")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    # Idle workers cost processor time, so `scripts/test` has only a few processes start the shared clusters.
+    for item in items:
+        if "shared_clusters" in item.fixturenames and not item.get_closest_marker("alone"):
+            item.add_marker("answers")
 
 
 def pytest_xdist_auto_num_workers():
@@ -34,25 +43,31 @@ def pytest_make_parametrize_id(val):
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+def shared_clusters(tmp_path_factory):
+    """The folder of the clusters that last as long as this test process."""
+    return tmp_path_factory.mktemp("clusters")
+
+
+@pytest.fixture(scope="session")
+def cluster(shared_clusters):
     """Three workers that many tests share, so every test also shows that the ones before did the cluster no harm."""
-    with Cluster(tmp_path_factory.mktemp("cluster"), 3) as cluster:
+    with Cluster(shared_clusters / "cluster", 3) as cluster:
         yield cluster
 
 
 @pytest.fixture(scope="session")
-def other_ways(tmp_path_factory):
+def other_ways(shared_clusters):
     """Clusters that run a workflow by other plans, and must give the same bits.
 
     Left to itself the planner never shuffles a small table. A number makes it choose at random, from that seed.
     On the last cluster each workflow goes without its own half of the optimizer's rules.
     """
     with (
-        Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle", **WAVES) as shuffling,
-        Cluster(tmp_path_factory.mktemp("grid"), 7, BATON_STRATEGY="3", **GRID, **RANGES) as grid,
-        Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
-        Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", **PLAIN, **RANGES) as plain,
-        Cluster(tmp_path_factory.mktemp("fewer-rules"), 2, BATON_DISABLED_RULES="random") as fewer_rules,
+        Cluster(shared_clusters / "shuffling", 4, BATON_STRATEGY="shuffle", **WAVES) as shuffling,
+        Cluster(shared_clusters / "grid", 7, BATON_STRATEGY="3", **GRID, **RANGES) as grid,
+        Cluster(shared_clusters / "spilling", 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
+        Cluster(shared_clusters / "plain", 2, BATON_STRATEGY="1", **PLAIN, **RANGES) as plain,
+        Cluster(shared_clusters / "fewer-rules", 2, BATON_DISABLED_RULES="random") as fewer_rules,
     ):
         yield {"shuffling": shuffling, "grid": grid, "spilling": spilling, "plain": plain, "fewer-rules": fewer_rules}
 

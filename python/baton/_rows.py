@@ -69,9 +69,10 @@ def _cannot_hold(library: str, cause: object) -> BatonError:
 
 @contextlib.contextmanager
 def _converting(library: str, *errors: type[BaseException]) -> Iterator[None]:
+    errors += (ValueError, OverflowError)
     try:
         yield
-    except (ValueError, OverflowError, *errors) as error:
+    except errors as error:
         raise _cannot_hold(library, error) from error
 
 

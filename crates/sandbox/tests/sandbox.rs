@@ -43,6 +43,15 @@ fn depth(so_far: u64) -> u64 {
 
 fn main() {
     baton_sandbox::init(&[ECHO, ASK, ID, HOARD, HOLD, OUTLIVE, SPIN, RECURSE, PANIC, KILL]);
+    let test = libtest_mimic::Trial::test("a_job_ends_in_each_way", || {
+        a_job_ends_in_each_way();
+        Ok(())
+    });
+    let arguments = libtest_mimic::Arguments { test_threads: Some(1), ..libtest_mimic::Arguments::from_args() };
+    libtest_mimic::run(&arguments, vec![test]).exit();
+}
+
+fn a_job_ends_in_each_way() {
     let run = |task| call(task, LIMITS, &[]).map(|reply| reply.bytes);
 
     let large = vec![7; 8 << 20];

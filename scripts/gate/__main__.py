@@ -1,0 +1,93 @@
+"""What a change must pass, as stages. `scripts/test` and `scripts/quick` start this. See journal/the-gate.md."""
+
+import os
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+from . import changes
+from .stages import Schedule, Stage
+
+CORES = sorted(os.sched_getaffinity(0))
+MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+# A test that is marked `alone` takes up to 35 GB. The others take less than 2 GiB a core together.
+HAS_ROOM_FOR_ALL = (40 + 2 * len(CORES)) << 30 <= MEMORY_BYTES
+LEAST_CORES_TO_DIVIDE = 8
+
+BUILD = ["cargo", "build", "--release", "--workspace", "--bins", "--example", "simulate"]
+NEXTEST = [".venv/servers/bin/cargo-nextest", "nextest", "run", "--release"]
+
+
+def lints() -> list[Stage]:
+    # Cargo locks its folder, so Clippy has one of its own, and need not wait for the build.
+    clippy = "cargo clippy --quiet --release --workspace --all-targets --target-dir target/clippy -- -D warnings"
+    deny = ".venv/bin/cargo-deny --locked check licenses bans sources"
+    return [
+        Stage("setup", ["scripts/setup"]),
+        Stage("rustfmt", ["cargo", "fmt", "--all", "--check"]),
+        Stage("clippy", clippy.split(), background=True),
+        Stage("ruff", [".venv/bin/ruff", "check"], needs=["setup"]),
+        Stage("ruff-format", [".venv/bin/ruff", "format", "--check"], needs=["setup"]),
+        Stage("mypy", [".venv/bin/mypy"], needs=["setup"]),
+        Stage("cargo-deny", deny.split(), needs=["setup"]),
+    ]
+
+
+def pytest(marks: str, processes: int, paths: Sequence[str] = ("tests",)) -> list[str]:
+    options = ["--quiet", "--durations=5", f"--numprocesses={processes}", "--dist=worksteal"]
+    return [".venv/bin/pytest", *options, "-m", marks, *paths]
+
+
+def python_tests() -> list[Stage]:
+    """The three kinds that tests/conftest.py tells apart. A small machine takes them in turn, after all else."""
+    marks = {"answers": "answers", "timed": "not answers and not alone", "alone": "alone"}
+
+    def stage(name: str, processes: int, after: Sequence[str] = (), cores: Sequence[int] = ()) -> Stage:
+        return Stage(name, pytest(marks[name], processes), needs=["setup", "build"], after=after, cores=cores)
+
+    rust = ["clippy", "rust-tests", "simulator", "doctests", "memcheck"]
+    last = [*rust, "answers", "timed"]
+    if len(CORES) < LEAST_CORES_TO_DIVIDE:
+        return [stage("answers", 2, rust), stage("timed", 2, [*rust, "answers"]), stage("alone", 1, last)]
+    shared, own = CORES[: len(CORES) // 4], CORES[len(CORES) // 4 :]
+    return [
+        stage("answers", len(shared) * 3 // 4, cores=shared),
+        stage("timed", len(own) * 2 // 3, cores=own),
+        stage("alone", 1, cores=shared) if HAS_ROOM_FOR_ALL else stage("alone", 1, last),
+    ]
+
+
+def everything() -> list[Stage]:
+    test = ["cargo", "test", "--quiet", "--release", "--workspace"]
+    built = ["setup", "build-tests"]
+    return [
+        *lints(),
+        Stage("build", [*BUILD, "--quiet"]),
+        Stage("build-tests", [*test, "--no-run"], needs=["build"], background=True),
+        Stage("rust-tests", [*NEXTEST, "--workspace", "-E", "not package(baton-sim)", *few_threads()], needs=built),
+        Stage("simulator", [*NEXTEST, "--workspace", "-E", "package(baton-sim)"], needs=built, background=True),
+        Stage("doctests", [*test, "--doc"], needs=built, background=True),
+        Stage("memcheck", ["scripts/memcheck"], needs=built, background=True),
+        *python_tests(),
+        Stage("known-bugs", ["scripts/known-bugs"], needs=["setup", "build"], after=["answers", "timed", "alone"]),
+    ]
+
+
+def few_threads() -> list[str]:
+    """Some Rust tests go by the real clock, so they cannot be in the background. They must not crowd out the rest."""
+    return [f"--test-threads={max(2, len(CORES) // 4)}"]
+
+
+def likely(since: str) -> list[Stage]:
+    files = changes.changed_files(since)
+    stages = lints()
+    if tests := changes.python_tests(files):
+        command = pytest("not alone", max(2, len(CORES) // 2), tests)
+        stages += [Stage("build", BUILD), Stage("python-tests", command, needs=["setup", "build"])]
+    if crates := changes.crates(files):
+        stages.append(Stage("rust-tests", ["scripts/test-crate", *crates], needs=["setup"], after=["build"]))
+    return stages
+
+
+chosen = likely(sys.argv[1]) if sys.argv[1:] else everything()
+sys.exit(0 if Schedule(chosen, Path("target/gate")).run() else 1)
