@@ -164,6 +164,9 @@ pub trait Runtime: Send + Sync {
     fn resident_bytes(&self) -> Option<u64>;
     /// Stops holding on to the program's code. What is needed again comes back from the system's cache, or the disk.
     fn release_program(&self) {}
+
+    /// Splits the heap's huge pages, so that the system can take back the parts of them that were never written.
+    fn split_huge_pages(&self) {}
     /// Where this machine really has a data root. Inputs are real files even in the simulator, which shows a machine
     /// another folder to simulate a missing mount or a stale copy.
     fn locate(&self, data_root: &str) -> String {

@@ -104,6 +104,11 @@ impl Runtime for Threads {
         resident::release_program();
     }
 
+    #[cfg(target_os = "linux")]
+    fn split_huge_pages(&self) {
+        resident::split_huge_pages();
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }

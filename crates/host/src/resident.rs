@@ -29,6 +29,33 @@ fn size(field: usize) -> Option<u64> {
     Some(pages * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64)
 }
 
+/// Linux splits a huge page when it is told that a part of it is cold. Since 6.12 it then frees the pages of zeros.
+#[cfg(target_os = "linux")]
+pub(crate) fn split_huge_pages() {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    /// The allocator gives memory back in such slices, so what is left of a huge page has at least one.
+    const SLICE_BYTES: usize = 64 << 10;
+    let Ok(maps) = std::fs::read_to_string("/proc/self/maps") else { return };
+    let writable = maps.lines().filter_map(|line| {
+        let (start, end) = line.split_once(" rw-p ")?.0.split_once('-')?;
+        Some((usize::from_str_radix(start, 16).ok()?, usize::from_str_radix(end, 16).ok()?))
+    });
+    let huge_pages =
+        writable.flat_map(|(start, end)| (start.next_multiple_of(HUGE_PAGE_BYTES)..end).step_by(HUGE_PAGE_BYTES));
+    for start in huge_pages {
+        let mut resident = [0u8; HUGE_PAGE_BYTES / 4096];
+        // SAFETY: the list has a byte for each page. Neither call changes what memory holds, whatever is mapped there.
+        unsafe {
+            libc::mincore(start as *mut libc::c_void, HUGE_PAGE_BYTES, resident.as_mut_ptr());
+            if resident.iter().any(|page| page & 1 == 1) {
+                for slice in (start..start + HUGE_PAGE_BYTES).step_by(SLICE_BYTES) {
+                    libc::madvise(slice as *mut libc::c_void, 1, libc::MADV_COLD);
+                }
+            }
+        }
+    }
+}
+
 /// Unmaps the pages of the program's code and constants, most of which served only to plan a run. This frees no memory
 /// by itself: they stay in the system's cache, from which it can then drop them first.
 pub(crate) fn release_program() {

@@ -13,6 +13,8 @@ use crate::Executors;
 const REST_AFTER: Duration = Duration::from_secs(5);
 /// Answering clients makes it grow too.
 const GROWTH_BYTES: u64 = 4 << 20;
+/// Huge pages hold some 15 MB that were never written. A larger worker keeps them, as they speed up its cached tables.
+const MOST_BYTES_TO_SPLIT: u64 = 128 << 20;
 
 pub(crate) async fn rest_when_idle(executors: Arc<Executors>) {
     let runtime = &executors.host.runtime;
@@ -32,6 +34,9 @@ pub(crate) async fn rest_when_idle(executors: Arc<Executors>) {
             Allocator::set_frugal(true);
             Allocator::trim();
             runtime.release_program();
+            if runtime.resident_bytes().is_some_and(|bytes| bytes <= MOST_BYTES_TO_SPLIT) {
+                runtime.split_huge_pages();
+            }
             rested_bytes = runtime.resident_bytes().unwrap_or(0);
         }
     }
