@@ -20,7 +20,6 @@ FILES = {
 }
 
 
-@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="this machine has no systemd")
 @pytest.mark.parametrize("unit", ["baton-worker.service", "baton-catalog.service"])
 def test_systemd_finds_no_fault_with_the_units(unit, tmp_path):
     (tmp_path / unit).write_text(FILES[unit])

@@ -15,8 +15,6 @@ LONE_EPOCHS = 3_085_000_000
 
 
 def play(seed):
-    if not SIMULATE.exists():
-        pytest.skip("`cargo test --release` builds the simulator")
     done = subprocess.run([SIMULATE, str(seed)], capture_output=True, text=True, timeout=120)
     assert done.returncode == 0, done.stdout
 
