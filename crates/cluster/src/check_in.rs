@@ -60,9 +60,9 @@ pub(crate) async fn run(registry: Arc<Registry>) {
     }
 }
 
-/// Takes back the note of a worker that takes part in a recovery, as that may supersede its records.
-pub(crate) async fn withdraw(registry: &Registry, name: &str) -> Result<(), Unavailable> {
-    registry.catalog.remove(&key(name)).await
+/// Takes back this worker's note when it takes part in a recovery, as that may supersede its records.
+pub(crate) async fn withdraw(registry: &Registry) -> Result<(), Unavailable> {
+    registry.catalog.remove(&key(&registry.fleet.me.name)).await
 }
 
 /// Comes before the catalog lists a name that it lacks. A worker with an empty disk checks in, as it may die at any moment from

@@ -1,11 +1,21 @@
-//! Which cluster a worker belongs to. No one configures that: it is the cluster of the catalog that the worker was given.
+//! Which cluster a worker belongs to: that of the catalog which it was given, and of no other.
+//!
+//! Whatever is on a disk can be copied, so nothing there tells a cluster from a copy of it. But a catalog draws a random
+//! [incarnation](baton_catalog::Era::incarnation) whenever it starts from its disks. That is its workers' **tag**, and they talk
+//! only to those with theirs. A worker takes it from its catalog alone, and never stores it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+use baton_net::Tag;
+use tokio::time::timeout;
 
 use crate::{Cluster, Registry};
 
+/// A peer waits for this, and is then told that the tags differ. It is less than a failure detector waits.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Registry {
-    /// The cluster's origins, as far as this worker knows them. They outlast every catalog, so clients go by them alone.
+    /// The cluster's origins, as far as this worker knows them. They outlast every catalog, so clients go by them.
     pub fn origins(&self) -> BTreeSet<u64> {
         let mut origins = self.witness.state.origins();
         origins.extend(self.recovery.trusted().iter().flat_map(|trust| &trust.term.origins));
@@ -14,19 +24,18 @@ impl Registry {
 }
 
 impl Cluster {
-    /// Numbers of which any two workers of one cluster have one in common, and workers of two clusters none.
-    ///
-    /// The [origins](baton_protocol::recovery::Term::origins) are on the disk, so they serve while the catalog is away.
-    /// A worker with an empty disk has none until the catalog has recovered, and must take part in that recovery. It is
-    /// known by the catalog's incarnation. One that has neither its disk nor an answer from the catalog talks to no one.
-    ///
-    /// A witness that has not reached the catalog has only its origins. So whoever calls the witnesses goes by those of the
-    /// ones that it has heard. The catalog's own will not do: it may be a copy of one whose cluster is running.
-    pub fn ids(&self) -> Vec<u64> {
-        let mut ids = self.registry.origins();
-        ids.extend(self.registry.recovery.origins());
+    /// This worker's tag. Until its catalog has answered it has none, and talks to no one.
+    pub fn tag(&self) -> Option<Tag> {
         let era = self.registry.era();
-        ids.extend((era.changes > 0).then_some(era.incarnation));
-        ids.into_iter().collect()
+        (era.changes > 0).then_some(era.incarnation)
+    }
+
+    /// Asks the catalog for the tag, as a peer has shown this `other` one. Every answer carries it.
+    pub async fn renew_tag(&self, other: Tag) {
+        let read = || {
+            let catalog = self.registry.catalog.clone();
+            async move { catalog.get("").await.map(drop) }
+        };
+        let _ = timeout(RENEWAL_TIMEOUT, self.tag_reads.after(other, read)).await;
     }
 }

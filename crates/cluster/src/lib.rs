@@ -18,7 +18,7 @@
 //! | `standings`, `enrolment`, `retirement` | who the witnesses are, and how a worker becomes one or stops being one |
 //! | `catch_up` | when a worker of a large fleet reads every record |
 //! | `watermarks` | how far readers may see each run |
-//! | `recovery`, `evidence`, `late_records` | bringing a restarted catalog up to date from the witnesses |
+//! | `recovery`, `late_records` | bringing a restarted catalog up to date from the witnesses |
 //! | `check_in`, `old_files` | which files must stay until it has heard every member |
 //! | `handovers` | which must stay because a draining worker counts on them |
 //! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
@@ -34,7 +34,6 @@ mod drains;
 mod enrolled;
 mod enrolment;
 mod event_log;
-mod evidence;
 mod fleet;
 mod handovers;
 mod identity;
@@ -74,7 +73,6 @@ use baton_store::{LocalStore, Store};
 
 pub use crate::{
     crash_log::report_crash,
-    evidence::Evidence,
     fleet::{Fleet, machines},
     message::{Health, Reply, Request},
     pieces::piece_sizes,
@@ -100,6 +98,7 @@ pub struct Cluster {
     pub store: Store,
     old_files: old_files::OldFiles,
     handovers: handovers::Handovers,
+    tag_reads: shared_reads::SharedReads<()>,
     bootstrap_expect: Option<usize>,
 }
 
@@ -130,6 +129,7 @@ impl Cluster {
             store,
             old_files: Default::default(),
             handovers: Default::default(),
+            tag_reads: shared_reads::SharedReads::new(),
             bootstrap_expect,
         })
     }

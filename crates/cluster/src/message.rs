@@ -14,7 +14,7 @@ use baton_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, Evidence, evidence, old_files, partial_partitions, revocations, rpc::Rpc, standings};
+use crate::{Cluster, old_files, partial_partitions, revocations, rpc::Rpc, standings};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
@@ -63,9 +63,6 @@ pub enum Request {
     Watch(String, u64),
     /// About the worker's checkpoint files. Gets [`Reply::LocalStore`].
     LocalStore(baton_store::Request),
-    /// For a witness whose [`Request::Promise`] has failed: refuse earlier terms, and give the records after this id to the
-    /// caller instead. Gets [`Reply::Evidence`].
-    HandOver(Box<Term>, Serial, String),
     /// Read the list of members for a caller that cannot reach the catalog. Gets [`Reply::Members`].
     Members,
     /// Gets [`Reply::Process`], or [`Reply::No`] from a worker that has yet to list itself.
@@ -133,8 +130,6 @@ pub enum Reply {
     LocalStore(baton_store::Reply),
     /// Why there is no other answer.
     Failed(String),
-    /// What a witness would have written to the catalog.
-    Evidence(Box<Evidence>),
     /// The members as they are now.
     Members(Vec<Member>),
     /// The worker as it would list itself.
@@ -153,7 +148,7 @@ impl Rpc for Request {
         match self {
             // A commit waits for this, so it should not queue behind files.
             Self::LocalStore(baton_store::Request::Lacks(_, names)) if names.len() <= FEW_NAMES => Traffic::Control,
-            Self::LocalStore(_) | Self::HandOver(..) => Traffic::Bulk,
+            Self::LocalStore(_) => Traffic::Bulk,
             _ => Traffic::Control,
         }
     }
@@ -206,7 +201,6 @@ impl Cluster {
                 Ok(progress) => Reply::Promised { name: name(), progress },
                 Err(error) => Reply::Failed(error.to_string()),
             },
-            Request::HandOver(term, cutoff, after) => evidence::give(registry, &term, cutoff, &after).await,
             Request::Canvass(_, members) if !witness.has_seen_all() || fleet.known().len() > members => Reply::No,
             Request::Canvass(id, _) => Reply::Canvassed {
                 record: witness.recall(&id).await.map(Box::new),

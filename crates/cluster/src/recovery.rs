@@ -2,18 +2,18 @@
 //!
 //! Whoever finds that the catalog's term is not current begins a new one. One worker then calls the witnesses in two
 //! rounds. The first finds out who they are, and which terms they have seen. In the second each promises to refuse
-//! earlier terms, and writes to the catalog whatever it lacks, or [has the caller do that](crate::evidence). Timers only
-//! decide when a call is made again.
+//! earlier terms, and writes to the catalog whatever it lacks. So one that cannot reach the catalog is waited for. Timers
+//! only decide when a call is made again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::{Host, Shared};
-use baton_net::NetError;
+use baton_net::Cause;
 use baton_protocol::{
     copies::Member,
     quorum::Quorum,
@@ -26,12 +26,9 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout, timeout_at},
-};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Fleet, Registry, Reply, Request, Witness, evidence, registry::parse, standings};
+use crate::{Fleet, Reply, Request, Witness, registry::parse, standings};
 
 const KEY: &str = "term";
 /// How often those that have not answered are called again.
@@ -47,8 +44,6 @@ const DELEGATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// If the first worker has to wait, one on each of so many machines makes the calls too. It may be only the path between
 /// two machines that is broken, and a third then hears everyone.
 const CALLING_MACHINES: usize = 3;
-/// Promises also fail if the catalog is overloaded, and each relay reads all its records.
-const RELAYS_AT_ONCE: usize = 4;
 const LISTED_AT_ONCE: usize = 16;
 const NAMES_SHOWN: usize = 20;
 
@@ -58,14 +53,10 @@ pub struct Recovery {
     catalog: Arc<dyn Catalog>,
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
-    registry: Weak<Registry>,
-    relays: Semaphore,
     /// The term that was last found recovered, and the era in which it was read.
     trusted: Mutex<Option<Trust>>,
     /// Set while this worker calls the witnesses: what it is waiting for, once it has had to wait.
     awaited: Shared<Option<Option<String>>>,
-    /// Meanwhile, the origins on the disks of those that have answered.
-    origins: Mutex<BTreeSet<u64>>,
 }
 
 /// A reason to believe the catalog's answers, for as long as its era is this one.
@@ -76,15 +67,9 @@ pub(crate) struct Trust {
 }
 
 impl Recovery {
-    pub(crate) fn new(
-        host: Host,
-        catalog: Arc<dyn Catalog>,
-        fleet: Arc<Fleet>,
-        witness: Arc<Witness>,
-        registry: Weak<Registry>,
-    ) -> Arc<Self> {
-        let (relays, (trusted, awaited, origins)) = (Semaphore::new(RELAYS_AT_ONCE), Default::default());
-        Arc::new(Self { host, catalog, fleet, witness, registry, relays, trusted, awaited, origins })
+    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>, witness: Arc<Witness>) -> Arc<Self> {
+        let (trusted, awaited) = Default::default();
+        Arc::new(Self { host, catalog, fleet, witness, trusted, awaited })
     }
 
     /// Has the catalog recovered, if it needs to be. Otherwise this asks no one.
@@ -107,11 +92,6 @@ impl Recovery {
     pub(crate) fn trusted(&self) -> Option<Trust> {
         let (era, promised) = (self.catalog.era(), self.witness.state.promised());
         self.trusted.lock().clone().filter(|trust| trust.era == era && trust.term.number >= promised)
-    }
-
-    /// The [origins](Term::origins) of the witnesses that this worker has heard, while it calls the others.
-    pub(crate) fn origins(&self) -> BTreeSet<u64> {
-        self.origins.lock().clone()
     }
 
     /// The number of the present term, even if its recovery is under way.
@@ -146,7 +126,6 @@ impl Recovery {
                 if let Err(error) = this.recover().await {
                     tracing::warn!(%error, "the catalog's recovery was interrupted");
                 }
-                this.origins.lock().clear();
                 this.awaited.update(|awaited| *awaited = None);
             });
         }
@@ -237,9 +216,10 @@ impl Recovery {
 
     /// Makes a request of every witness until enough have answered. Gives `false` if the term needs that no more.
     async fn round(&self, term: &mut Term, quorum: &mut Quorum, request: Request) -> Result<bool, Unavailable> {
-        let call = async |member: Member| (self.ask(&member, &request).await, member.name);
+        let call = async |member: Member| (self.fleet.call(&member, &request).await, member.name);
         let (mut calls, mut called, mut failed) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
         let (began, mut warn_after) = (Instant::now(), FIRST_WARNING);
+        let mut outsiders = BTreeSet::new();
         loop {
             let (found, ..) = self.current_term().await?;
             if found.number != term.number || found.is_recovered {
@@ -257,6 +237,10 @@ impl Recovery {
                 calls.extend(quorum.unheard().filter(|member| called.insert(member.name.clone())).cloned().map(call));
                 let next = async { if calls.is_empty() { std::future::pending().await } else { calls.next().await } };
                 let Ok(Some((reply, asked))) = timeout_at(retry_at, next).await else { break };
+                match &reply {
+                    Err(error) if error.cause == Cause::OtherTag => outsiders.insert(asked.clone()),
+                    _ => outsiders.remove(&asked),
+                };
                 match reply {
                     // Another worker may have taken over the address.
                     Ok(Reply::State { name, state, bootstrap_expect, progress }) if name == asked => {
@@ -264,7 +248,6 @@ impl Recovery {
                         self.witness.state.raise_promise(state.promised);
                         quorum.recall(&name, &state);
                         quorum.hear(&name, progress);
-                        self.origins.lock().extend(&state.origins);
                         term.origins.extend(state.origins);
                         if state.promised > term.number {
                             return Ok(false);
@@ -274,25 +257,13 @@ impl Recovery {
                     _ => failed.push(asked),
                 }
             }
-            let reason = reason_to_wait(quorum);
+            let reason = reason_to_wait(quorum, &outsiders);
             if began.elapsed() > warn_after {
                 reason.iter().for_each(|reason| tracing::warn!("{reason}"));
                 warn_after *= 4;
             }
             self.awaited.update(|awaited| *awaited = Some(reason));
         }
-    }
-
-    /// Calls a witness, and writes its records for it if it could not.
-    async fn ask(&self, member: &Member, request: &Request) -> Result<Reply, NetError> {
-        let reply = self.fleet.call(member, request).await?;
-        if let (Request::Promise(term, cutoff), Reply::Failed(_)) = (request, &reply)
-            && let (Some(registry), Ok(_turn)) = (self.registry.upgrade(), self.relays.try_acquire())
-            && let Ok(progress) = evidence::relay(&registry, member, term, *cutoff).await
-        {
-            return Ok(Reply::Promised { name: member.name.clone(), progress });
-        }
-        Ok(reply)
     }
 
     /// Reads the term, and begins another if it is not current.
@@ -322,7 +293,8 @@ impl Recovery {
     }
 }
 
-fn reason_to_wait(quorum: &Quorum) -> Option<String> {
+/// The `outsiders` have answered with another tag.
+fn reason_to_wait(quorum: &Quorum, outsiders: &BTreeSet<String>) -> Option<String> {
     let names = name_some(quorum.absent());
     if names.is_empty() {
         let remedy = match quorum.unnamed() {
@@ -335,10 +307,15 @@ fn reason_to_wait(quorum: &Quorum) -> Option<String> {
              have its data. {remedy}"
         ));
     }
-    Some(format!(
+    let mut reason = format!(
         "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {names}. \
          Start them, or run `baton forget WORKER` for each that is gone for good"
-    ))
+    );
+    let outsiders = name_some(quorum.absent().filter(|member| outsiders.contains(&member.name)));
+    if !outsiders.is_empty() {
+        reason += &format!(". These are running, but cannot reach this catalog or were given another: {outsiders}");
+    }
+    Some(reason)
 }
 
 /// The names of the first few of these members.

@@ -81,7 +81,7 @@ impl Registry {
         Arc::new_cyclic(|this| Self {
             event_log,
             this: this.clone(),
-            recovery: Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone(), this.clone()),
+            recovery: Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
             host,
             catalog,
             fleet,
@@ -94,7 +94,7 @@ impl Registry {
     pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
         loop {
             let trust = self.recovery.trust().await?;
-            let entry = self.restore(id, None, &trust.term).await?;
+            let entry = self.restore(id, &trust.term).await?;
             if self.catalog.era() != trust.era {
                 continue;
             }
@@ -160,20 +160,6 @@ impl Registry {
     /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
     /// lacks. In a large fleet most write only what they have on disk.
     pub(crate) async fn promise(&self, term: &Term, cutoff: Serial) -> Result<Progress, Unavailable> {
-        let (progress, state) = (self.refuse_earlier(term).await?, &self.witness.state);
-        check_in::withdraw(self, &self.fleet.me.name).await?;
-        let gives_all = self.gives_all(progress, cutoff);
-        if state.peek(|state| !state.revoked.is_empty()).await {
-            crate::revocations::exchange(&*self.catalog, state).await?;
-        }
-        let ids = if gives_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
-        let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, None, term)));
-        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
-        Ok(progress)
-    }
-
-    /// The promise itself, which needs no catalog. Gives what this worker can vouch for.
-    pub(crate) async fn refuse_earlier(&self, term: &Term) -> Result<Progress, Unavailable> {
         let state = &self.witness.state;
         if state.peek(|state| state.promised).await > term.number {
             return Err(restarted());
@@ -182,20 +168,16 @@ impl Registry {
         // Or else a later recovery could take a lower number, and a stray record of this term would supersede all of its
         // work. A full disk must not stop the fleet, so the others' disks then have to do.
         let _ = state.update(|_| {}).await;
-        Ok(self.witness.progress())
-    }
-
-    /// Whether a recovery gets every record that this worker has seen, and not only those on its disk.
-    pub(crate) fn gives_all(&self, progress: Progress, cutoff: Serial) -> bool {
-        self.lists_all_records() || progress.gives_all(cutoff)
-    }
-
-    /// Writes to the catalog whatever it lacks of another witness's records.
-    pub(crate) async fn restore_for_another(&self, theirs: Vec<RunRecord>, term: &Term) -> Result<(), Unavailable> {
-        let listed = self.listed().await?;
-        let missed = theirs.iter().filter(|record| record.supersedes(listed.get(&record.run.id)));
-        let restores = Vec::from_iter(missed.map(|record| self.restore(&record.run.id, Some(record), term)));
-        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await
+        let progress = self.witness.progress();
+        check_in::withdraw(self).await?;
+        let gives_all = self.lists_all_records() || progress.gives_all(cutoff);
+        if state.peek(|state| !state.revoked.is_empty()).await {
+            crate::revocations::exchange(&*self.catalog, state).await?;
+        }
+        let ids = if gives_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
+        let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
+        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
+        Ok(progress)
     }
 
     /// Sees the catalog's record of each id that is on this worker's disk, which shows the ones there that are late.
@@ -204,7 +186,7 @@ impl Registry {
             return self.list().await.map(drop);
         }
         for id in self.witness.kept_ids().await {
-            self.restore(&id, None, term).await?.record.into_iter().for_each(|record| self.witness.see(record));
+            self.restore(&id, term).await?.record.into_iter().for_each(|record| self.witness.see(record));
         }
         Ok(())
     }
@@ -221,12 +203,12 @@ impl Registry {
         Ok(records)
     }
 
-    /// Reads a record, having first put a witness's in its place if that supersedes it: `theirs`, or else this worker's.
-    async fn restore(&self, id: &str, theirs: Option<&RunRecord>, term: &Term) -> Result<Entry, Unavailable> {
+    /// Reads a record, having first put this worker's in its place if that supersedes it.
+    async fn restore(&self, id: &str, term: &Term) -> Result<Entry, Unavailable> {
         let key = format!("{PREFIX}{id}");
         loop {
             // Only what was seen before the read began proves anything about the catalog.
-            let seen = if theirs.is_some() { theirs.cloned() } else { self.witness.recall(id).await };
+            let seen = self.witness.recall(id).await;
             let era = self.catalog.era();
             let found = self.catalog.get(&key).await?;
             let record = found.as_ref().map(parse).transpose()?;

@@ -123,20 +123,6 @@ impl Witness {
         self.seen.peek(Clone::clone)
     }
 
-    /// The same, of the next few ids `after` this one that are wanted.
-    pub(crate) async fn recall_page(
-        &self,
-        after: &str,
-        most: usize,
-        is_wanted: impl Fn(&String) -> bool,
-    ) -> Vec<RunRecord> {
-        self.until_read().await;
-        self.seen.peek(|seen| {
-            let later = seen.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
-            later.filter(|(id, _)| is_wanted(id)).take(most).map(|(_, record)| record.clone()).collect()
-        })
-    }
-
     /// The same, of the ids that begin so.
     pub(crate) async fn recall_prefixed(&self, prefix: &str) -> Vec<RunRecord> {
         self.until_read().await;

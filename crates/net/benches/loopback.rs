@@ -23,8 +23,8 @@ struct Counter(AtomicUsize);
 
 #[async_trait]
 impl Service for Counter {
-    fn cluster(&self) -> Vec<u64> {
-        vec![1]
+    fn tag(&self) -> Option<u64> {
+        Some(1)
     }
 
     fn message(&self, _: Bytes) {

@@ -13,9 +13,9 @@ pub struct NetError {
 }
 
 impl NetError {
-    /// Whether the process is known to be dead, and not merely silent. Another may have taken its address since.
+    /// Whether the process is known to be dead or outside the cluster, and not merely silent.
     pub fn is_gone(&self) -> bool {
-        matches!(self.cause, Cause::Gone | Cause::Stranger(_))
+        matches!(self.cause, Cause::Gone | Cause::Stranger(_) | Cause::OtherTag)
     }
 
     /// Whether the failure detector has given the peer up.
@@ -30,9 +30,12 @@ pub enum Cause {
     /// Refused, or answered by another process than before.
     #[error("is gone")]
     Gone,
-    /// Another worker has its address, or one of another cluster, and has said this.
+    /// Another worker has its address, and has said this.
     #[error("is gone: {0}")]
     Stranger(String),
+    /// It answers, but is of another cluster, or one of the two has not heard from the catalog since that started.
+    #[error("answers, but does not report to the same catalog")]
+    OtherTag,
     /// No sign of life in time: dead, paused or cut off.
     #[error("is silent")]
     Silent,

@@ -40,6 +40,8 @@ pub(crate) enum Kind {
     Unknown,
     /// A request that gets its own body for a reply.
     Echo,
+    /// The answer to a hello with another tag. The body has this node's, if it has one.
+    OtherTag,
 }
 
 /// A frame on its way out.
@@ -97,7 +99,7 @@ impl Header {
             return Err(Cause::Garbled("a damaged frame header"));
         }
         use Kind::*;
-        let kinds = [GoAway, Message, Request, Reply, Ack, AckRequest, Welcome, Unknown, Echo];
+        let kinds = [GoAway, Message, Request, Reply, Ack, AckRequest, Welcome, Unknown, Echo, OtherTag];
         let kind = *kinds.get(fields.get_u8() as usize).ok_or(Cause::Garbled("an unknown kind of frame"))?;
         let (number, body_bytes, checksum) = (fields.get_u64_le(), fields.get_u32_le() as usize, fields.get_u64_le());
         if body_bytes > MAX_MESSAGE_BYTES {

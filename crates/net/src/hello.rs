@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Tag;
+
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with any change to what nodes send each other, also inside messages.
 pub(crate) const PROTOCOL_VERSION: u16 = 11;
@@ -22,8 +24,7 @@ pub(crate) struct Hello {
     /// The id of the node that is meant.
     pub to: String,
     pub from: String,
-    /// See [`Service::cluster`](crate::Service::cluster).
-    pub cluster: Vec<u64>,
+    pub tag: Option<Tag>,
     /// A random number, which is the same on all sockets of the connection.
     pub connection: u64,
     /// Counts those sockets, so that a hello that was held up cannot displace a later one.

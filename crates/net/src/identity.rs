@@ -1,11 +1,11 @@
 //! Who a node is. An address does not say: it may come to belong to another worker, or to another cluster.
 //!
-//! So a peer is known by its id, `NAME@ADDRESS`. Every hello and every datagram has the ids of both ends and the
-//! sender's cluster, and its receiver [checks](Identity::check) them before it acts on anything.
+//! So a peer is known by its id, `NAME@ADDRESS`, and by its [tag](Service::tag). Every hello and every datagram has the ids of
+//! both ends and the sender's tag, and its receiver checks them before it acts on anything.
 
 use std::sync::{Arc, Weak};
 
-use crate::Service;
+use crate::{Service, Tag};
 
 /// The id of the node with this name, which listens at this address.
 pub fn peer_id(name: &str, address: &str) -> String {
@@ -26,19 +26,21 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    /// See [`Service::cluster`].
-    pub fn cluster(&self) -> Vec<u64> {
-        self.service.upgrade().map(|service| service.cluster()).unwrap_or_default()
+    /// See [`Service::tag`].
+    pub fn tag(&self) -> Option<Tag> {
+        self.service.upgrade()?.tag()
     }
 
-    /// Says why this node is not the one that a node of `cluster` has meant by `to`, if it is not.
-    pub fn check(&self, to: &str, cluster: &[u64]) -> Result<(), String> {
-        if to != &*self.id {
-            Err(format!("this is {}, not {:.200}", self.id, to.escape_debug().to_string()))
-        } else if !self.cluster().iter().any(|own| cluster.contains(own)) {
-            Err(format!("{} is not known to be of its caller's cluster", self.id))
-        } else {
-            Ok(())
+    /// Whether this node talks to one with that tag.
+    pub fn shares(&self, tag: Option<Tag>) -> bool {
+        tag.is_some() && tag == self.tag()
+    }
+
+    /// The same, once this node has made sure that it is not its own tag that is out of date.
+    pub async fn comes_to_share(&self, tag: Option<Tag>) -> bool {
+        if let (Some(other), Some(service)) = (tag.filter(|_| !self.shares(tag)), self.service.upgrade()) {
+            service.renew_tag(other).await;
         }
+        self.shares(tag)
     }
 }

@@ -22,6 +22,7 @@ use crate::{
     hello::{self, Hello},
     identity::{Identity, address_of},
     reader::Reader,
+    tagged::Tagged,
     writer::{lay_out, write},
 };
 
@@ -73,11 +74,16 @@ async fn greet(mut socket: Socket, own: &Identity, mut evicted: oneshot::Receive
         _ = &mut evicted => return None,
     };
     let last = match greeting {
-        Ok(hello) => match own.check(&hello.to, &hello.cluster) {
-            Ok(()) => return Some((socket, hello)),
-            // This is not logged, as a dead worker's address is called for as long as that worker is listed.
-            Err(reason) => Frame { kind: Kind::Unknown, number: 0, parts: vec![reason.into()] },
-        },
+        // This is not logged, as a dead worker's address is called for as long as that worker is listed.
+        Ok(Hello { to, .. }) if *to != *own.id => {
+            let reason = format!("this is {}, not {:.200}", own.id, to.escape_debug().to_string());
+            Frame { kind: Kind::Unknown, number: 0, parts: vec![reason.into()] }
+        }
+        Ok(hello) if own.comes_to_share(hello.tag).await => return Some((socket, hello)),
+        Ok(_) => {
+            let parts = Vec::from_iter(own.tag().map(|tag| tag.to_le_bytes().to_vec().into()));
+            Frame { kind: Kind::OtherTag, number: 0, parts }
+        }
         Err(reason) => go_away(reason),
     };
     tokio::select! {
@@ -113,14 +119,15 @@ impl Server {
 
     async fn serve(&self, caller: &Arc<Caller>, first: (Socket, Hello), mut sockets: mpsc::Receiver<(Socket, Hello)>) {
         let (mut reader, mut next) = (Reader::default(), Some(first));
-        while let Some((mut socket, Hello { attempt, resumes_at, .. })) = next.take() {
+        while let Some((mut socket, Hello { tag, attempt, resumes_at, .. })) = next.take() {
+            let tagged = Tagged { socket: &mut socket, tag, own: &self.node.identity };
             let cause = tokio::select! {
                 biased;
                 later = later_socket(&mut sockets, attempt) => {
                     next = later;
                     continue;
                 }
-                cause = self.carry(caller, &mut socket, &mut reader, resumes_at.unwrap_or(0)) => cause,
+                cause = self.carry(caller, tagged, &mut reader, resumes_at.unwrap_or(0)) => cause,
             };
             if matches!(cause, Cause::Garbled(_) | Cause::Overflow) {
                 return hang_up(socket, go_away(format!("the caller {cause}"))).await;
@@ -136,10 +143,12 @@ impl Server {
     }
 
     /// Until the socket breaks. The caller has read up to `resumes_at`.
-    async fn carry(&self, caller: &Arc<Caller>, socket: &mut Socket, reader: &mut Reader, resumes_at: u64) -> Cause {
+    async fn carry(&self, caller: &Arc<Caller>, mut socket: Tagged<'_>, reader: &mut Reader, resumes_at: u64) -> Cause {
         if let Err(cause) = caller.outbox.take_ack(resumes_at) {
             return cause;
-        } else if let Err(error) = write(socket, &lay_out(vec![Frame::empty(Kind::Welcome, reader.offset())])).await {
+        } else if let Err(error) =
+            write(&mut socket, &lay_out(vec![Frame::empty(Kind::Welcome, reader.offset())])).await
+        {
             return error.into();
         }
         let (mut reading, mut writing) = tokio::io::split(socket);

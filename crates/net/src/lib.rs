@@ -13,7 +13,7 @@
 //!
 //! | files | what they hold |
 //! | --- | --- |
-//! | `identity` | who a node is, and the refusal of strangers |
+//! | `identity`, `tagged` | who a node is, and the refusal of strangers |
 //! | `hello`, `frame`, `reader`, `writer` | the bytes on a socket |
 //! | `outbox`, `retransmit`, `pacer` | what one end has yet to send or may have to send again, and when bulk may leave |
 //! | `connection`, `outbound` | the end that dials |
@@ -33,6 +33,7 @@ mod outbox;
 mod pacer;
 mod reader;
 mod retransmit;
+mod tagged;
 mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -49,11 +50,16 @@ pub use crate::{
     identity::peer_id,
 };
 
+/// A random number that only the nodes of one cluster have.
+pub type Tag = u64;
+
 /// What a node does with what it is sent.
 #[async_trait]
 pub trait Service: Send + Sync {
-    /// Random numbers that only nodes of this one's cluster know. Two nodes talk only if they have one in common.
-    fn cluster(&self) -> Vec<u64>;
+    /// Two nodes talk only while they have the same. It may change, and a node without one talks only to itself.
+    fn tag(&self) -> Option<Tag>;
+    /// Brings the tag up to date, as a peer has shown this other one. It must soon return.
+    async fn renew_tag(&self, _other: Tag) {}
     /// Takes the next message of a link. It must not block.
     fn message(&self, message: Bytes);
     /// Answers a call. It runs in a task of its own, and to its end even if the caller has gone.

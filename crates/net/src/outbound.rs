@@ -16,6 +16,7 @@ use crate::{
     hello::Hello,
     identity::address_of,
     reader::Reader,
+    tagged::Tagged,
 };
 
 /// After so many sockets in a row that were closed at once, the next is not dialled before a tick has passed. A dying
@@ -52,8 +53,7 @@ impl From<std::io::Error> for End {
 /// Carries frames until something goes wrong that a new socket cannot mend.
 pub(crate) async fn carry(node: &Node, connection: &Connection) -> Cause {
     let (to, from) = (connection.peer.to_string(), node.identity.id.to_string());
-    let mut hello =
-        Hello { to, from, cluster: Vec::new(), connection: node.host.runtime.random(), attempt: 0, resumes_at: None };
+    let mut hello = Hello { to, from, tag: None, connection: node.host.runtime.random(), attempt: 0, resumes_at: None };
     let (mut reader, mut short_lives) = (Reader::default(), 0);
     loop {
         connection.await_welcome();
@@ -84,14 +84,15 @@ async fn carry_on_one_socket(
     reader: &mut Reader,
 ) -> Result<Infallible, End> {
     let mut socket = node.host.network.connect(address_of(&connection.peer)).await?;
-    hello.cluster = node.identity.cluster();
+    hello.tag = node.identity.tag();
     socket.write_all(&hello.encode()).await?;
     socket.flush().await?;
     // No frame leaves before the welcome. So a connection that was never welcomed can be begun again with whatever
     // process answers, and no request is acted on twice.
-    connection.take_welcome(expect_welcome(&mut socket).await?)?;
+    connection.take_welcome(expect_welcome(node, &mut socket).await?)?;
     hello.resumes_at = Some(reader.offset());
-    let (mut reading, mut writing) = tokio::io::split(socket);
+    let (mut reading, mut writing) =
+        tokio::io::split(Tagged { socket: &mut socket, tag: hello.tag, own: &node.identity });
     let pace = async {
         loop {
             connection.outbox.take_turn(&node.pacer).await;
@@ -109,7 +110,7 @@ async fn carry_on_one_socket(
 }
 
 /// Gives the offset up to which the peer has read.
-async fn expect_welcome(socket: &mut Socket) -> Result<u64, End> {
+async fn expect_welcome(node: &Node, socket: &mut Socket) -> Result<u64, End> {
     let mut header = [0; HEADER_BYTES];
     socket.read_exact(&mut header).await?;
     let header = Header::decode(&header)?;
@@ -120,6 +121,10 @@ async fn expect_welcome(socket: &mut Socket) -> Result<u64, End> {
         Kind::Welcome => Ok(header.number),
         Kind::Unknown if body.is_empty() => Err(End::Fatal(Cause::Gone)),
         Kind::Unknown => Err(Cause::Stranger(String::from_utf8_lossy(&body).into()).into()),
+        Kind::OtherTag => match node.identity.comes_to_share(body.try_into().ok().map(u64::from_le_bytes)).await {
+            true => Err(End::Closed),
+            false => Err(Cause::OtherTag.into()),
+        },
         Kind::GoAway => Err(Cause::Rejected(String::from_utf8_lossy(&body).into()).into()),
         _ => Err(Cause::Garbled("a frame before the welcome").into()),
     }

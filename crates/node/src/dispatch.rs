@@ -10,7 +10,7 @@ use baton_cluster::{
 use baton_coordinator::CoordinatorService;
 use baton_frontend::{ProgressRequest, SinkWriters};
 use baton_inputs::Inputs;
-use baton_net::Service;
+use baton_net::{Service, Tag};
 use baton_protocol::codec;
 use baton_runtime::Executors;
 use baton_scheduler::AdmissionQueue;
@@ -32,8 +32,14 @@ pub(crate) struct Services {
 
 #[async_trait]
 impl Service for Dispatcher {
-    fn cluster(&self) -> Vec<u64> {
-        self.0.get().map(|services| services.cluster.ids()).unwrap_or_default()
+    fn tag(&self) -> Option<Tag> {
+        self.0.get()?.cluster.tag()
+    }
+
+    async fn renew_tag(&self, other: Tag) {
+        if let Some(services) = self.0.get() {
+            services.cluster.renew_tag(other).await;
+        }
     }
 
     fn message(&self, bytes: Bytes) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::hello::PROTOCOL_VERSION;
+use crate::{Tag, hello::PROTOCOL_VERSION};
 
 /// One datagram. It may be lost, and it is never sent again.
 #[derive(Debug, Serialize, Deserialize)]
@@ -11,7 +11,7 @@ pub(super) struct Datagram<'a> {
     pub from: &'a str,
     /// Another node may have the address by now, and must not answer for the one that was meant.
     pub to: &'a str,
-    pub cluster: Vec<u64>,
+    pub tag: Option<Tag>,
     pub probe: Probe,
 }
 

@@ -166,7 +166,9 @@ impl FailureDetector {
     async fn answer_probes(self: Arc<Self>) {
         loop {
             let bytes = self.host.network.receive_datagram().await;
-            if let Some(datagram) = Datagram::decode(&bytes).filter(|it| self.own.check(it.to, &it.cluster).is_ok()) {
+            if let Some(datagram) =
+                Datagram::decode(&bytes).filter(|it| *it.to == *self.own.id && self.own.shares(it.tag))
+            {
                 self.answer(datagram.from, datagram.probe);
             }
         }
@@ -191,7 +193,7 @@ impl FailureDetector {
     }
 
     fn send(&self, to: &str, probe: Probe) {
-        let datagram = Datagram { from: &self.own.id, to, cluster: self.own.cluster(), probe };
+        let datagram = Datagram { from: &self.own.id, to, tag: self.own.tag(), probe };
         self.host.network.send_datagram(address_of(to), datagram.encode());
     }
 }

@@ -247,8 +247,8 @@ struct Slow {
 
 #[async_trait::async_trait]
 impl Service for Slow {
-    fn cluster(&self) -> Vec<u64> {
-        vec![1]
+    fn tag(&self) -> Option<u64> {
+        Some(1)
     }
 
     fn message(&self, _: Bytes) {

@@ -69,8 +69,8 @@ pub struct Echo(pub Mutex<Vec<Bytes>>, pub AtomicU64);
 
 #[async_trait]
 impl Service for Echo {
-    fn cluster(&self) -> Vec<u64> {
-        vec![self.1.load(Relaxed)]
+    fn tag(&self) -> Option<u64> {
+        Some(self.1.load(Relaxed))
     }
 
     fn message(&self, message: Bytes) {
