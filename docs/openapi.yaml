@@ -337,7 +337,7 @@ components:
         reason: {type: [string, "null"], description: "Why it is waiting, paused or failed. A failed run's error may quote its data; a list of runs has a summary that does not."}
         place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
         iterations: {type: integer, description: The most that may run.}
-        epoch: {type: integer}
+        epoch: {type: [integer, "null"], description: "Counts the attempts, and never goes back. It is null while a restarted catalog cannot confirm it."}
         coordinator: {type: [string, "null"], description: The worker that coordinates the run and holds its Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}

@@ -11,7 +11,6 @@ SIMULATE = ROOT / "target/release/examples/simulate"
 HEARD_MEMBER = 3_077_000_000
 UNJOINED_WITNESS = 3_079_000_000
 UNJOINED_BLANK = 3_080_000_000
-LONE_EPOCHS = 3_085_000_000
 
 
 def play(seed):
@@ -28,11 +27,6 @@ def test_nothing_waits_for_a_lost_member_that_the_recovery_has_heard(seed):
 @pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-power-cut-waits-for-a-dead-machine")
 def test_a_recovery_does_not_wait_for_a_worker_that_has_neither_its_disk_nor_the_catalog():
     play(UNJOINED_BLANK)
-
-
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-an-epoch-is-shown-without-a-watermark")
-def test_an_epoch_that_was_shown_just_after_the_catalog_started_does_not_go_back():
-    play(LONE_EPOCHS)
 
 
 @pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it")

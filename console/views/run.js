@@ -69,7 +69,7 @@ function heading(status, place) {
         fact("Owner", status.owner),
         fact("Runs on", count(status.workers.length, "worker")),
         status.coordinator && fact("Coordinator", status.coordinator),
-        fact("Epoch", status.epoch),
+        fact("Epoch", status.epoch ?? "not confirmed"),
         status.deliveries.map(({ table, version }) => fact(`PostgreSQL: ${table}`, `through version ${version}`)),
       ),
     ),

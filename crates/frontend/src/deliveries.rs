@@ -240,7 +240,7 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         reason: None,
         place: None,
         iterations: 2,
-        epoch: 1,
+        epoch: Some(1),
         coordinator: None,
         workers: Vec::new(),
         submitted_at_ms: 0,

@@ -51,7 +51,7 @@ impl Worker {
                 self.check_access(&record)?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
-                if visible.is_behind(&record) || visible.withholds_order {
+                if visible.is_behind(&record) || visible.withholds_order || visible.withholds_epoch {
                     status = RunStatus { reason: Some(no_quorum.to_string()), ..status.up_to(visible) };
                 }
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));

@@ -415,7 +415,7 @@ impl RunRecord {
             reason,
             place: None,
             iterations: self.facts.iterations,
-            epoch: self.attempts(),
+            epoch: Some(self.attempts()),
             coordinator: self.coordinator.as_ref().map(|coordinator| coordinator.name.clone()),
             workers: self.workers.clone(),
             submitted_at_ms: self.facts.submitted_at_ms,

@@ -122,8 +122,8 @@ pub struct RunStatus {
     pub place: Option<usize>,
     /// The most iterations that may run.
     pub iterations: u64,
-    /// Its current epoch.
-    pub epoch: Epoch,
+    /// Its newest epoch that two machines have on disk. After a restart of the catalog that may be unknown for a while.
+    pub epoch: Option<Epoch>,
     /// The worker that holds its Loop End.
     pub coordinator: Option<String>,
     /// The workers of this epoch.
@@ -155,7 +155,7 @@ impl RunStatus {
             self.reason = Some(watermark.reason("a version") + if watermark.lacks_witnesses { advice } else { "" });
         }
         self.saved_version = self.saved_version.min(watermark.version);
-        self.epoch = self.epoch.min(watermark.attempts);
+        self.epoch = self.epoch.min(Some(watermark.attempts)).filter(|_| !watermark.withholds_epoch);
         self
     }
 }

@@ -32,6 +32,9 @@ pub struct HighWatermark {
     /// Set by [`HighWatermark::visible`] if the run has been paused or resumed since.
     #[serde(skip)]
     pub withholds_order: bool,
+    /// Set by [`HighWatermark::visible`] if the record's epoch is not confirmed, and clients may have seen more than this has.
+    #[serde(skip)]
+    pub withholds_epoch: bool,
     /// Set by a worker that knows why something is withheld: fewer than two machines answer and count as witnesses.
     #[serde(skip)]
     pub lacks_witnesses: bool,
@@ -50,6 +53,7 @@ impl HighWatermark {
             attempts: record.attempts(),
             steering,
             withholds_order: false,
+            withholds_epoch: false,
             lacks_witnesses: false,
         }
     }
@@ -88,13 +92,13 @@ impl HighWatermark {
     /// is behind and is of an earlier term, as it may have gone back with the catalog.
     pub fn visible(watermark: Option<Self>, record: &RunRecord, term: TermNumber) -> Option<Self> {
         let whole = Self::at(record);
-        let nothing = Self { age: (0, 0), version: 0, has_ended: false, steering: (0, false), ..whole };
+        let nothing = Self { age: (0, 0), version: 0, has_ended: false, attempts: 0, steering: (0, false), ..whole };
         let watermark = watermark.filter(|watermark| watermark.submission == whole.submission).unwrap_or(nothing);
-        // An epoch alone must not keep a run from saying why it has paused. No client has seen more than the record has.
-        let watermark =
-            if watermark.age.0 >= term { watermark } else { Self { attempts: whole.attempts, ..watermark } };
+        // An epoch alone must not keep a run from saying why it has paused.
+        let withholds_epoch = watermark.age.0 < term && watermark.attempts < whole.attempts;
+        let watermark = if withholds_epoch { Self { attempts: whole.attempts, ..watermark } } else { watermark };
         let withholds_order = watermark.age < record.age() && watermark.steering.1 != record.held;
         let shown = if watermark.is_behind(record) { (watermark.age.0 >= term).then_some(watermark)? } else { whole };
-        Some(Self { withholds_order, ..shown })
+        Some(Self { withholds_order, withholds_epoch, ..shown })
     }
 }

@@ -85,7 +85,7 @@ async fn story(cluster: Arc<Cluster>, seed: u64, comes_back: bool, time_if_dead:
             let status = run.status().await;
             has_given_reason |= status.phase != Phase::Queued && status.reason.is_some();
             if status.phase.has_ended() {
-                return status.epoch;
+                return status.epoch.expect("a run's end is confirmed together with its epoch");
             }
             sleep(Duration::from_millis(500)).await;
         }

@@ -456,3 +456,8 @@ fn tombstones_are_copied_to_new_disks_however_many_workers_have_left() {
 fn a_small_fleet_does_not_wait_for_the_many_workers_that_have_left() {
     check("former_members", 2, ("small fleets that did not wait for their former members", 2));
 }
+
+#[test]
+fn an_epoch_that_was_shown_just_after_the_catalog_started_does_not_go_back() {
+    check("lone_epochs", 12, ("statuses that left out an epoch which was not confirmed", 6));
+}

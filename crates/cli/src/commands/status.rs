@@ -76,7 +76,8 @@ fn describe(status: &RunStatus) -> Lines {
         vec![format!("{} ({}, by {}): {}", status.id, status.name, status.owner, show::status_line(status))];
     if let Some(coordinator) = status.coordinator.as_ref().filter(|_| !status.phase.has_ended()) {
         let workers = show::count(status.workers.len(), "worker");
-        lines.push(format!("epoch {}, on {workers}, coordinated by {coordinator}", status.epoch));
+        let epoch = status.epoch.map(|epoch| format!("epoch {epoch}, ")).unwrap_or_default();
+        lines.push(format!("{epoch}on {workers}, coordinated by {coordinator}"));
     }
     lines.extend(status.deliveries.iter().map(show::delivery));
     if status.unconfirmed {

@@ -11,11 +11,10 @@ pub fn explanation(explanation: &Explanation) -> Lines {
     lines.extend(
         replans.iter().map(|replan| format!("Planned again after version {}: {}.", replan.after, replan.reason)),
     );
-    if status.epoch > 1 {
+    if let Some(all @ 2..) = status.epoch {
         lines.push(format!(
-            "These figures cover {epochs} of its {} epochs, from version {first_version} on. What was done again counts \
-             again, and the work of workers that have left is missing.",
-            status.epoch
+            "These figures cover {epochs} of its {all} epochs, from version {first_version} on. What was done again counts \
+             again, and the work of workers that have left is missing."
         ));
     }
     if !absent.is_empty() {

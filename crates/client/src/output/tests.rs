@@ -61,7 +61,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         reason: None,
         place: None,
         iterations: 100,
-        epoch: 1,
+        epoch: Some(1),
         coordinator: None,
         workers: vec![],
         submitted_at_ms: 0,

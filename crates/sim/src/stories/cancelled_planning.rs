@@ -22,7 +22,7 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
     in_time(&cluster, "the submission", run.submit()).await;
     world.wires.lock().slow_processors.extend((0..MACHINES).map(|machine| (machine, SLOWEST_JOB_MS)));
     in_time(&cluster, "the first epoch", async {
-        while run.status().await.epoch == 0 {
+        while run.status().await.epoch == Some(0) {
             sleep(LOOK_GAP).await;
         }
     })

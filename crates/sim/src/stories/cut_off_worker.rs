@@ -48,8 +48,8 @@ pub async fn with_a_copy(cluster: Arc<Cluster>, seed: u64) {
     let epoch = run.status().await.epoch;
     sleep(LONG).await;
     let status = run.status().await;
-    if epochs_begun(&cluster) != epoch {
-        world.violate(queue::RULE, format!("it has been tried again in vain since epoch {epoch}: {status:?}"));
+    if Some(epochs_begun(&cluster)) != epoch {
+        world.violate(queue::RULE, format!("it has been tried again in vain since epoch {epoch:?}: {status:?}"));
     }
     if status.coordinator.is_none() {
         world.count("runs that rested while their copies were cut off");
@@ -74,7 +74,7 @@ pub async fn beside_a_queue(cluster: Arc<Cluster>, seed: u64) {
     cut(&cluster, chance.pick(&cluster.machines()), &cluster.machines());
     for run in runs.iter().cycle().take(300) {
         let status = run.status().await;
-        if status.epoch == 0 {
+        if status.epoch == Some(0) {
             world.count("looks at a queued run beside a worker that is cut off");
             if status.reason.as_ref().is_some_and(|reason| reason.starts_with("too few workers")) {
                 world.violate(queue::RULE, format!("it names an outage, though three machines are sound: {status:?}"));

@@ -38,8 +38,8 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     lose_catalog(world);
     cluster.nodes().into_iter().for_each(|node| cluster.start(node));
     match in_time(&cluster, "a status", run.status()).await.epoch {
-        after if after < before => world.violate(RULE, format!("it was {before}, and is {after}")),
-        4.. => world.count("epochs without a version that outlived the catalog"),
+        after if after < before => world.violate(RULE, format!("it was {before:?}, and is {after:?}")),
+        Some(4..) => world.count("epochs without a version that outlived the catalog"),
         _ => {}
     }
     finish_stream(&cluster, &stream, &run, 3).await;
@@ -70,7 +70,10 @@ pub async fn without_a_watermark(cluster: Arc<Cluster>, seed: u64) {
     }
     sleep(Duration::from_secs(15)).await;
     // A refusal would keep the rule too.
-    let before = run.status_at(sound).await.map_or(0, |status| status.epoch);
+    let before = run.status_at(sound).await.map(|status| status.epoch);
+    if before == Some(None) {
+        world.count("statuses that left out an epoch which was not confirmed");
+    }
 
     cluster.nodes().into_iter().for_each(|node| cluster.cut_power(cluster.machine(node)));
     set(&cluster, &cluster.nodes(), DriveHealth::Sound);
@@ -78,8 +81,9 @@ pub async fn without_a_watermark(cluster: Arc<Cluster>, seed: u64) {
     lose_catalog(world);
     cluster.nodes().into_iter().for_each(|node| cluster.start(node));
     let after = in_time(&cluster, "a status", run.status()).await.epoch;
-    if after < before {
-        world.violate(RULE, format!("it was {before}, and is {after}"));
-    }
     finish_stream(&cluster, &stream, &run, 3).await;
+    let last = in_time(&cluster, "a status", run.status()).await.epoch;
+    if last.is_none() || ![before.flatten(), after, last].iter().flatten().is_sorted() {
+        world.violate(RULE, format!("it was {before:?}, then {after:?}, and is {last:?}"));
+    }
 }

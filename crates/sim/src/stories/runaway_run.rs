@@ -84,7 +84,7 @@ fn is_quarantined(status: &RunStatus) -> bool {
 /// If there is room for only one run and the innocent one has it, it would keep it while it waits for its last batch.
 async fn make_room(culprit: &Run, innocent: &Run) {
     let until_begun = async || {
-        while culprit.status().await.epoch == 0 {
+        while culprit.status().await.epoch == Some(0) {
             sleep(LOOK_GAP).await;
         }
     };

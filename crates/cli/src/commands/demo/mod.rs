@@ -140,7 +140,7 @@ struct FaultInjector {
     kills: usize,
     recoveries: usize,
     /// The epoch and the time of a kill from which the run has yet to recover.
-    pending: Option<(u64, Instant)>,
+    pending: Option<(Option<u64>, Instant)>,
 }
 
 impl FaultInjector {
@@ -148,7 +148,7 @@ impl FaultInjector {
         let version = status.saved_version;
         if let Some((_, killed)) = self.pending.take_if(|(epoch, _)| status.epoch > *epoch) {
             self.recoveries += 1;
-            let (epoch, seconds) = (status.epoch, killed.elapsed().as_secs_f64());
+            let (epoch, seconds) = (status.epoch.unwrap_or_default(), killed.elapsed().as_secs_f64());
             show::note(format_args!("  version {version}: saved in epoch {epoch}, {seconds:.2} s after the kill"));
         }
         let is_due = KILL_AT.get(self.kills).is_some_and(|&due| version >= due);
