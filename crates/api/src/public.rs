@@ -9,6 +9,9 @@ use serde_json::{Value, json};
 
 use crate::answer::Answer;
 
+const NOT_READY: &str =
+    "this worker has not reached the catalog yet, or that waits for other workers; see `baton status`";
+
 pub(crate) fn routes(worker: Worker) -> Router {
     // No other handler here can get at the worker.
     let ready = async move || ready(&worker).await;
@@ -26,7 +29,7 @@ async fn health() -> Json<Value> {
 async fn ready(worker: &Worker) -> Answer<Json<Value>> {
     tokio::time::timeout(Duration::from_secs(5), worker.ready())
         .await
-        .map_err(|_| Refusal::Unavailable("this worker has not reached the catalog yet".into()))?;
+        .map_err(|_| Refusal::Unavailable(NOT_READY.into()))?;
     Ok(health().await)
 }
 

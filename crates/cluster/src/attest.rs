@@ -7,7 +7,7 @@
 use baton_catalog::Unavailable;
 use baton_protocol::{copies::DURABLE_COPIES, record::RunRecord, recovery::TermNumber, watermark::UNSYNCED};
 
-use crate::{Registry, Request, machines, registry::restarted, standings};
+use crate::{Registry, Request, registry::restarted, standings};
 
 /// Why a change is not known to be on two machines.
 #[derive(Clone, Debug)]
@@ -51,17 +51,13 @@ impl Registry {
         self.attest(term, id, &request(0), usize::MAX).await?;
         if version > 0 {
             // No sound recovery can miss the version now. Before anyone is shown it, two disks must say so.
-            self.witness.ask_machines(self.machines_needed(), id, &request(version), usize::MAX).await?;
+            self.witness.ask_machines(DURABLE_COPIES, id, &request(version), usize::MAX).await?;
         }
         Ok(())
     }
 
-    fn machines_needed(&self) -> usize {
-        machines(self.fleet.known().iter().filter(|member| !member.gone)).clamp(1, DURABLE_COPIES)
-    }
-
     /// Has the witnesses of `id` fsync something that the catalog has had in this term. It asks no more than `most`
-    /// workers at a time. In a cluster of one machine, one will do.
+    /// workers at a time.
     pub(crate) async fn attest(
         &self,
         term: TermNumber,
@@ -74,12 +70,12 @@ impl Registry {
             if trust.term.number != term {
                 return Err(Shortfall::Outdated);
             }
-            let needed = self.machines_needed();
-            let witnesses = self.witness.ask_machines(needed, id, request, most).await.inspect_err(|shortfall| {
-                if matches!(shortfall, Shortfall::Outdated) {
-                    self.recovery.doubt();
-                }
-            })?;
+            let witnesses =
+                self.witness.ask_machines(DURABLE_COPIES, id, request, most).await.inspect_err(|shortfall| {
+                    if matches!(shortfall, Shortfall::Outdated) {
+                        self.recovery.doubt();
+                    }
+                })?;
             let standings = standings::read(&*self.catalog).await.map_err(Shortfall::Catalog)?;
             if self.era() != trust.era {
                 continue;

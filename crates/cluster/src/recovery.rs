@@ -46,6 +46,8 @@ const DELEGATE_TIMEOUT: Duration = Duration::from_secs(5);
 const CALLING_MACHINES: usize = 3;
 const LISTED_AT_ONCE: usize = 16;
 const NAMES_SHOWN: usize = 20;
+const ONE_MACHINE: &str = "too few workers: a cluster needs two machines, and answers nothing before it has them. Start a \
+                           worker with another --machine";
 
 /// Says whether the catalog can be believed, and has it recovered if not.
 pub struct Recovery {
@@ -199,8 +201,8 @@ impl Recovery {
         standings::raise(&*self.catalog, &standings).await.map(drop)
     }
 
-    /// Undoes a departure that the witnesses know to be over. The worker may be unable to, and the others could take
-    /// themselves for a cluster of one machine meanwhile.
+    /// Undoes a departure that the witnesses know to be over. The worker may be unable to, and its machine must count
+    /// towards every majority meanwhile.
     async fn list_as_returned(&self, member: &Member, found: &Standings) -> Result<(), Unavailable> {
         loop {
             // A new departure writes the standing first, so that is read last.
@@ -298,14 +300,17 @@ fn reason_to_wait(quorum: &Quorum, outsiders: &BTreeSet<String>) -> Option<Strin
     let names = name_some(quorum.absent());
     if names.is_empty() {
         let remedy = match quorum.unnamed() {
-            Some(0) => return None,
+            Some(0) => return (!quorum.has_two_machines()).then(|| ONE_MACHINE.into()),
             Some(more) => format!("Start at least {more} more, or give the workers a lower --bootstrap-expect"),
             None => "Start those, or give the workers of a new cluster --bootstrap-expect with their number".into(),
         };
-        return Some(format!(
-            "too few workers: all that answer have empty disks, so this is a new cluster or one whose other machines \
-             have its data. {remedy}"
-        ));
+        let cause = match quorum.has_recalled() {
+            true => "this cluster was down to one machine, and those that joined it later may have its data",
+            false => {
+                "all that answer have empty disks, so this is a new cluster or one whose other machines have its data"
+            }
+        };
+        return Some(format!("too few workers: {cause}. {remedy}"));
     }
     let mut reason = format!(
         "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {names}. \

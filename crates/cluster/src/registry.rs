@@ -113,7 +113,7 @@ impl Registry {
     /// Returns once two machines have fsynced `record`, after which no restart of the catalog can take it back, and its
     /// watermark says so.
     pub async fn confirm(&self, record: &RunRecord) -> Result<(), Unavailable> {
-        // One machine will do only if there is no other, and another may just have joined.
+        // A second machine may just have joined.
         if self.witness.is_alone() {
             self.fleet.refresh().await?;
         }

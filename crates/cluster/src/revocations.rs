@@ -45,11 +45,10 @@ impl Registry {
     pub async fn canvass_revocations(&self) -> bool {
         let members = self.fleet.known();
         let mut unheard = Vec::from_iter(members.iter().filter(|member| !member.gone));
-        if unheard.len() > MAX_CANVASSED {
+        if unheard.len() > MAX_CANVASSED || machines(unheard.iter().copied()) < DURABLE_COPIES {
             return false;
         }
         let (mut unsure, mut blank) = (unheard.clone(), Vec::new());
-        let copies = machines(unheard.iter().copied()).min(DURABLE_COPIES);
         let is_known = |other: &Member| other.gone || members.iter().any(|member| member.name == other.name);
         let ask = async |member| (member, timeout(WITNESS_TIMEOUT, self.fleet.call(member, &Request::Inquire)).await);
         let mut replies = FuturesUnordered::from_iter(unheard.iter().copied().map(ask));
@@ -63,7 +62,7 @@ impl Registry {
             unheard.retain(|other| other.name != member.name);
             unsure.retain(|other| other.name != member.name || progress == Progress::FromDisk);
             blank.extend((!state.is_enrolled).then_some(member));
-            let are_few = |members: &[&Member]| machines(members.iter().copied()) < copies;
+            let are_few = |members: &[&Member]| machines(members.iter().copied()) < DURABLE_COPIES;
             if are_few(&unsure) || (unheard.is_empty() && are_few(&blank)) {
                 return true;
             }

@@ -9,7 +9,7 @@ use baton_store::Store;
 use bytes::Bytes;
 use futures::future::join;
 
-use crate::{Fleet, leftovers, machines, pieces, room::Room, witness::WITNESS_TIMEOUT};
+use crate::{Fleet, leftovers, machines, pieces, room::Room};
 
 pub(crate) const PREFIX: &str = "submissions/";
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more. Those go in [`pieces`].
@@ -34,17 +34,11 @@ impl SubmissionStore {
         self.room.check().await.map_err(|error| error.to_string())?;
         let digest = record.facts.submission;
         let (run, file) = (&record.run, record.submission_file());
-        let is_one_machine = || machines(self.fleet.known().iter().filter(|member| !member.gone)) < DURABLE_COPIES;
-        // One machine will do only if there is no other, and another may just have joined.
-        if is_one_machine() {
+        // A second machine may just have joined.
+        if machines(self.fleet.known().iter().filter(|member| !member.gone)) < DURABLE_COPIES {
             self.fleet.refresh().await.map_err(|error| error.to_string())?;
         }
-        let spare = async {
-            match is_one_machine() {
-                true => self.store.put_somewhere(run, file, bytes.clone(), WITNESS_TIMEOUT).await,
-                false => self.store.put(run, file, bytes.clone()).await,
-            }
-        };
+        let spare = self.store.put(run, file, bytes.clone());
         let (written, spare) = join(self.write_while_it_fits(digest, bytes), spare).await;
         written.map_err(|error| error.to_string())?;
         if spare.is_err() {

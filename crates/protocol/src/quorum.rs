@@ -4,6 +4,8 @@
 //! shows. So the word of a worker that has started from its disk does not excuse the absence of any other. That of a worker
 //! which has **caught up** does: its process has read everything from a catalog that could be believed, and has been
 //! running since.
+//!
+//! One machine is never enough. Others may have joined it, and it alone would have had their names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,8 +63,8 @@ pub struct Quorum {
     has_recalled: bool,
     /// The most workers that any has been told to expect.
     expected: Option<usize>,
-    /// Those that have shown an empty disk, or have been declared gone.
-    without_data: BTreeSet<String>,
+    /// Those that have shown their disks, or have been declared gone in this recovery.
+    accounted_for: BTreeSet<String>,
 }
 
 #[derive(Debug)]
@@ -79,7 +81,7 @@ impl Quorum {
         members.iter().for_each(|member| self.listing(member).member = member.clone());
         self.standings.merge(standings);
         self.excused.clone_from(&term.excused);
-        self.without_data.extend(term.excused.iter().cloned());
+        self.accounted_for.extend(term.excused.iter().cloned());
     }
 
     /// Notes how many workers one of them has been told to expect.
@@ -92,7 +94,7 @@ impl Quorum {
         state.members.iter().for_each(|member| self.listing(member).is_recalled = true);
         self.standings.merge(&state.standings);
         self.has_recalled |= state.is_enrolled;
-        self.without_data.extend((!state.is_enrolled).then(|| name.into()));
+        self.accounted_for.insert(name.into());
         self.members.get_mut(name).into_iter().for_each(|listing| listing.has_empty_disk = !state.is_enrolled);
     }
 
@@ -137,7 +139,24 @@ impl Quorum {
     /// How many more workers must answer, though no one knows their names. Any of them may have the cluster's data. It is
     /// `None` if no one has been told the number either.
     pub fn unnamed(&self) -> Option<usize> {
-        if self.has_recalled { Some(0) } else { Some(self.expected?.saturating_sub(self.without_data.len())) }
+        if self.recalls_fleet() { Some(0) } else { Some(self.expected?.saturating_sub(self.accounted_for.len())) }
+    }
+
+    /// Whether any worker that has answered has been a witness.
+    pub fn has_recalled(&self) -> bool {
+        self.has_recalled
+    }
+
+    /// Whether the witnesses remember two machines. A cluster that was down to one is founded again.
+    fn recalls_fleet(&self) -> bool {
+        let counts = |name: &String| self.standings.is_needed(name) || self.accounted_for.contains(name);
+        let recalled = self.members.values().filter(|it| it.is_recalled && counts(&it.member.name));
+        self.has_recalled && are_two_machines(recalled.map(|it| &it.member))
+    }
+
+    /// Whether two machines have answered in this round.
+    pub fn has_two_machines(&self) -> bool {
+        are_two_machines(self.heard.keys().filter_map(|name| self.members.get(name)).map(|it| &it.member))
     }
 
     /// Whether all witnesses have been heard, or all but one machine's if the others have caught up. One machine alone is
@@ -153,8 +172,8 @@ impl Quorum {
         let progress = || others.iter().map(|member| self.heard.get(&member.name).copied().unwrap_or_default());
         let can_spare_one = progress().all(|progress| progress != Progress::FromDisk)
             && progress().max().is_some_and(|latest| latest.gives_all(self.cutoff))
-            && BTreeSet::from_iter(others.iter().map(|member| &member.machine)).len() >= DURABLE_COPIES;
-        self.unnamed() == Some(0) && absent.len() <= usize::from(can_spare_one)
+            && are_two_machines(others.iter().copied());
+        absent.len() <= usize::from(can_spare_one) && self.has_two_machines() && self.unnamed() == Some(0)
     }
 
     /// What the catalog must have once it has recovered: every member, as gone if it is, and where each stands.
@@ -174,6 +193,10 @@ impl Quorum {
         let new = || Listing { member: member.clone(), is_recalled: false, has_empty_disk: false };
         self.members.entry(member.name.clone()).or_insert_with(new)
     }
+}
+
+fn are_two_machines<'a>(members: impl Iterator<Item = &'a Member>) -> bool {
+    BTreeSet::from_iter(members.map(|member| &member.machine)).len() >= DURABLE_COPIES
 }
 
 /// What a member that a recovery needs can do for a new worker.
@@ -229,7 +252,7 @@ mod tests {
 
     #[test]
     fn one_machine_may_be_absent_only_if_all_others_have_caught_up() {
-        for (machines, answers) in [("abc", "cc-"), ("abcc", "ccd-"), ("ab", "dd"), ("abc", "eed"), ("a", "e")] {
+        for (machines, answers) in [("abc", "cc-"), ("abcc", "ccd-"), ("ab", "dd"), ("abc", "eed"), ("ab", "ee")] {
             assert!(quorum(machines, answers).is_reached(), "{machines} {answers}");
         }
         for (machines, answers) in
@@ -282,6 +305,31 @@ mod tests {
             assert_eq!(quorum.is_reached(), is_reached, "{answers}");
             excuse(&mut quorum, "lost");
             assert!(quorum.is_reached());
+        }
+    }
+
+    #[test]
+    fn one_machine_is_never_enough() {
+        for (machines, answers) in [("a", "e"), ("aa", "ee"), ("a", "d"), ("aa", "cc"), ("ab", "c-")] {
+            let mut quorum = quorum(machines, answers);
+            excuse(&mut quorum, "1");
+            assert!(!quorum.is_reached(), "{machines} {answers}");
+        }
+    }
+
+    #[test]
+    fn a_cluster_that_was_down_to_one_machine_needs_all_that_are_expected() {
+        let (members, standings) = (members("abc"), Standings::only("1", Standing::default().at(Stage::Gone)));
+        let last = WitnessState { is_enrolled: true, members: members[..2].into(), standings, ..Default::default() };
+        for (expected, is_reached) in [(None, false), (Some(3), false), (Some(2), true)] {
+            let mut quorum = Quorum::default();
+            quorum.list(&members, &Standings::default(), &Term::default());
+            quorum.expect(expected);
+            for (name, state) in [("0", &last), ("2", &WitnessState::default())] {
+                quorum.recall(name, state);
+                quorum.hear(name, Progress::FromDisk);
+            }
+            assert_eq!(quorum.is_reached(), is_reached, "{expected:?}");
         }
     }
 

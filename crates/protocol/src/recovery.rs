@@ -12,8 +12,8 @@
 //!
 //! The witnesses also remember who the machines are. If every worker that answers has an empty disk, no one does, and
 //! the fleet may be new or may have lost its catalog. So each worker is told how many workers to expect, as with
-//! Consul's `bootstrap_expect`, and a cluster is founded only when so many have answered. Workers that have been told
-//! no number found none.
+//! Consul's `bootstrap_expect`, and a cluster is founded only when so many have answered, from at least two machines.
+//! Workers that have been told no number found none.
 
 use std::collections::BTreeSet;
 

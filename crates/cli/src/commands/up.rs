@@ -83,16 +83,19 @@ pub async fn up(args: UpArgs, format: Format) -> Result<()> {
     };
     let started = cluster.up(options).await?;
 
-    let labels: Vec<&str> = cluster.file.with_role(Role::Worker).map(|worker| worker.node.machine.as_str()).collect();
     show::note(ONE_HOST);
-    if labels.iter().all(|&label| label == labels[0]) {
-        show::note("there is only one machine label, so runs will pause until a worker with another joins");
+    let (path, workers) = (cluster.path(), cluster.file.with_role(Role::Worker).count());
+    if cluster.file.has_one_machine() {
+        let more = workers + 1;
+        show::note(format_args!(
+            "there is only one machine label, and a cluster answers nothing about runs before it has two; add one with \
+             --workers {more} --machines {more}"
+        ));
     }
     if let Some(worker) = cluster.file.with_role(Role::Worker).next() {
         let scheme = if cluster.file.secured.is_some() { "https" } else { "http" };
         show::note(format_args!("the console is at {scheme}://{}/", worker.node.address));
     }
-    let (path, workers) = (cluster.path(), labels.len());
     let text = format!(
         "ready, with {} ({} started); use --cluster {}",
         show::count(workers, "worker"),

@@ -121,8 +121,9 @@ impl Background {
                 nodes.into_iter().map(|node| self.start(node, &settings, &host, &gate)).collect();
             self.file.write(&self.root)?;
             opener.write_all(&[0])?;
+            let is_alone = self.file.has_one_machine();
             let waits = stream::iter(started?)
-                .map(|started| wait_until_ready(started, &settings, &transport, credentials.as_ref()));
+                .map(|started| wait_until_ready(started, is_alone, &settings, &transport, credentials.as_ref()));
             interrupt.unless(waits.buffer_unordered(ASKED_AT_ONCE).try_collect::<()>()).await?;
         }
         Ok(count)
@@ -278,8 +279,10 @@ impl Background {
     }
 }
 
+/// A machine that `is_alone` founds no cluster, so its workers need only answer.
 async fn wait_until_ready(
     started: Started,
+    is_alone: bool,
     settings: &Settings,
     transport: &Transport,
     credentials: Option<&Credentials>,
@@ -289,6 +292,9 @@ async fn wait_until_ready(
     let began = Instant::now();
     loop {
         let outcome = match node.role {
+            Role::Worker if is_alone => {
+                transport.probe(&node.address, Duration::from_secs(10)).await.map_err(|error| error.to_string())
+            }
             Role::Worker => transport.ready(&node.address).await.map_err(|error| error.to_string()),
             Role::Catalog => {
                 let member = baton_catalog::connect(&format!("{scheme}://{}", node.address), credentials)?;

@@ -1,6 +1,7 @@
 //! `cluster.json`: what `up` started, for clients, for `down` and for the next `up`.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{ErrorKind, Write},
     path::Path,
@@ -72,6 +73,10 @@ impl ClusterFile {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Started> {
         self.nodes.iter().filter(move |started| started.node.role == role)
+    }
+
+    pub fn has_one_machine(&self) -> bool {
+        BTreeSet::from_iter(self.with_role(Role::Worker).map(|worker| &worker.node.machine)).len() == 1
     }
 
     /// Where the nodes listen, once there are any.
