@@ -9,7 +9,6 @@ from harness import ROOT
 SIMULATE = ROOT / "target/release/examples/simulate"
 # The first seeds of those stories.
 HEARD_MEMBER = 3_077_000_000
-UNJOINED_WITNESS = 3_079_000_000
 UNJOINED_BLANK = 3_080_000_000
 
 
@@ -27,11 +26,6 @@ def test_nothing_waits_for_a_lost_member_that_the_recovery_has_heard(seed):
 @pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-power-cut-waits-for-a-dead-machine")
 def test_a_recovery_does_not_wait_for_a_worker_that_has_neither_its_disk_nor_the_catalog():
     play(UNJOINED_BLANK)
-
-
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it")
-def test_nor_for_the_only_worker_with_a_disk_if_that_has_not_reached_the_catalog():
-    play(UNJOINED_WITNESS + 1)
 
 
 @pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-later-batch-waits-for-lost-machines")

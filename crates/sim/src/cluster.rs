@@ -204,6 +204,11 @@ impl Cluster {
         self.nodes.lock()[node].worker.as_ref().is_some_and(Worker::has_read_disk)
     }
 
+    /// Whether the node's process has had an answer from the catalog since that last started.
+    pub fn has_tag(&self, node: NodeId) -> bool {
+        self.world.catalog.lock().answered.contains(&self.process(node))
+    }
+
     pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|&node| self.machine(node) == machine).collect()
     }

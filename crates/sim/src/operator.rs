@@ -169,8 +169,10 @@ fn necessity(cluster: &Cluster, machine: MachineId, absent: &[NodeId]) -> Option
 fn cut_off(cluster: &Cluster) -> Vec<NodeId> {
     let Some((fault, machine)) = *cluster.lasting_fault.lock() else { return Vec::new() };
     let is_unable = |node: &NodeId| match fault {
-        // A third machine reaches both ends of a broken path, a slow disk answers in the end, and a peer writes to the catalog.
-        Fault::BrokenPath | Fault::SlowDisk | Fault::CatalogOutOfReach => false,
+        // A third machine reaches both ends of a broken path, and a slow disk answers in the end.
+        Fault::BrokenPath | Fault::SlowDisk => false,
+        // A recovery needs its writes. A new worker needs only its answer, which takes the catalog's tag.
+        Fault::CatalogOutOfReach => !is_recovered(cluster) || !cluster.has_tag(*node),
         // A recovery needs only what the disk had. A new worker needs its name written there.
         Fault::FullDisk => is_recovered(cluster),
         Fault::StalledDisk => is_recovered(cluster) || !cluster.has_read_disk(*node),

@@ -30,13 +30,8 @@ fn a_worker_without_the_catalog_learns_which_machines_could_keep_its_files() {
 }
 
 #[test]
-fn workers_with_empty_disks_hear_a_witness_that_has_not_reached_the_catalog() {
-    // The odd seeds show an open bug, and are in tests/test_open_seeds.py.
-    for seed in (first_seed_of("unjoined_witness")..).step_by(2).take(6) {
-        let summary = sweep(seed..seed + 1, None);
-        assert!(summary.failures.is_empty(), "{summary}");
-        assert!(summary.counts.contains_key("recoveries in which empty disks heard a witness without the catalog"));
-    }
+fn workers_with_empty_disks_wait_for_a_witness_that_has_not_reached_the_catalog() {
+    check("unjoined_witness", 12, ("recoveries in which empty disks waited for a witness without the catalog", 12));
 }
 
 #[test]
@@ -113,7 +108,7 @@ fn a_recovery_hears_a_witness_that_cannot_reach_the_catalog() {
 }
 
 #[test]
-fn orders_come_back_from_a_witness_that_cannot_reach_the_catalog_or_write_to_its_disk() {
+fn orders_come_back_from_a_witness_that_was_cut_off_from_the_catalog_or_cannot_write_to_its_disk() {
     check("impaired_witness", 30, ("orders that only an impaired witness had", 30));
 }
 
@@ -193,7 +188,7 @@ fn a_recovered_run_keeps_its_files_if_its_record_advances_during_a_round_of_repa
 }
 
 #[test]
-fn versions_come_back_from_a_witness_that_cannot_reach_the_catalog_amid_restarts() {
+fn versions_come_back_from_a_witness_that_was_cut_off_from_the_catalog_amid_restarts() {
     check("relayed_versions", 8, ("versions that only an impaired witness had", 8));
 }
 

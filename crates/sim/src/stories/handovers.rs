@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use baton_protocol::{record::RunRecord, view::Control};
 use tokio::time::sleep;
 
-use super::{cut_off_worker::cut, start_machines};
+use super::{cut_off_worker::cut, old_files::restore_founders, start_machines};
 use crate::{
     backup::Backup,
     checks::durable,
@@ -52,15 +52,15 @@ pub async fn from_an_earlier_term(cluster: Arc<Cluster>, seed: u64) {
     cluster.world.count("drains that began in an earlier term");
 }
 
-/// The backup is from when the first machine was alone. The second is down while the later versions are saved.
+/// The backup is from before the holder joined. The second is down while the later versions are saved.
 async fn save_versions(cluster: &Arc<Cluster>, seed: u64) -> (Arriving, Backup) {
-    start_machines(cluster, 1).await;
+    start_machines(cluster, 2).await;
     let stream = Arriving::new(seed).expect("/tmp can be written");
     let run = Run::new(cluster, "run".into(), workflows::named("history"), stream.root(), None);
     in_time(cluster, "the submission", run.submit()).await;
     sleep(AT_REST).await;
     let backup = Backup::take(&cluster.world);
-    [SECOND, HOLDER].into_iter().for_each(|machine| _ = cluster.add(machine));
+    cluster.add(HOLDER);
     until(cluster, "the first version", || record(cluster).saved_version() == 1).await;
     sleep(AT_REST).await;
     cluster.kill(SECOND);
@@ -78,12 +78,8 @@ async fn save_versions(cluster: &Arc<Cluster>, seed: u64) -> (Arriving, Backup) 
 /// Restores the backup, and takes the run to as high an epoch as it had.
 async fn forget_versions(cluster: &Cluster, backup: &Backup) {
     let epoch = record(cluster).epoch;
-    cluster.kill(FIRST);
-    backup.restore_catalog(&cluster.world);
-    backup.restore_disk(&cluster.world, FIRST);
-    cluster.start(FIRST);
+    restore_founders(cluster, backup);
     until(cluster, "the recovery", || cluster.world.catalog.lock().recovered_term().is_some()).await;
-    cluster.start(SECOND);
     loop {
         sleep(AT_REST).await;
         order(cluster, Control::Pause).await;

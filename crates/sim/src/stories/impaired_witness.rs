@@ -1,12 +1,13 @@
 //! Only two machines have an order. The catalog and one of them go back to a backup from before it. The other answers its
-//! peers, but cannot reach the catalog, or write to its disk, or both. The order must hold, and no operator helps.
+//! peers, but cannot reach the catalog, or write to its disk, or both. The order must hold, and no operator helps. The
+//! recovery waits for as long as the witness is cut off from the catalog, but not for its disk.
 
 use std::{sync::Arc, time::Duration};
 
 use baton_protocol::view::{Control, Phase};
 use tokio::time::sleep;
 
-use super::{start_machines, stream_up_to};
+use super::{check_wait_for_cut_off, start_machines, stream_up_to};
 use crate::{
     backup::Backup,
     checks::orders,
@@ -43,9 +44,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     backup.restore_catalog(world);
     backup.restore_disk(world, old);
     let mut saboteur = Saboteur::new(cluster.clone());
-    if !chance.one_in(4) {
-        drop(saboteur.strike(CatalogOutOfReach, impaired));
-    }
+    let cut = (!chance.one_in(4)).then(|| saboteur.strike(CatalogOutOfReach, impaired));
     cluster.start(impaired);
     while !cluster.has_read_disk(impaired) {
         sleep(Duration::from_millis(1)).await;
@@ -54,6 +53,10 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         drop(saboteur.strike(fault, impaired));
     }
     others.iter().chain([&old]).for_each(|&node| cluster.start(node));
+    if let Some(mend) = cut {
+        check_wait_for_cut_off(&cluster, impaired).await;
+        mend(&cluster);
+    }
     in_time(&cluster, "the recovery", async {
         while world.catalog.lock().recovered_term().is_none() {
             sleep(Duration::from_millis(1)).await;
@@ -74,7 +77,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     world.count("orders that only an impaired witness had");
 }
 
-/// The witness also has saved versions, and more records than fit a page. While they are handed over, workers restart and the
+/// The witness also has saved versions, and many records. While it gives them to the catalog, workers restart and the
 /// catalog goes back again.
 pub async fn with_many_records(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
@@ -96,8 +99,10 @@ pub async fn with_many_records(cluster: Arc<Cluster>, seed: u64) {
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     backup.restore_catalog(world);
     backup.restore_disk(world, old);
-    drop(Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, impaired));
+    let mend = Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, impaired);
     cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    check_wait_for_cut_off(&cluster, impaired).await;
+    mend(&cluster);
     for _ in 0..chance.below(6) {
         sleep(chance.millis(0..=4000)).await;
         let node = chance.pick(&cluster.nodes());

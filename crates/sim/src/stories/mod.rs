@@ -64,6 +64,7 @@ mod wrong_mtu;
 
 use std::{sync::Arc, time::Duration};
 
+use baton_protocol::view::Refusal;
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
@@ -71,11 +72,14 @@ use futures::{
 use tokio::time::sleep;
 
 use crate::{
-    cluster::Cluster,
+    checks::pauses,
+    clients::ask,
+    cluster::{Cluster, name},
     data::{self, Arriving, DAYS},
     run::Run,
     scenario::{in_time, stormy_story},
     workflows,
+    world::NodeId,
 };
 
 const FIRST_STORY_SEED: u64 = 3_000_000_000;
@@ -189,6 +193,22 @@ async fn start_machines(cluster: &Cluster, machines: usize) {
     let nodes = Vec::from_iter((0..machines).map(|machine| cluster.add(machine)));
     join_all(nodes.into_iter().map(|node| cluster.request(node, |worker| async move { worker.ready().await }.boxed())))
         .await;
+}
+
+/// Checks that the recovery waits for a node that is cut off from the catalog, and says so.
+async fn check_wait_for_cut_off(cluster: &Cluster, node: NodeId) {
+    let (world, words) = (&cluster.world, format!("cannot reach this catalog or were given another: {}", name(node)));
+    sleep(Duration::from_secs(60)).await;
+    in_time(cluster, "the reason for the wait", async {
+        loop {
+            match ask(cluster, world.chance.pick(&cluster.nodes()), async |worker| worker.runs().await).await {
+                Some(Ok(_)) => return world.violate(pauses::RULE, format!("runs are listed, and w{node} is unheard")),
+                Some(Err(Refusal::Unavailable(reason))) if reason.ends_with(&words) => return,
+                _ => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    })
+    .await;
 }
 
 /// How many epochs the run has begun, by the catalog. A status leaves out those that two witnesses do not have.

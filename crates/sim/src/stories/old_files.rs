@@ -14,14 +14,13 @@ use crate::{
     checks::{RUNS_END, durable},
     clients::{drain, insist},
     cluster::{Cluster, name},
-    data,
     faults::start_one_by_one,
     long_after::lose_catalog,
     operator::{checked_in_as, free_old_files, is_awaited, standings},
     run::Run,
     scenario::{in_time, settle},
     workflows,
-    world::{DriveHealth, Owner},
+    world::{DriveHealth, NodeId, Owner},
 };
 
 const LAST_DAY: u64 = 8;
@@ -163,10 +162,10 @@ pub async fn after_a_member_was_heard(cluster: Arc<Cluster>, seed: u64) {
 /// witness brings the last record, and dies.
 pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
-    start_machines(&cluster, 1).await;
+    start_machines(&cluster, 2).await;
     sleep(AT_REST).await;
     let backup = Backup::take(world);
-    let [stale, fresh] = [1, 2].map(|machine| cluster.add(machine));
+    let [stale, fresh] = join_two_and_lose_a_founder(&cluster).await;
     let (stream, run) = stream_up_to(&cluster, seed, 2).await;
     sleep(AT_REST).await;
     // It keeps every file that it has ever had, and its earliest records.
@@ -183,10 +182,8 @@ pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
 
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     world.drives.lock()[stale].replace(files);
-    backup.restore_catalog(world);
-    backup.restore_disk(world, 0);
-    cluster.start(0);
-    let other = Run::new(&cluster, "run".into(), workflows::named("history"), data::complete(), None);
+    restore_founders(&cluster, &backup);
+    let other = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), None);
     in_time(&cluster, "the second submission", other.submit()).await;
 
     let set = |health| world.drives.lock()[stale].health = health;
@@ -219,17 +216,17 @@ pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
 }
 
 /// A holder is down while others join, and while the only other witness that it knows of is drained. Then the cluster goes back to
-/// its first machine. The drained worker returns, and dies as soon as the catalog has its standing. The files must wait for the others.
+/// its founders. The drained worker returns, and dies as soon as the catalog has its standing. The files must wait for the others.
 pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
-    start_machines(&cluster, 1).await;
+    start_machines(&cluster, 2).await;
     sleep(AT_REST).await;
     let backup = Backup::take(world);
-    let [holder, drained] = [1, 2].map(|machine| cluster.add(machine));
-    let (_stream, _run) = stream_up_to(&cluster, seed, 3).await;
+    let [holder, drained] = join_two_and_lose_a_founder(&cluster).await;
+    let (stream, _run) = stream_up_to(&cluster, seed, 3).await;
     sleep(AT_REST).await;
     cluster.cut_power(cluster.machine(holder));
-    (3..6).for_each(|machine| _ = cluster.add(machine));
+    (4..7).for_each(|machine| _ = cluster.add(machine));
     sleep(2 * AT_REST).await;
     let is_gone = || standings(&cluster).of(&name(drained)).stage == Stage::Gone;
     let _ = insist(&cluster, |worker| async move { worker.drain(&name(drained)).await }).await;
@@ -246,10 +243,8 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     };
     let held = count_held();
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
-    backup.restore_catalog(world);
-    backup.restore_disk(world, 0);
-    cluster.start(0);
-    let other = Run::new(&cluster, "run".into(), workflows::named("history"), data::complete(), None);
+    restore_founders(&cluster, &backup);
+    let other = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), None);
     in_time(&cluster, "the second submission", other.submit()).await;
     cluster.start(holder);
     sleep(2 * AT_REST).await;
@@ -263,6 +258,24 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     }
     if held > 0 {
         world.count("holders that waited for the members that a drained worker knew of");
+    }
+}
+
+/// So the two that join are witnesses of every run, beside the first founder.
+async fn join_two_and_lose_a_founder(cluster: &Cluster) -> [NodeId; 2] {
+    let joined = [2, 3].map(|machine| cluster.add(machine));
+    in_time(cluster, "the new witnesses", until(|| cluster.machines_with_new_disks().is_empty())).await;
+    cluster.kill(1);
+    joined
+}
+
+/// Takes the catalog and both founders back, so that no disk which a recovery hears has the names of those that joined.
+pub fn restore_founders(cluster: &Cluster, backup: &Backup) {
+    backup.restore_catalog(&cluster.world);
+    for founder in [0, 1] {
+        cluster.kill(founder);
+        backup.restore_disk(&cluster.world, founder);
+        cluster.start(founder);
     }
 }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use baton_protocol::view::{Control, Phase};
 use tokio::time::sleep;
 
-use super::{finish_runs, start_machines};
+use super::{check_wait_for_cut_off, finish_runs, start_machines};
 use crate::{
     backup::Backup,
     checks::orders,
@@ -63,8 +63,8 @@ pub async fn in_a_run(cluster: Arc<Cluster>, _: u64) {
     }
 }
 
-/// After a power cut it alone has an order, and all that call the witnesses have empty disks. They learn which cluster is
-/// theirs from a witness that makes no calls. With an odd seed there is none, so the recovery waits: an open bug.
+/// After a power cut it alone has an order, and all that call the witnesses have empty disks. With an odd seed so have
+/// all the others. They might be a copy of the cluster, so the recovery waits until it reaches the catalog.
 pub async fn in_a_recovery(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     let is_catalog_lost = seed.is_multiple_of(2);
@@ -84,15 +84,17 @@ pub async fn in_a_recovery(cluster: Arc<Cluster>, seed: u64) {
         false => backup.restore_catalog(world),
     }
     (0..wiped).for_each(|node| world.drives.lock()[node].replace(Default::default()));
-    drop(Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, unjoined));
+    let mend = Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, unjoined);
     // Or else the witness with a disk might find no one listed before it, and make the calls itself.
     (0..wiped).for_each(|node| cluster.start(node));
     sleep(Duration::from_secs(3)).await;
     (wiped..machines).for_each(|node| cluster.start(node));
+    check_wait_for_cut_off(&cluster, unjoined).await;
+    mend(&cluster);
     if in_time(&cluster, "a status", run.status()).await.phase != Phase::Cancelled {
         world.violate(orders::RULE, "a cancel was lost");
     }
-    world.count("recoveries in which empty disks heard a witness without the catalog");
+    world.count("recoveries in which empty disks waited for a witness without the catalog");
 }
 
 /// The same power cut, but it is this worker whose disk is empty. It talks to no one, so the recovery waits: an open bug.

@@ -1,6 +1,9 @@
 //! A linearizable catalog, whose answers get lost and whose writes land late.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Entry, Era, Revision, Unavailable};
@@ -8,7 +11,7 @@ use baton_protocol::recovery::{Term, TermNumber};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
-use super::{CATALOG, Moment, NodeId, Owner, Process, World};
+use super::{CATALOG, Moment, NodeId, Owner, Process, ProcessId, World};
 
 /// How long a client waits for an answer.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,6 +26,8 @@ pub struct Server {
     pub entries: Entries,
     /// How often each node has asked for the list of members.
     pub member_reads: BTreeMap<NodeId, u64>,
+    /// The processes that have had an answer since it last started.
+    pub answered: BTreeSet<ProcessId>,
     restarts: u64,
 }
 
@@ -36,6 +41,7 @@ impl Server {
     /// Starts again from its disk. Requests that were on their way are lost with their connections.
     pub fn restart(&mut self) {
         self.restarts += 1;
+        self.answered.clear();
     }
 
     /// The term of this incarnation, once its recovery is over.
@@ -99,6 +105,10 @@ impl Process {
             Ok(Some(Some(answer))) => {
                 // As with a real catalog, a process learns of a restart only from an answer.
                 self.era.lock().note(restarts + 1);
+                let mut catalog = self.world.catalog.lock();
+                if catalog.restarts == restarts {
+                    catalog.answered.insert(self.id);
+                }
                 return Ok(answer);
             }
             Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), TIMEOUT / 10, TIMEOUT])).await,
