@@ -31,6 +31,8 @@ pub(super) enum Step {
     Yield,
     /// Start a cluster of one from the disk, which the others then join.
     Rebuild,
+    /// Copy the keys of another cluster's disk into a new one.
+    Import,
 }
 
 impl fmt::Display for Step {
@@ -42,6 +44,7 @@ impl fmt::Display for Step {
             Step::Resume => write!(formatter, "starting from its disk, as there is no quorum to learn from"),
             Step::Yield => write!(formatter, "setting its data aside, as no quorum is left and another has newer data"),
             Step::Rebuild => write!(formatter, "rebuilding the cluster, as no other member has any data"),
+            Step::Import => write!(formatter, "copying its data into a new cluster, as it is of other members"),
         }
     }
 }
@@ -58,6 +61,8 @@ pub(super) fn decide(reports: &[Option<Report>], me: usize, waited: Duration) ->
     } else if own.log.is_none() {
         let is_new = view.all_others(|report| report.is_empty() || report.stage == Stage::Founding);
         if is_new { Step::Found } else { Step::Wait("this disk is empty, and there is no quorum to learn from") }
+    } else if own.is_foreign {
+        view.leave_other_cluster()
     } else if view.size > 1 && view.all_others(Report::is_empty) {
         // An empty member joins only a quorum, so there cannot be a second cluster anywhere.
         Step::Rebuild
@@ -102,6 +107,19 @@ impl View {
         self.others.iter().any(|other| other.1.has_shown_a_sound_disk() && (is_hopeless || self.has_better_log(other)))
     }
 
+    /// Of the disks of another cluster only the best is kept, and none if a member has one of this cluster.
+    fn leave_other_cluster(&self) -> Step {
+        let is_better =
+            |other: &(usize, Report)| other.1.log.is_some() && (!other.1.is_foreign || self.has_better_log(other));
+        if self.all_others(Report::is_empty) {
+            Step::Import
+        } else if self.absent() == 0 && self.others.iter().any(is_better) {
+            Step::Yield
+        } else {
+            Step::Wait("this disk is of a cluster with other members, and all the new ones must be there")
+        }
+    }
+
     fn take_turn(&self) -> Step {
         let majority = self.size / 2 + 1;
         if self.own.stage == Stage::Seeking {
@@ -133,12 +151,12 @@ mod tests {
     use crate::launcher::disk::Position;
 
     /// Members are `-` if absent, or a letter and the length of a log: `w`aiting, `r`unning, `c`rashing, `f`ounding,
-    /// `s`erving or e`x`pelled. Gives the steps of all those present.
+    /// `s`erving, e`x`pelled or of an`o`ther cluster. Gives the steps of all those present.
     fn steps(members: &str, seconds: u64) -> String {
         let report = |member: &str| {
             let stage = match &member[..1] {
                 "-" => return None,
-                "w" | "c" | "x" => Stage::Waiting,
+                "w" | "c" | "x" | "o" => Stage::Waiting,
                 "r" => Stage::Seeking,
                 "f" => Stage::Founding,
                 _ => Stage::Serving,
@@ -146,7 +164,14 @@ mod tests {
             let log = member[1..].parse().ok().map(|index| Position { term: 2, index });
             let exit =
                 member.starts_with('c').then_some(Exit::Crashed).or(member.starts_with('x').then_some(Exit::Removed));
-            Some(Report { stage, log, exit, incarnation: None, unwritten_stamp: None })
+            Some(Report {
+                stage,
+                log,
+                is_foreign: member.starts_with('o'),
+                exit,
+                incarnation: None,
+                unwritten_stamp: None,
+            })
         };
         let reports: Vec<_> = members.split(' ').map(report).collect();
         let step = |me| format!("{:?}", decide(&reports, me, Duration::from_secs(seconds)));
@@ -163,6 +188,15 @@ mod tests {
         assert_eq!(steps("f w f", 0), "- Found -");
         assert_eq!(steps("w w -", 999), "Wait Wait -");
         assert_eq!(steps("w w w7", 0), "Wait Wait Rebuild");
+    }
+
+    #[test]
+    fn etcd_never_runs_on_the_disk_of_another_cluster() {
+        assert_eq!(steps("o8 o9 -", 999), "Wait Wait -");
+        assert_eq!(steps("o8 o9 o9", 999), "Yield Wait Yield");
+        assert_eq!(steps("w o9 w", 0), "Wait Import Wait");
+        assert_eq!(steps("w3 o9 w", 0), "Resume Yield Wait");
+        assert_eq!(steps("o9", 0), "Import");
     }
 
     #[test]

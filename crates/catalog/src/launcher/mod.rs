@@ -8,6 +8,7 @@ mod browsers;
 mod crashes;
 mod decide;
 mod disk;
+mod import;
 mod membership;
 mod peers;
 mod process;
@@ -29,7 +30,7 @@ pub(crate) use self::peers::unwritten_stamp;
 use self::{
     crashes::Crashes,
     decide::{Step, decide},
-    disk::{Damage, Disk},
+    disk::{Damage, Disk, Inspection},
     peers::{Peers, Port},
     process::{Etcd, Start},
     report::{Exit, Report, Stage},
@@ -48,10 +49,13 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     let peers = Peers::new(options)?;
     process::check_release().await?;
     let listener = http::listen(&peers.address(peers.me, Port::Launchers).to_string()).await?;
-    let disk = Disk { root: options.dir.clone() };
+    let addresses = (0..peers.len()).map(|member| peers.address(member, Port::Peers).to_string());
+    let disk = Disk { root: options.dir.clone(), peers: addresses.collect() };
+    let Inspection { log, is_foreign } = disk.inspect();
     let report = Arc::new(Mutex::new(Report {
         stage: Stage::Waiting,
-        log: disk.inspect(),
+        log,
+        is_foreign,
         exit: None,
         incarnation: None,
         unwritten_stamp: None,
@@ -107,8 +111,8 @@ impl Launcher {
                 self.give_up_data(damage).await;
             }
             // The disk first: an empty member that waits is one that the others may do without.
-            let log = self.on_disk(Disk::inspect).await;
-            self.update(|report| (report.stage, report.log) = (Stage::Waiting, log));
+            let Inspection { log, is_foreign } = self.on_disk(Disk::inspect).await;
+            self.update(|report| (report.stage, report.log, report.is_foreign) = (Stage::Waiting, log, is_foreign));
             if let Err(error) = outcome {
                 if std::mem::replace(&mut last_error, format!("{error:#}")) != last_error {
                     tracing::warn!("etcd member will try again: {last_error}");
@@ -156,6 +160,7 @@ impl Launcher {
             Step::Wait(_) => return Ok(()),
             Step::Yield => return Ok(self.on_disk(Disk::set_aside).await?),
             Step::Rejoin(through) => return self.rejoin(through).await,
+            Step::Import => return self.import().await,
             Step::Found => {
                 self.enter(Stage::Founding);
                 self.on_disk(Disk::set_aside).await?;

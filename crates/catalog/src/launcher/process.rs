@@ -45,6 +45,8 @@ const SETTINGS: &[&str] = &[
 /// How etcd finds its cluster.
 pub(super) enum Start {
     New,
+    /// A new cluster, of this member alone.
+    NewAlone,
     /// The cluster of these members, which has added this one as a learner.
     Join(Vec<usize>),
     FromDisk,
@@ -91,7 +93,7 @@ impl Etcd {
         let for_clients = relay.as_ref().map_or(socket(Port::Clients), |relay| relay.hidden);
         let (state, members) = match &start {
             Start::New => ("new", (0..peers.len()).collect()),
-            Start::Trial => ("new", vec![peers.me]),
+            Start::NewAlone | Start::Trial => ("new", vec![peers.me]),
             Start::Join(members) => ("existing", members.clone()),
             Start::FromDisk | Start::Alone => ("existing", vec![peers.me]),
         };

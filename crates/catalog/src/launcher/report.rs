@@ -10,6 +10,9 @@ pub(super) struct Report {
     pub stage: Stage,
     /// A usable log goes at least this far.
     pub log: Option<Position>,
+    /// Whether that log is of another cluster, so that etcd must not run on it.
+    #[serde(default)]
+    pub is_foreign: bool,
     /// How etcd last ended by itself, unless it has been part of a quorum since.
     pub exit: Option<Exit>,
     /// The incarnation that etcd was last seen to be part of, if it has been running ever since.

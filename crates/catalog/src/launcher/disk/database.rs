@@ -3,12 +3,12 @@
 //! The file is a B+ tree of buckets, each a B+ tree itself. The walk checks the shape of all of them, and the checksum
 //! of every record of ours.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use prost::Message;
 
-use crate::etcd::record::is_damaged;
+use crate::etcd::record::{REVISIONS, VALUES, is_damaged};
 
 const MAGIC: u64 = 0xED0C_DAED;
 const BRANCH: u64 = 1;
@@ -20,6 +20,20 @@ const MAX_DEPTH: usize = 32;
 const HISTORY: &[u8] = b"key";
 /// The bucket and the key of the index of the last entry that was applied.
 const APPLIED: (&[u8], &[u8]) = (b"meta", b"consistent_index");
+/// The bucket with a JSON object for each member.
+const MEMBERS: &[u8] = b"members";
+
+/// The newest value of each of etcd's keys that holds a part of an entry.
+pub(crate) type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// What a check has found.
+#[derive(Default)]
+pub(super) struct Summary {
+    /// The index of the last entry of the log that the database has applied.
+    pub applied: u64,
+    /// Where etcd would look for the members.
+    pub peer_urls: Vec<String>,
+}
 
 #[derive(Message)]
 struct Pair {
@@ -31,17 +45,18 @@ struct Pair {
     value: Vec<u8>,
 }
 
-struct Database {
+struct Database<'a> {
     file: File,
     page_bytes: u64,
     pages: u64,
-    applied: u64,
+    summary: Summary,
+    records: Option<&'a mut Records>,
     /// The least that the next key of the history can be.
     least_key: Vec<u8>,
 }
 
-/// Gives the index of the last entry of the log that the database has applied.
-pub(super) fn check(path: &Path) -> anyhow::Result<u64> {
+/// Also collects the `records`, if they are wanted.
+pub(super) fn check(path: &Path, records: Option<&mut Records>) -> anyhow::Result<Summary> {
     let file = File::open(path)?;
     // Two pages point at a root. bbolt writes them in turns, and follows the newer one that is whole.
     let first = read(&file, 0, 80)?;
@@ -50,9 +65,16 @@ pub(super) fn check(path: &Path) -> anyhow::Result<u64> {
     let second = read(&file, page_bytes, 80)?;
     ensure!(is_whole(&second)?, "the second page is damaged");
     let newest = if number(&second, 64, 8)? > number(&first, 64, 8)? { second } else { first };
-    let mut database = Database { file, page_bytes, pages: number(&newest, 56, 8)?, applied: 0, least_key: Vec::new() };
+    let mut database = Database {
+        file,
+        page_bytes,
+        pages: number(&newest, 56, 8)?,
+        summary: Summary::default(),
+        records,
+        least_key: Vec::new(),
+    };
     database.walk(&database.page(number(&newest, 32, 8)?)?, &[], 0)?;
-    Ok(database.applied)
+    Ok(database.summary)
 }
 
 /// Such a page's fields lie within one sector, so a power cut cannot tear them.
@@ -61,7 +83,7 @@ fn is_whole(page: &[u8]) -> anyhow::Result<bool> {
     Ok(number(page, 16, 4)? == MAGIC && number(page, 72, 8)? == page[16..72].iter().fold(0xCBF2_9CE4_8422_2325, fnv))
 }
 
-impl Database {
+impl Database<'_> {
     fn page(&self, id: u64) -> anyhow::Result<Vec<u8>> {
         ensure!(id < self.pages, "there is no page {id}");
         let header = read(&self.file, id * self.page_bytes, HEADER_BYTES as u64)?;
@@ -115,13 +137,26 @@ impl Database {
             };
         }
         if (bucket, key) == APPLIED {
-            self.applied = u64::from_be_bytes(value.try_into()?);
+            self.summary.applied = u64::from_be_bytes(value.try_into()?);
+        } else if bucket == MEMBERS {
+            let member: serde_json::Value = serde_json::from_slice(value).context("a member is damaged")?;
+            self.summary.peer_urls.extend(member["peerURLs"][0].as_str().map(str::to_owned));
+        }
+        if bucket != HISTORY {
+            return Ok(());
         }
         // A longer key marks a deletion, which has no value.
-        if bucket == HISTORY && key.len() != 18 {
-            let pair = Pair::decode(value)?;
-            let is_intact = key.starts_with(&pair.revision.to_be_bytes()) && !is_damaged(&pair.key, &pair.value);
-            ensure!(is_intact, "a record is damaged");
+        let (pair, is_deletion) = (Pair::decode(value)?, key.len() == 18);
+        let is_intact = || key.starts_with(&pair.revision.to_be_bytes()) && !is_damaged(&pair.key, &pair.value);
+        ensure!(is_deletion || is_intact(), "a record is damaged");
+        if let Some(records) = &mut self.records
+            && [VALUES, REVISIONS].iter().any(|family| pair.key.starts_with(family.as_bytes()))
+        {
+            if is_deletion {
+                records.remove(&pair.key)
+            } else {
+                records.insert(pair.key, pair.value)
+            };
         }
         Ok(())
     }

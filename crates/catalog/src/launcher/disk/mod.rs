@@ -15,12 +15,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 
-use self::wal::Log;
 pub(super) use self::wal::Position;
+use self::{database::Records, wal::Log};
 
 /// A file that says that the data beside it began as a learner's, and has not been seen in a quorum. Unless its log
 /// holds the promotion, it has never voted and has promised nothing.
 const LEARNER_MARK: &str = "learner";
+const DATABASE: &str = "member/snap/db";
 /// A restored log skips at least so many terms, which is more than there are ever elections.
 const LEAST_SKIPPED_TERMS: u64 = 1 << 32;
 
@@ -38,6 +39,17 @@ pub(super) enum Damage {
 #[derive(Clone)]
 pub(super) struct Disk {
     pub root: PathBuf,
+    /// Where the members that this one was given listen for their peers, as `host:port`.
+    pub peers: Vec<String>,
+}
+
+/// What a look at the disk has found.
+#[derive(Default)]
+pub(super) struct Inspection {
+    /// How far the log goes, if a member could vote with it: not if it is missing, damaged or has never met a leader.
+    pub log: Option<Position>,
+    /// Whether the data names a peer that is none of this member's, as a copy from another cluster does.
+    pub is_foreign: bool,
 }
 
 impl Disk {
@@ -55,24 +67,38 @@ impl Disk {
         let _ = fs::remove_dir_all(self.trial());
     }
 
-    /// How far the log goes, if a member could vote with it: not if it is missing, damaged or has never met a leader.
-    pub fn inspect(&self) -> Option<Position> {
+    /// Puts the trial's data in place of the member's.
+    pub fn keep_trial(&self) -> io::Result<()> {
+        self.set_aside()?;
+        fs::rename(self.trial(), self.data())?;
+        File::open(&self.root)?.sync_all()
+    }
+
+    pub fn inspect(&self) -> Inspection {
         let is_learner =
             self.data().join(LEARNER_MARK).exists() && !self.log().is_ok_and(|log| log.promoted_at.is_some());
         if is_learner || !self.data().join("member").exists() {
-            return None;
+            return Inspection::default();
         }
-        let position = self.check().inspect_err(|error| tracing::warn!("etcd's data is damaged: {error:#}")).ok();
+        let found = self.check().inspect_err(|error| tracing::warn!("etcd's data is damaged: {error:#}")).ok();
         // Term 1 has only the list of founders, which each of them writes for itself.
-        position.filter(|position| position.term > 1)
+        found.filter(|found| found.log.is_some_and(|position| position.term > 1)).unwrap_or_default()
     }
 
-    fn check(&self) -> anyhow::Result<Position> {
-        let applied = database::check(&self.data().join("member/snap/db")).context("the database")?;
+    pub fn records(&self) -> anyhow::Result<Records> {
+        let mut records = Records::new();
+        database::check(&self.data().join(DATABASE), Some(&mut records))?;
+        Ok(records)
+    }
+
+    fn check(&self) -> anyhow::Result<Inspection> {
+        let database::Summary { applied, peer_urls } =
+            database::check(&self.data().join(DATABASE), None).context("the database")?;
         let position = self.position()?;
         // Zeros within the log look like its end. etcd would start, and ignore new entries as having been applied.
         ensure!(applied <= position.index, "the log ends at entry {}, and the database has {applied}", position.index);
-        Ok(position)
+        let is_own = |url: &String| self.peers.iter().any(|peer| url.split_once("://").is_some_and(|it| it.1 == peer));
+        Ok(Inspection { log: Some(position), is_foreign: !peer_urls.iter().all(is_own) })
     }
 
     /// How far the log goes. etcd may be running.
