@@ -1,6 +1,9 @@
 //! The addresses of a cluster's workers, and the order in which to try them.
 
-use std::path::{Path, PathBuf};
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use rand::seq::SliceRandom;
 use serde::Deserialize;
@@ -25,6 +28,17 @@ struct ClusterFile {
 struct ListedNode {
     role: String,
     address: String,
+    #[serde(default)]
+    dir: PathBuf,
+}
+
+impl ListedNode {
+    /// Whether a copy of its folder lies beside `file`, which then names the workers of the original.
+    fn is_copied_beside(&self, file: &Path) -> bool {
+        let identity = |path: &Path| std::fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
+        let beside = self.dir.file_name().and_then(|name| identity(&file.with_file_name(name)));
+        beside.zip(identity(&self.dir)).is_some_and(|(beside, listed)| beside != listed)
+    }
 }
 
 impl Nodes {
@@ -113,7 +127,14 @@ fn bad_file(file: &Path, why: impl std::fmt::Display) -> Error {
 }
 
 fn read_workers(file: &Path) -> Result<Vec<String>, Error> {
-    let workers = read(file)?.nodes.into_iter().filter(|node| node.role == "worker" && is_address(&node.address));
+    let nodes = read(file)?.nodes;
+    if nodes.iter().any(|node| node.is_copied_beside(file)) {
+        return Err(bad_file(
+            file,
+            "its folder is a copy that has not been started, so it names the original's workers",
+        ));
+    }
+    let workers = nodes.into_iter().filter(|node| node.role == "worker" && is_address(&node.address));
     let addresses: Vec<String> = workers.map(|node| node.address).collect();
     if addresses.is_empty() { Err(bad_file(file, "it names no worker")) } else { Ok(addresses) }
 }

@@ -66,16 +66,41 @@ impl Background {
         let _lock = File::open(&root)?;
         _lock.lock().with_context(|| format!("cannot lock {}", root.display()))?;
         let file = ClusterFile::read(&root)?.unwrap_or_default();
-        // A copy of the file names the original's processes.
-        let mut others = file.nodes.iter().filter_map(|started| started.process.folder_other_than(&root));
+        Ok(Self { file, root, _lock })
+    }
+
+    /// A copy of the file names the original's processes.
+    fn check_processes_are_own(&self) -> Result<()> {
+        let mut others = self.file.nodes.iter().filter_map(|started| started.process.folder_other_than(&self.root));
         if let Some(original) = others.find(|other| other.join(cluster_file::NAME).exists()) {
             bail!(
                 "{} is a copy of {}, whose nodes are running; give that as --dir, or stop them first",
-                root.display(),
+                self.root.display(),
                 original.display()
             );
         }
-        Ok(Self { file, root, _lock })
+        Ok(())
+    }
+
+    /// Gives a copy of a cluster's folder ports of its own. Or else the workers of one would report to the other's catalog.
+    fn part_from_original(&mut self) -> Result<()> {
+        let Self { root, file, .. } = self;
+        let (Some(former), Some(host)) = (&file.former_root, file.host()) else { return Ok(()) };
+        let runs_here = |it: &Started| !it.process.state().is_over() && it.process.folder_other_than(root).is_none();
+        if file.nodes.iter().any(runs_here) || !file.nodes.iter().any(|it| it.node.dir.exists()) {
+            return Ok(());
+        }
+        let mut ports = Ports::open(root, host)?;
+        if !former.join(cluster_file::NAME).exists() && ports.keep(&file.nodes[0].node.address)? {
+            return Ok(());
+        }
+        show::note(format_args!("this is a copy of {}, so it becomes a cluster of its own", former.display()));
+        let has_etcd = file.catalog.starts_with("etcd://");
+        for Started { node, process } in &mut file.nodes {
+            (node.address, *process) = (ports.take(node.role.ports(has_etcd))?, Process::NONE);
+        }
+        file.catalog = catalog_url(has_etcd, file.with_role(Role::Catalog).map(|it| &it.node));
+        file.write(root)
     }
 
     /// What to give as `--cluster`.
@@ -87,6 +112,8 @@ impl Background {
     pub async fn up(&mut self, options: UpOptions) -> Result<usize> {
         // A signal must not come between starting a process and writing down its pid.
         let mut interrupt = Interrupt::catch()?;
+        self.part_from_original()?;
+        self.check_processes_are_own()?;
         self.apply_data_roots(&options)?;
         self.apply_restrictions(&options)?;
         self.apply_quota(&options)?;
@@ -208,12 +235,11 @@ impl Background {
         let mut ports = Ports::open(&self.root, host)?;
         let mut nodes = Vec::new();
         if catalogs == 0 {
-            let (scheme, ports_each) = if options.etcd.is_some() { ("etcd", 3) } else { ("embedded", 1) };
+            let has_etcd = options.etcd.is_some();
             for index in 0..options.etcd.unwrap_or(1) {
-                nodes.push(Node::catalog(&self.root, index, ports.take(ports_each)?));
+                nodes.push(Node::catalog(&self.root, index, ports.take(Role::Catalog.ports(has_etcd))?));
             }
-            let addresses: Vec<&str> = nodes.iter().map(|node| node.address.as_str()).collect();
-            file.catalog = format!("{scheme}://{}", addresses.join(","));
+            file.catalog = catalog_url(has_etcd, nodes.iter());
         }
         for index in workers..wanted {
             nodes.push(Node::worker(&self.root, index, file.machines.unwrap_or(wanted), ports.take(1)?));
@@ -260,6 +286,7 @@ impl Background {
 
     /// Stops every node, and tells how many were running.
     pub fn down(&self) -> Result<usize> {
+        self.check_processes_are_own()?;
         let processes = || self.file.nodes.iter().map(|started| &started.process);
         let running = processes().filter(|process| !process.state().is_over()).count();
         // Nodes are built to be killed at any moment, so a gentler end would only be one more path to get right. This
@@ -277,6 +304,11 @@ impl Background {
         wait_for(Duration::from_secs(2), || processes().all(|process| process.state() == ProcessState::Gone));
         Ok(running)
     }
+}
+
+fn catalog_url<'a>(has_etcd: bool, nodes: impl Iterator<Item = &'a Node>) -> String {
+    let addresses = Vec::from_iter(nodes.map(|node| node.address.as_str()));
+    format!("{}://{}", if has_etcd { "etcd" } else { "embedded" }, addresses.join(","))
 }
 
 /// A machine that `is_alone` founds no cluster, so its workers need only answer.

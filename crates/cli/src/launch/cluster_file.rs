@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{ErrorKind, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -32,6 +32,9 @@ pub struct ClusterFile {
     pub restrict: Restrict,
     #[serde(flatten)]
     pub quota: QuotaArgs,
+    /// The folder that it was written in, if that is not where it is now.
+    #[serde(skip)]
+    pub former_root: Option<PathBuf>,
 }
 
 /// A node, and the last process that was it.
@@ -52,7 +55,9 @@ impl ClusterFile {
         };
         let mut file: Self = serde_json::from_slice(&text)
             .with_context(|| format!("{} is damaged; restore it, or choose another --dir", path.display()))?;
-        // The folder may have been moved.
+        // The folder may have been moved, or copied.
+        let written_in = file.nodes.first().and_then(|first| first.node.dir.parent());
+        file.former_root = written_in.filter(|former| *former != root).map(Path::to_owned);
         for Started { node, .. } in &mut file.nodes {
             node.dir = root.join(&node.name);
         }

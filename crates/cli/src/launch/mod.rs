@@ -35,6 +35,13 @@ pub enum Role {
     Catalog,
 }
 
+impl Role {
+    /// How many ports in a row such a node takes.
+    fn ports(self, has_etcd: bool) -> u16 {
+        if self == Self::Catalog && has_etcd { 3 } else { 1 }
+    }
+}
+
 /// One process of a cluster.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Node {

@@ -43,6 +43,20 @@ impl Ports {
         Ok(Self { cluster: cluster.to_owned(), host: host.to_owned(), claims, candidates: ports, tried: 0, _lock })
     }
 
+    /// Claims the port of this address again, for a folder that was moved. Gives `false` if another folder has it.
+    pub fn keep(&self, address: &str) -> Result<bool> {
+        let link = self.claims.join(address.rsplit(':').next().unwrap_or_default());
+        if link.exists() {
+            return Ok(fs::read_link(link)? == self.cluster);
+        }
+        self.claim(&link).map(|()| true)
+    }
+
+    fn claim(&self, link: &Path) -> Result<()> {
+        let _ = fs::remove_file(link);
+        Ok(std::os::unix::fs::symlink(&self.cluster, link)?)
+    }
+
     /// The address of the first of `count` ports in a row.
     pub fn take(&mut self, count: u16) -> Result<String> {
         while self.tried < 2 * self.candidates.len() {
@@ -55,8 +69,7 @@ impl Ports {
             let links = (first..first + count).map(|port| (address(port), self.claims.join(port.to_string())));
             if links.clone().all(|(address, link)| is_open(&link) && is_free(&address)) {
                 for (_, link) in links {
-                    let _ = fs::remove_file(&link);
-                    std::os::unix::fs::symlink(&self.cluster, link)?;
+                    self.claim(&link)?;
                 }
                 return Ok(address(first));
             }

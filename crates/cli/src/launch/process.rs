@@ -34,6 +34,9 @@ impl ProcessState {
 }
 
 impl Process {
+    /// No process. Its pid is not 0, with which a script's `kill` would end the script.
+    pub const NONE: Self = Self { pid: i32::MAX as u32, started: String::new() };
+
     /// The process that has this pid now.
     pub fn of(pid: u32) -> Self {
         Self { pid, started: inspect(pid).map(|(_, started)| started).unwrap_or_default() }
