@@ -6,7 +6,8 @@
 //! A request may die between those two writes. So one that it stands in the way of calls it off: it writes that member's
 //! entry as it is, which makes the second write fail, and then takes the drain off the list.
 //!
-//! A restored catalog has old entries until each worker has renewed its own. So the workers are asked too.
+//! A restored catalog has old entries until each worker has renewed its own. So the workers are asked too. One that
+//! runs, but has not reported to this catalog, tells nothing. It is neither drained nor counted on.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +15,7 @@ use std::{
 };
 
 use baton_catalog::Unavailable;
+use baton_net::Cause;
 use baton_protocol::copies::{DURABLE_COPIES, Member};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
@@ -72,7 +74,7 @@ impl Registry {
     async fn renew_entry(&self, member: &Member) -> Result<(), Unavailable> {
         loop {
             let (listed, revision) = self.fleet.entry(member).await?;
-            let process = timeout(ANSWER_TIMEOUT, self.ask_process(&listed)).await.ok().flatten();
+            let process = timeout(ANSWER_TIMEOUT, self.ask_process(&listed)).await.unwrap_or(Ok(None))?;
             let Some(process) = process.filter(|it| it.life != listed.life) else { return Ok(()) };
             if self.fleet.swap_entry(&process.in_place_of(Some(listed)), revision).await? {
                 return Ok(());
@@ -80,19 +82,19 @@ impl Registry {
         }
     }
 
-    /// The others that say that they drain, whatever is listed. It asks no more once two machines have said that they stay.
+    /// The others that drain or are outside the cluster, whatever is listed. It asks no more once two machines have said that they stay.
     async fn find_draining(&self, except: &Member) -> BTreeSet<String> {
         let (members, mut draining, mut staying) = (self.fleet.known(), BTreeSet::new(), BTreeSet::new());
         let others = members.iter().filter(|it| !it.gone && it.name != except.name);
-        let mut answers =
-            stream::iter(Vec::from_iter(others.map(|it| self.ask_process(it)))).buffer_unordered(ASKED_AT_ONCE);
+        let ask = async |member: &Member| (member.name.clone(), self.ask_process(member).await);
+        let mut answers = stream::iter(Vec::from_iter(others.map(ask))).buffer_unordered(ASKED_AT_ONCE);
         let _ = timeout(ANSWER_TIMEOUT, async {
             while staying.len() < DURABLE_COPIES
-                && let Some(answer) = answers.next().await
+                && let Some((name, answer)) = answers.next().await
             {
                 match answer {
-                    Some(process) if process.draining => _ = draining.insert(process.name),
-                    process => staying.extend(process.map(|it| it.machine)),
+                    Ok(Some(Member { draining: true, .. })) | Err(_) => _ = draining.insert(name),
+                    Ok(process) => staying.extend(process.map(|it| it.machine)),
                 }
             }
         })
@@ -100,11 +102,14 @@ impl Registry {
         draining
     }
 
-    async fn ask_process(&self, member: &Member) -> Option<Member> {
+    async fn ask_process(&self, member: &Member) -> Result<Option<Member>, Unavailable> {
         match self.fleet.call(member, &Request::Process).await {
             // Another worker may have taken over the address.
-            Ok(Reply::Process(process)) if process.name == member.name => Some(*process),
-            _ => None,
+            Ok(Reply::Process(process)) if process.name == member.name => Ok(Some(*process)),
+            Err(error) if error.cause == Cause::OtherTag => {
+                Err(Unavailable(format!("{} {}", member.name, error.cause)))
+            }
+            _ => Ok(None),
         }
     }
 

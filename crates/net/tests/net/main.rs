@@ -178,6 +178,20 @@ async fn a_node_of_another_cluster_takes_no_message_and_answers_no_probe() {
     assert_eq!((earlier.broken().await.cause, b.echo.0.lock().len()), (Cause::Silent, 0));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_link_outlives_a_new_tag_only_if_both_ends_get_it() {
+    for (tags, delivered) in [([7, 7], 2), ([7, 0], 1), ([0, 7], 1)] {
+        let (_wires, a, b) = pair();
+        let link = a.peers.link("b");
+        for tags in [[0, 0], tags] {
+            [&a, &b].iter().zip(tags).for_each(|(node, tag)| node.echo.1.store(tag, Ordering::Relaxed));
+            link.send(0, &[pattern(1)]);
+            sleep(MINUTE).await;
+        }
+        assert_eq!(b.echo.0.lock().len(), delivered, "{tags:?}");
+    }
+}
+
 /// What a link with these messages puts on the wire to "b".
 async fn recording(messages: &[Bytes]) -> Vec<u8> {
     let (wires, mut bytes) = (Wires::default(), Vec::with_capacity(1024));
