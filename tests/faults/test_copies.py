@@ -13,9 +13,7 @@ from harness.feed import FedRun
 from .fleet import Fleet, kill, start
 from .secured import SecuredFleet
 from .test_evidence import with_an_embedded_catalog
-from .test_forgetful_catalog import ask
-
-OUTSIDE = "cannot reach this catalog or were given another"
+from .test_forgetful_catalog import OUTSIDE
 
 
 def copy_folder(source, target):
@@ -61,7 +59,13 @@ def two_fleets(kind, folder):
 
 @pytest.mark.parametrize(
     ("kind", "original"),
-    [("embedded", "runs"), ("embedded", "recovers"), ("embedded", "has no catalog"), ("etcd", "runs"), ("secured", "runs")],
+    [
+        ("embedded", "runs"),
+        ("embedded", "recovers"),
+        ("embedded", "has no catalog"),
+        ("etcd", "runs"),
+        ("secured", "runs"),
+    ],
 )
 def test_a_copy_of_the_catalog_and_two_of_three_workers(kind, original, tmp_path):
     (data := tmp_path / "data").mkdir()

@@ -13,7 +13,7 @@ from harness import baton, wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, preloaded, start
-from .test_forgetful_catalog import ask, back_up_running
+from .test_forgetful_catalog import OUTSIDE, ask, back_up_running, wait_for_refusal
 from .test_large_fleet import call_etcd, write_entries
 
 
@@ -222,9 +222,11 @@ def test_nor_does_it_take_that_worker_for_gone_and_make_do_with_one_machine(name
         fleet.width = 2
         run = FedRun(fleet, tmp_path / "second")
         run.advance(1)
-        # It is heard through the other, but cannot mend its own entry.
+        # So it cannot mend its own entry.
         fleet.cut([returned], fleet.members)
         restore_the_catalog(fleet)
+        wait_for_refusal(fleet, [last], f"{OUTSIDE}: {returned.name}", "cancel", run.id)
+        fleet.network.heal()
         wait_for("the recovery", lambda: ask(fleet, [last], "status").returncode == 0)
         returned.kill()
 
@@ -285,11 +287,14 @@ def test_a_drain_holds_although_a_restored_catalog_lists_an_earlier_process(is_s
         leaver.kill()
         leaver.start()
         wait_for("it to join again", lambda: fleet.metric("baton_worker_joined") == 3)
-        # It answers its peers, but cannot mend its own entry.
+        # It reaches its peers, but cannot mend its own entry.
         fleet.cut([leaver], fleet.members)
         restore_and_recover(fleet, asked)
         if is_silent:
             leaver.pause()
+        else:
+            wait_for_refusal(fleet, [asked], "does not report to the same catalog", "drain", leaver.name, "--no-wait")
+            fleet.network.heal()
         baton("drain", leaver.name, "--no-wait", "--cluster", asked.address, binary=fleet.binary)
         fleet.mend()
 
@@ -335,7 +340,6 @@ def test_empty_workers_on_a_copy_of_the_catalog_do_not_join_the_live_cluster(tmp
             assert members() == 3
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster")
 def test_nor_do_they_reach_it_once_they_have_forgotten_its_workers(tmp_path):
     with with_an_embedded_catalog(Fleet(tmp_path / "live", 3, members=1)) as live:
         FedRun(live, tmp_path / "run").finish()

@@ -1,6 +1,7 @@
 """The catalog comes back old or empty, at the worst moments. No order is undone, and PostgreSQL gets nothing twice."""
 
 import base64
+import contextlib
 import json
 import os
 import shutil
@@ -13,6 +14,7 @@ import pytest
 
 import oracle
 from harness import BATON, baton, find, wait_for
+from harness.cases import load_case
 from harness.feed import FedRun
 from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
@@ -233,17 +235,38 @@ def test_a_new_machine_joins_the_survivor_of_two_once_the_dead_one_is_forgotten(
         run.finish()
 
 
-class OrderUndone(Exception):
-    pass
+OUTSIDE = "cannot reach this catalog or were given another"
+ONE_MACHINE = "a cluster needs two machines"
 
 
-@pytest.mark.xfail(raises=OrderUndone, reason="a known issue: N-catalog-a-backup-of-a-cluster-of-one-machine")
-def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
-        first, second = fleet.workers
-        run = FedRun(fleet, tmp_path / "run")
+def wait_for_refusal(fleet, workers, words, *command):
+    def has_said_why():
+        answer = ask(fleet, workers, *command)
+        assert answer.returncode != 0 and "there is no run" not in answer.stderr, answer.output
+        return words in answer.stderr
+
+    wait_for(f"the refusal `{words}`", has_said_why)
+
+
+@pytest.mark.parametrize("cause", ["it was the first", "the other was forgotten"])
+def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(cause, tmp_path):
+    fleet = Fleet(tmp_path, 1, spares=3, members=1)
+    first, second, forgotten, new = fleet.workers
+    with contextlib.ExitStack() as stack:
+        stack.push(fleet)
+        start([*fleet.members, first])
+        workflow, data = load_case("loop/in_flight_3").write(tmp_path / "early")
+        for command in (["status"], ["status", "run"], ["submit", workflow, "--data", data]):
+            wait_for_refusal(fleet, [first], ONE_MACHINE, *command)
+        if cause == "the other was forgotten":
+            forgotten.start()
+            run = FedRun(fleet, tmp_path / "run")
+            forgotten.kill()
+            fleet.command("forget", forgotten.name)
         back_up_running([*fleet.members, first])
         second.start()
+        if cause == "it was the first":
+            run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
         fleet.command("cancel", run.id)
         kill(fleet.nodes)
@@ -251,35 +274,64 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(tmp_pa
             node.restore()
         start([*fleet.members, first])
 
-        def answer():
-            answer = ask(fleet, [first], "status", run.id)
-            return (answer.returncode == 0 or second.name in answer.stderr) and answer
+        for command in (["status"], ["status", run.id], ["state", run.id], ["resume", run.id]):
+            wait_for_refusal(fleet, [first], ONE_MACHINE, *command)
+        # Nor does just any second machine do, if it knows how many there are.
+        new.arguments[new.arguments.index("--bootstrap-expect") + 1] = "3"
+        new.start()
+        wait_for_refusal(fleet, [first, new], "Start at least 1 more", "status", run.id)
+        second.start()
+        status = fleet.status(run.id)
+        assert (status["phase"], status["saved_version"]) == ("cancelled", 2)
 
-        if (status := wait_for("an answer", answer).stdout) and json.loads(status)["phase"] != "cancelled":
-            raise OrderUndone(status)
 
+class Cofounded(Fleet):
+    """Its first worker founds it with a machine that is only there until others join, and again after a restore.
 
-def restore_without_the_second_machine(fleet):
-    first = fleet.workers[0]
-    kill(fleet.nodes)
-    for node in [*fleet.members, first]:
-        node.restore()
-    start([*fleet.members, first])
+    If the catalog and both founders go back to a backup, no disk that is heard has the names of those that joined.
+    That is more than a recovery can notice, so what they have must be put back when they return.
+    """
+
+    def __init__(self, folder, spares, **settings):
+        super().__init__(folder, 1, spares=spares + 1, **settings)
+        self.cofounder = self.workers.pop()
+        self.founders = [*self.members, self.workers[0], self.cofounder]
+
+    @property
+    def nodes(self):
+        return [*super().nodes, self.cofounder]
+
+    def __enter__(self):
+        self.cofounder.start()
+        return super().__enter__()
+
+    def replace_cofounder(self, workers):
+        start(workers)
+        witnesses = [self.workers[0], *workers]
+        wait_for("the new witnesses", lambda: all(entry(self, f"enrolled/{it.name}") for it in witnesses))
+        self.cofounder.kill()
+        self.command("forget", self.cofounder.name)
+
+    def restore_founders(self, spared=()):
+        kill(self.others(spared))
+        for node in self.founders:
+            node.restore()
+        start(self.founders)
 
 
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])
 def test_saved_versions_outlive_an_order_that_is_given_while_the_second_machine_is_away(order, phase, tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         run.advance(2)
         released = oracle.read_output(run.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
-        wait_for("the order", lambda: ask(fleet, [first], order, run.id).returncode == 0)
         # So that nothing can be computed again.
         away = run.data.rename(tmp_path / "away")
+        fleet.restore_founders()
+        wait_for("the order", lambda: ask(fleet, [first], order, run.id).returncode == 0)
         second.start()
         status = wait_for("the versions", lambda: (it := fleet.status(run.id))["saved_version"] == 2 and it)
         assert status["phase"] == phase
@@ -291,17 +343,17 @@ def test_saved_versions_outlive_an_order_that_is_given_while_the_second_machine_
 
 
 def test_a_witness_keeps_its_record_and_its_files_until_the_catalog_has_taken_them(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         run.advance(2)
         fleet.command("cancel", run.id)
         released = oracle.read_output(run.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
-        wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         run.data.rename(tmp_path / "away")
+        fleet.restore_founders()
+        wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         etcd(fleet.members[0], "alarm", action="ACTIVATE", alarm="NOSPACE", memberID=1)
         second.start()
         # For a few rounds of repair, it can read the record that supersedes its own, and can write nothing.
@@ -315,15 +367,15 @@ def test_a_witness_keeps_its_record_and_its_files_until_the_catalog_has_taken_th
 
 
 def test_a_run_whose_id_is_taken_while_the_second_machine_is_away_returns_under_another(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         uid = old.advance(2)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         new = FedRun(fleet, tmp_path / "new", "--id", "twice")
         away = old.data.rename(tmp_path / "away")
@@ -341,16 +393,16 @@ def test_a_run_whose_id_is_taken_while_the_second_machine_is_away_returns_under_
 
 
 def test_a_run_that_followed_a_forgotten_delete_gets_its_id_back(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "deleted", "--id", "twice")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         fleet.wait_for_workers()
         fleet.command("delete", "twice")
         run = FedRun(fleet, tmp_path / "run", "--id", "twice")
         uid = run.advance(2)["uid"]
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         assert fleet.status(run.id)["uid"] != uid
         second.start()
         assert wait_for("the later run", lambda: ids_of(fleet, uid)) == [run.id]
@@ -358,15 +410,15 @@ def test_a_run_that_followed_a_forgotten_delete_gets_its_id_back(tmp_path):
 
 
 def test_a_run_outlives_the_delete_of_another_that_had_taken_its_id(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         uid = old.advance(2)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         FedRun(fleet, tmp_path / "deleted", "--id", "twice")
         fleet.command("delete", "twice")
@@ -378,11 +430,11 @@ def test_a_run_outlives_the_delete_of_another_that_had_taken_its_id(tmp_path):
 
 
 def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         # So its generation is higher than that of the run which takes its id.
         FedRun(fleet, tmp_path / "deleted", "--id", "twice")
         fleet.command("delete", "twice")
@@ -390,7 +442,7 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
         uid = old.advance(2)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
         originals = files_of(second, "twice", f"*{uid}")[0].parent
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         new = FedRun(fleet, tmp_path / "new", "--id", "twice")
         old.data.rename(tmp_path / "away")
@@ -405,17 +457,17 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
 
 @pytest.mark.parametrize("is_other_going", [False, True])
 def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch(tmp_path, is_other_going):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         old.advance(1)
         wait_for("a high epoch", lambda: resumed_epoch(fleet, old.id) >= 3)
         uid = old.advance(3)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         new = FedRun(fleet, tmp_path / "new", "--id", "twice")
         if not is_other_going:
@@ -435,17 +487,17 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch
 @pytest.mark.parametrize(("least_epoch", "is_going"), [(1, True), (5, True), (5, False)])
 def test_a_run_that_took_an_id_counts_its_own_attempts_and_keeps_its_own_files(least_epoch, is_going, tmp_path):
     """It has saved a version by the time that the other returns, and saves no more, as it waits for a batch."""
-    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+    with Cofounded(tmp_path, spares=2, members=1) as fleet:
         first, second, third = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         if old.advance(1)["epoch"] < least_epoch:
             wait_for("a high epoch", lambda: resumed_epoch(fleet, old.id) >= least_epoch)
         uid = old.advance(3)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         third.start()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         new = FedRun(fleet, tmp_path / "new", "--id", "twice")
@@ -465,11 +517,11 @@ def test_a_run_that_took_an_id_counts_its_own_attempts_and_keeps_its_own_files(l
 
 
 def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):
-    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+    with Cofounded(tmp_path, spares=2, members=1) as fleet:
         first, unaware, aware = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        unaware.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([unaware])
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         uid = old.advance(2)["uid"]
         aware.start()
@@ -477,7 +529,7 @@ def test_a_deleted_run_does_not_stay_under_its_recovered_id(tmp_path):
         wait_for("three witnesses", lambda: len(enrolled(fleet)) == 3)
         unaware.kill()
         fleet.command("delete", old.id)
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         FedRun(fleet, tmp_path / "new", "--id", "twice")
         unaware.start()
@@ -494,12 +546,28 @@ sinks: {out: {from: copy}}
 """
 
 
-def copy_many_rows(fleet, folder):
+# Its rows are those of its second version, which waits for a batch.
+GATED_COPY = """
+loop: {iterations: 2}
+inputs: {numbers: rows.parquet, gate: "{iteration}/"}
+steps: {copy: "SELECT n, n * n AS square FROM numbers CROSS JOIN gate WHERE batch = 2"}
+sinks: {out: {from: copy}}
+"""
+
+
+def open_gate(folder, batch):
+    (gate := folder / f"data/{batch}").mkdir()
+    (gate / "gate.csv").write_text(f"batch\n{batch}\n")
+    (gate / "_SUCCESS").touch()
+
+
+def copy_many_rows(fleet, folder, text=COPY):
     """Submits a run whose output is so large that its files are spread over the fleet."""
     fleet.width = len(fleet.workers)
     (data := folder / "data").mkdir()
     pyarrow.parquet.write_table(pyarrow.table({"n": range(600_000)}), data / "rows.parquet", row_group_size=10_000)
-    (workflow := folder / "copy.yaml").write_text(COPY)
+    (workflow := folder / "copy.yaml").write_text(text)
+    open_gate(folder, 1)
     return fleet.submit(workflow, data, "--id", "twice")
 
 
@@ -509,14 +577,14 @@ def files_of(worker, id, names="*"):
 
 @pytest.mark.parametrize("witnesses", ["at once", "last", "alone with records"])
 def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses(witnesses, tmp_path):
-    with Fleet(tmp_path, 1, spares=11, members=1, threads=1) as fleet:
+    with Cofounded(tmp_path, spares=11, members=1, threads=1) as fleet:
         first, *joined = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        start(joined)
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder(joined)
         fleet.wait_for_workers()
         uid = fleet.wait_for_phase(copy_many_rows(fleet, tmp_path), "finished")["uid"]
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", "twice").stderr)
         FedRun(fleet, tmp_path / "new", "--id", "twice")
         (tmp_path / "data").rename(tmp_path / "away")
@@ -558,12 +626,12 @@ def plant_garbage(worker, id):
 
 
 def test_old_files_wait_for_a_member_that_only_another_knows_of_until_it_is_forgotten(tmp_path):
-    with Fleet(tmp_path, 1, spares=4, members=1) as fleet:
+    with Cofounded(tmp_path, spares=4, members=1) as fleet:
         first, holder, *sponsors, unknown = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         fleet.command("cancel", run.id)
-        back_up_running([*fleet.members, first])
-        holder.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([holder])
         wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
         start(sponsors)
         wait_for("four witnesses", lambda: len(enrolled(fleet)) == 4)
@@ -571,7 +639,7 @@ def test_old_files_wait_for_a_member_that_only_another_knows_of_until_it_is_forg
         garbage = plant_garbage(holder, run.id)
         unknown.start()
         wait_for("five witnesses", lambda: len(enrolled(fleet)) == 5)
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         start_early(fleet, [holder, *sponsors])
         assert garbage.exists()
@@ -631,10 +699,10 @@ def note_of(fleet, worker):
 
 
 def test_a_worker_that_was_frozen_while_the_catalog_went_back_checks_in_only_after_giving_it_all(cache, tmp_path):
-    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+    with Cofounded(tmp_path, spares=2, members=1) as fleet:
         first, frozen, unknown = fleet.workers
-        back_up_running([*fleet.members, first])
-        start([frozen, unknown])
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([frozen, unknown])
         fleet.wait_for_workers()
         state = frozen.dir / "records/witness-state"
         wait_for("the third's name", lambda: any(unknown.name.encode() in it.read_bytes() for it in state.glob("[01]")))
@@ -649,10 +717,7 @@ def test_a_worker_that_was_frozen_while_the_catalog_went_back_checks_in_only_aft
         frozen.start()
         wait_for("it to freeze", lambda: os.waitid(os.P_PID, frozen.process.pid, os.WSTOPPED | os.WNOHANG))
 
-        kill(fleet.others([frozen]))
-        for node in [*fleet.members, first]:
-            node.restore()
-        start([*fleet.members, first])
+        fleet.restore_founders(spared=[frozen])
         wait_for("the recovery", lambda: ask(fleet, [first], "status").returncode == 0)
         # As any worker does that has heard of it.
         write_entries(fleet, {f"members/{frozen.name}": listing})
@@ -733,17 +798,18 @@ def resumed_epoch(fleet, id):
 
 
 def test_a_run_that_was_cancelled_meanwhile_gets_back_the_files_of_machines_that_return_before_its_witnesses(tmp_path):
-    with Fleet(tmp_path, 1, spares=12, members=1, threads=1) as fleet:
+    with Cofounded(tmp_path, spares=12, members=1, threads=1) as fleet:
         first, *joined, new = fleet.workers
-        id = copy_many_rows(fleet, tmp_path)
+        id = copy_many_rows(fleet, tmp_path, GATED_COPY)
         fleet.command("pause", id)
-        back_up_running([*fleet.members, first])
-        start(joined)
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder(joined)
         wait_for("twelve witnesses", lambda: len(enrolled(fleet)) == 12)
+        open_gate(tmp_path, 2)
         fleet.command("resume", id)
         epoch = fleet.wait_for_phase(id, "finished")["epoch"]
         (tmp_path / "data").rename(tmp_path / "away")
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         new.start()
         # The files of a later epoch than the record's are kept in any case.
         wait_for("as high an epoch", lambda: resumed_epoch(fleet, id) >= epoch)
@@ -755,17 +821,17 @@ def test_a_run_that_was_cancelled_meanwhile_gets_back_the_files_of_machines_that
         kill(early)
         start_early(fleet, early)
         start(witnesses)
-        wait_for("the version", lambda: fleet.status(id)["saved_version"] == 1)
+        wait_for("the version", lambda: fleet.status(id)["saved_version"] == 2)
         assert count_rows(fleet, id, tmp_path / "out") == 600_000
 
 
 @pytest.mark.parametrize("successor", ["returns last", "returns first", "has saved nothing"])
 def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_taken_its_successor(successor, tmp_path):
-    with Fleet(tmp_path, 1, spares=2, members=1) as fleet:
+    with Cofounded(tmp_path, spares=2, members=1) as fleet:
         first, unaware, aware = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        unaware.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([unaware])
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         uid = old.advance(2)["uid"]
         aware.start()
@@ -778,7 +844,7 @@ def test_a_deleted_run_does_not_return_once_the_witnesses_of_its_delete_have_tak
             fleet.command("cancel", later.id)
         else:
             later_uid = later.advance(2)["uid"]
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         FedRun(fleet, tmp_path / "new", "--id", "twice")
         if successor == "returns first":
@@ -802,15 +868,15 @@ def reuse_id(fleet, folder, id):
 
 
 def test_a_run_outlives_many_deletes_of_others_that_had_taken_its_id(tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         FedRun(fleet, tmp_path / "earlier")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         old = FedRun(fleet, tmp_path / "old", "--id", "often")
         uid = old.advance(2)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
-        restore_without_the_second_machine(fleet)
+        fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         reuse_id(fleet, tmp_path, old.id)
         old.data.rename(tmp_path / "away")
@@ -842,10 +908,7 @@ def ids_of(fleet, uid):
 
 
 def enrolled(fleet):
-    ends = {"key": b"baton/value/enrolled/", "range_end": b"baton/value/enrolled0"}
-    return call_etcd(fleet, "range", {name: base64.b64encode(end).decode() for name, end in ends.items()}).get(
-        "kvs", []
-    )
+    return [worker for worker in fleet.workers if entry(fleet, f"enrolled/{worker.name}")]
 
 
 def is_whole(status):
@@ -855,18 +918,16 @@ def is_whole(status):
 
 @pytest.mark.parametrize(("order", "phase"), [("cancel", "cancelled"), ("pause", "paused")])
 def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too(order, phase, tmp_path):
-    with Fleet(tmp_path, 1, spares=1, members=1) as fleet:
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
-        back_up_running([*fleet.members, first])
-        second.start()
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
         run.advance(2)
         orders = json.loads(fleet.command(order, run.id, "--json").stdout)["orders"]
         released = oracle.read_output(run.results().rename(tmp_path / "before"))
-        kill(fleet.nodes)
-        for node in [*fleet.members, first]:
-            node.restore()
-        start([*fleet.members, first])
+        away = run.data.rename(tmp_path / "away")
+        fleet.restore_founders()
         wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
         second.start()
 
@@ -879,6 +940,7 @@ def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too
         assert (status["phase"], status["saved_version"]) == (phase, 2)
         assert oracle.read_output(run.results()) == released
         if order == "pause":
+            away.rename(run.data)
             fleet.command("resume", run.id)
             run.finish()
 

@@ -112,6 +112,10 @@ def test_without_a_quorum_an_old_disk_does_not_vouch_for_a_revoked_token(tmp_pat
             wait_for("the worker to listen", lambda worker=worker: status_code(worker, admin))
         assert [status_code(worker, eve) for worker in (unaware, old)] == [503, 503]
         sound.start()
+        # Workers that have not reached the catalog cannot tell each other from those of a copy.
+        wait_for("the witness's own refusal", lambda: status_code(sound, eve) == 401)
+        assert {status_code(worker, client) for worker in (unaware, old) for client in (eve, admin)} == {503}
+        start(fleet.members)
         wait_for("the revocation", lambda: status_code(unaware, eve) == 401)
         wait_for("an answer on the word of all three", lambda: status_code(unaware, admin) == 200)
 

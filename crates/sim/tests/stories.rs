@@ -103,7 +103,7 @@ fn a_worker_that_is_cut_off_gives_queued_runs_no_false_reason() {
 }
 
 #[test]
-fn a_recovery_hears_a_witness_that_cannot_reach_the_catalog() {
+fn a_recovery_waits_for_a_witness_that_cannot_reach_the_catalog() {
     check("cut_off_from_the_catalog", 3, ("recoveries with a witness that lacks the catalog", 3));
 }
 

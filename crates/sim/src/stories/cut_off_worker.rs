@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
-use super::{absent_replicas::has_head, epochs_begun, finish_stream, start_machines};
+use super::{absent_replicas::has_head, check_wait_for_cut_off, epochs_begun, finish_stream, start_machines};
 use crate::{
     checks::{pauses, queue},
     clients::ask,
@@ -105,15 +105,19 @@ pub async fn until_the_others_die(cluster: Arc<Cluster>, seed: u64) {
     world.count("outages that were named after a roll call");
 }
 
-/// After a power cut one machine answers the others, but cannot reach the catalog. They must write its records for it.
+/// After a power cut one machine reaches the others, but not the catalog. The recovery waits until it does.
 pub async fn from_the_catalog(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
     start_machines(&cluster, 3).await;
     let (_stream, run) = super::stream_up_to(&cluster, seed, 2).await;
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     world.catalog.lock().restart();
-    cut(&cluster, chance.pick(&cluster.machines()), &[CATALOG]);
+    let cut_off = chance.pick(&cluster.nodes());
+    cut(&cluster, cluster.machine(cut_off), &[CATALOG]);
     start_one_by_one(&cluster);
+    check_wait_for_cut_off(&cluster, cut_off).await;
+    world.wires.lock().cuts.clear();
+    world.mended();
     if timeout(2 * LONG, run.status()).await.is_err() {
         world.violate(queue::RULE, "the recovery waits for a witness that answers".to_string());
     }
