@@ -89,7 +89,7 @@ async fn carry_on_one_socket(
     socket.flush().await?;
     // No frame leaves before the welcome. So a connection that was never welcomed can be begun again with whatever
     // process answers, and no request is acted on twice.
-    connection.take_welcome(expect_welcome(node, &mut socket).await?)?;
+    connection.take_welcome(expect_welcome(node, &connection.peer, &mut socket).await?)?;
     hello.resumes_at = Some(reader.offset());
     let (mut reading, mut writing) =
         tokio::io::split(Tagged { socket: &mut socket, tag: hello.tag, own: &node.identity });
@@ -110,7 +110,7 @@ async fn carry_on_one_socket(
 }
 
 /// Gives the offset up to which the peer has read.
-async fn expect_welcome(node: &Node, socket: &mut Socket) -> Result<u64, End> {
+async fn expect_welcome(node: &Node, peer: &str, socket: &mut Socket) -> Result<u64, End> {
     let mut header = [0; HEADER_BYTES];
     socket.read_exact(&mut header).await?;
     let header = Header::decode(&header)?;
@@ -121,10 +121,11 @@ async fn expect_welcome(node: &Node, socket: &mut Socket) -> Result<u64, End> {
         Kind::Welcome => Ok(header.number),
         Kind::Unknown if body.is_empty() => Err(End::Fatal(Cause::Gone)),
         Kind::Unknown => Err(Cause::Stranger(String::from_utf8_lossy(&body).into()).into()),
-        Kind::OtherTag => match node.identity.comes_to_share(body.try_into().ok().map(u64::from_le_bytes)).await {
-            true => Err(End::Closed),
-            false => Err(Cause::OtherTag.into()),
-        },
+        Kind::OtherTag => {
+            node.detector.take_refusal(peer);
+            let theirs = body.try_into().ok().map(u64::from_le_bytes);
+            Err(if node.identity.comes_to_share(theirs).await { End::Closed } else { Cause::OtherTag.into() })
+        }
         Kind::GoAway => Err(Cause::Rejected(String::from_utf8_lossy(&body).into()).into()),
         _ => Err(Cause::Garbled("a frame before the welcome").into()),
     }

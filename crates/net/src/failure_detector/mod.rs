@@ -99,6 +99,10 @@ impl FailureDetector {
         }
     }
 
+    pub fn take_refusal(&self, id: &str) {
+        self.state.lock().suspicions.take_refusal(id);
+    }
+
     pub fn note_stuck(&self, id: &PeerId, is_stuck: bool) {
         let stuck = &mut self.state.lock().stuck;
         if !is_stuck {

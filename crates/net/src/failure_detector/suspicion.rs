@@ -167,6 +167,11 @@ impl Suspicions {
         }
     }
 
+    /// The peer has refused a connection in words. The time that it took must not count against the next.
+    pub fn take_refusal(&mut self, from: &str) {
+        self.suspects.remove(from);
+    }
+
     /// Something has come from the peer, which may yet hear nothing.
     pub fn hear(&mut self, from: &str) {
         if let Some(suspect) = self.suspects.get_mut(from) {
