@@ -267,12 +267,26 @@ def test_nor_on_one_that_has_begun_to_drain_since(namespaces, tmp_path):
         fleet.command("drain", leaver.name, "--no-wait")
         wait_for("it to drain", lambda: fleet.metric("baton_worker_draining") == 1)
         fleet.cut([leaver], fleet.members)
+        restore_the_catalog(fleet)
+        # Only now, or it might have caught up, and the recovery would do without the one that drains.
         heir.start()
-        restore_and_recover(fleet, needed)
+        wait_for_refusal(fleet, [needed], f"{OUTSIDE}: {leaver.name}", "drain", needed.name, "--no-wait")
+        fleet.network.heal()
+        wait_for("the recovery", lambda: ask(fleet, [needed], "status").returncode == 0)
         refused = baton(
             "drain", needed.name, "--no-wait", "--cluster", needed.address, check=False, binary=fleet.binary
         )
         assert "fewer than two machines" in refused.stderr
+
+
+def test_nor_on_one_that_the_recovery_has_done_without(namespaces, tmp_path):
+    with Fleet(tmp_path, 3, members=1, network=namespaces) as fleet:
+        needed, _, unheard = fleet.workers
+        FedRun(fleet, tmp_path / "run").finish()
+        back_up_running(fleet.members)
+        fleet.cut([unheard], fleet.members)
+        restore_and_recover(fleet, needed)
+        wait_for_refusal(fleet, [needed], "fewer than two machines", "drain", needed.name, "--no-wait")
 
 
 SILENT = pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-a-drain-of-a-silent-worker-after-a-restore")
