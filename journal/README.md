@@ -43,6 +43,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [the-catalogs-rule](the-catalogs-rule.md): Whole copies on `f + 2` machines; the model, what it found, and a fixed panel as the rival.
 - [replacing-the-catalog](replacing-the-catalog.md): The plan: which files go and come, the migration, and a trial of `etcd-client`.
 - [stored-types](stored-types.md): A version and named fields; format 8 is frozen, and upgraded as it is read.
+- [copies-of-a-cluster](copies-of-a-cluster.md): Workers talk only to those with their catalog's tag, and etcd never runs on another cluster's data.
+- [two-machines-found-a-cluster](two-machines-found-a-cluster.md): One machine answers nothing, so no backup of one is believed.
 
 ## SQL and inputs
 

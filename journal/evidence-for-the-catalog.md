@@ -60,12 +60,8 @@ Assume that, of the two machines that have a change, at least one keeps it, and 
    drawn. Serials are ordered by term and then by the counter, which only rises within a term. So whoever has one as high has read
    every record later than that, from a catalog that was believed, and the highest gives them all back. A worker that caught up while
    the fleet was small has no serial, and always gives back everything.
-7. *A witness may be heard through the worker that calls it* (`cluster/src/evidence.rs`), if it cannot reach the catalog. Points 4 to 6 ask
-   three things of a witness that is heard. It has promised the term before it looked at its records. What it says of having caught up
-   was true before it looked. And the catalog, in this incarnation, has each of those records or a later one. None of that depends on who
-   writes. The witness does the first two, and hands over the very records and revocations that it would have written, all from one
-   process. The caller writes them by the same compare-and-swap, and only then counts the witness. If the catalog restarts meanwhile, the
-   term is never marked as recovered. The witness has read nothing from the catalog, so it has not caught up by this.
+7. *A witness is heard only through its own writes to the catalog.* For a while its caller could make those for it. That was safe by points 4 to 6,
+   but let [a copy of the cluster](copies-of-a-cluster.md) call the original's witnesses.
 
 ## What cannot be had
 
@@ -89,8 +85,7 @@ its disk when it starts has nothing to tell.
 Their holders name it in the list of workers, until it returns or is forgotten. They also wait for one that was heard and then lost before it
 checked in. That has not been shown to be necessary, and is [an open bug](bugs/N-catalog-a-lost-machine-keeps-old-files.md).
 
-**A cluster of one machine must believe itself.** So a backup from that time
-[hides the machines that have joined since](bugs/N-catalog-a-backup-of-a-cluster-of-one-machine.md).
+**One machine cannot know whether others have joined it.** So [it takes two](two-machines-found-a-cluster.md).
 
 ## When the assumption has failed
 

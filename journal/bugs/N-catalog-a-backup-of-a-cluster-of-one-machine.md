@@ -1,6 +1,6 @@
 # N: A backup from when the cluster had one machine is believed while the machines that joined it are away
 
-**State:** open. **Against:** P22, P26, P27, P38, P49, P50, P51, P52, P53, P54, P55, P85.
+**State:** fixed. **Against:** P22, P26, P27, P38, P49, P50, P51, P52, P53, P54, P55, P85.
 
 **How it showed.** A cluster has one machine, because it was founded so or the others were forgotten. Its disk and the catalog are
 backed up. A second machine joins, versions are saved, and a cancel is acknowledged. The backup is restored while the second machine
@@ -14,12 +14,11 @@ again has had two runs.
 **Cause.** No disk that the recovery can hear has the second machine's name. So it is whenever all the machines that have noted a
 name lose it together with the catalog.
 
-**Fix.** None is possible. Take two histories. In one, the power fails at the moment of the backup, and no machine has ever joined. In
-the other, a machine joins, and the backup is restored while it is away. Every disk that can be heard has the same bytes in both, and no
-message differs. In the first the cluster must answer, as no one will ever come. So it gives the same answers in the second.
+**Fix.** [It takes two machines to found a cluster](../two-machines-found-a-cluster.md), and no recovery does with fewer.
 
-**Test.** `test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine` in `tests/faults/test_forgetful_catalog.py`, which is
-expected to fail.
+**Test.** `test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine` in `tests/faults/test_forgetful_catalog.py`.
+
+**Cost.** One machine accepts no run, and after a restart of the catalog shows none.
 
 **Attempts that failed.** To require two sponsors closes [the case of two machines](N-catalog-a-newcomer-known-to-one-disk.md), but
 would keep a cluster of one from ever growing.

@@ -19,4 +19,4 @@ So a number that no one was shown can still be used again. That cannot make one 
 The stories `last_witness`, and those of a congested network and of copies on workers that are cut off, count epochs in the catalog, as a status could hide one.
 
 **Attempts that failed.** To refuse the status if the catalog has no watermark of its present term, as for a version. A run without witnesses then no
-longer said why it had paused (the story `last_witness`). So [one case is left](N-catalog-an-epoch-is-shown-without-a-watermark.md).
+longer said why it had paused (the story `last_witness`). So [one case was left](N-catalog-an-epoch-is-shown-without-a-watermark.md).

@@ -13,6 +13,6 @@ cluster had them as members and kept checkpoints on their disks. After they were
 
 **Test.** `tests/faults/test_evidence.py::test_empty_workers_on_a_copy_of_the_catalog_do_not_join_the_live_cluster`.
 
-**Cost.** A part of the earlier bug is open again. A copy whose recovery is ended by `forget` [still reaches the live cluster](N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster.md).
+**Cost.** A part of the earlier bug was open again. A copy whose recovery is ended by `forget` [still reached the live cluster](N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster.md).
 
 **Attempts that failed.** None.

@@ -1,6 +1,6 @@
 # N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster: A cluster that is started from a backup passes for the live one
 
-**State:** open. **Against:** P18, P24.
+**State:** fixed. **Against:** P18, P24.
 
 **Found by.** An independent tester of [the fix of a recovery](N-cluster-a-copy-of-the-catalog-joins-the-live-cluster.md).
 
@@ -11,11 +11,11 @@ But the copy could call the live workers and read their files, and once the live
 **Cause.** Two workers talk if they [share an origin](../evidence-of-copies.md#who-answers). Once it has recovered, the copy has the live cluster's
 origins, and its workers' addresses. Copies of the workers' disks have both from the start.
 
-**Fix.** None. Try a backup out only where it cannot reach the live workers, or under another authority.
+**Fix.** Workers talk only to those that have the same incarnation from their catalogs. [The journal](../copies-of-a-cluster.md) has the options, and three
+more paths from a copy to its original.
 
-**Test.** `tests/faults/test_evidence.py::test_nor_do_they_reach_it_once_they_have_forgotten_its_workers`, which is expected to fail.
-It shows that the live workers answer the copy.
+**Test.** `tests/faults/test_copies.py`, and `tests/faults/test_evidence.py::test_nor_do_they_reach_it_once_they_have_forgotten_its_workers`.
 
-**Attempts that failed.** Two were thought through, and neither was built. Workers could refuse a peer whose catalog has another incarnation, but
-those of one cluster differ so after each restart of the catalog, for as long as one is cut off from it. A recovery that hears no disk could drop
-the catalog's origins, but followers know their cluster by them, and so does a forgotten worker that returns. That would not stop copied disks either.
+**Cost.** A recovery waits for a worker that cannot reach the catalog.
+
+**Attempts that failed.** None was built. A recovery that hears no disk could drop the catalog's origins, but that would not stop copied disks.

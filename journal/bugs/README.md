@@ -255,7 +255,7 @@ Independent checks tried to break the fixes:
 | api | [Any change whose path ended in `/forget` did without a fresh list of revocations](N-api-any-path-ending-in-forget.md) | fixed |
 | api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
 | api | [`/role` answered an outsider](N-api-role-answered-an-outsider.md) | fixed |
-| catalog | [A backup from when the cluster had one machine is believed while the machines that joined it are away](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | **open** |
+| catalog | [A backup from when the cluster had one machine is believed while the machines that joined it are away](N-catalog-a-backup-of-a-cluster-of-one-machine.md) | fixed |
 | catalog | [One broken path held up the catalog's recovery](N-catalog-a-broken-path-held-up-a-recovery.md) | fixed |
 | catalog | [A member that was down hid that etcd is full](N-catalog-a-dead-member-hid-that-etcd-is-full.md) | fixed |
 | catalog | [After an old backup, a deleted run can return under a recovered id](N-catalog-a-deleted-run-returns-under-a-recovered-id.md) | fixed |
@@ -281,7 +281,7 @@ Independent checks tried to break the fixes:
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
 | catalog | [A recovered run could leave its files on disk for good](N-catalog-a-recovered-run-left-its-originals.md) | fixed |
 | catalog | [A recovered run could lose files if its record advanced during a round of repair](N-catalog-a-recovered-run-lost-files-to-a-slow-repair.md) | fixed |
-| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | **open** |
+| catalog | [After every node has restarted, a machine that cannot reach the catalog holds up every run](N-catalog-a-recovery-waits-for-a-machine-that-cannot-reach-it.md) | closed: the wait is needed |
 | catalog | [A restore of etcd with Baton's own token went unnoticed](N-catalog-a-restore-with-batons-token.md) | fixed |
 | catalog | [After an old backup, a deleted run could stay, and a run that no one had deleted could be lost](N-catalog-a-returning-run-mistakes-its-lineage.md) | fixed |
 | catalog | [After an old backup, a run was lost if its id had been used and deleted nine times](N-catalog-a-run-is-lost-to-nine-deletes-of-its-id.md) | fixed |
@@ -293,7 +293,7 @@ Independent checks tried to break the fixes:
 | catalog | [A write that was given up left a deleted run's record on a disk](N-catalog-a-write-that-was-given-up-kept-a-deleted-runs-record.md) | fixed |
 | catalog | [A zeroed page in the log of a lone etcd member kept it down](N-catalog-a-zeroed-page-in-the-log.md) | fixed |
 | catalog | [Delivery stops if the runs cannot all be listed within five seconds](N-catalog-all-runs-must-be-listed-within-five-seconds.md) | fixed |
-| catalog | [An epoch that is shown before the run has a watermark can go back](N-catalog-an-epoch-is-shown-without-a-watermark.md) | **open** |
+| catalog | [An epoch that is shown before the run has a watermark can go back](N-catalog-an-epoch-is-shown-without-a-watermark.md) | fixed |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
 | catalog | [Once every disk has been lost, the workers wait for as many as the fleet first had](N-catalog-empty-disks-wait-for-forgotten-workers.md) | **open** |
@@ -326,7 +326,7 @@ Independent checks tried to break the fixes:
 | client | [`to_pandas` dropped the time of day in a `Date64`](N-client-pandas-dropped-the-time-in-a-date64.md) | fixed |
 | client | [`to_polars` and `to_pandas` changed extreme times without a word](N-client-polars-and-pandas-changed-extreme-times.md) | fixed |
 | cluster | [Empty workers on a copy of the catalog joined the live cluster](N-cluster-a-copy-of-the-catalog-joins-the-live-cluster.md) | fixed |
-| cluster | [A cluster that is started from a backup passes for the live one](N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster.md) | **open** |
+| cluster | [A cluster that is started from a backup passes for the live one](N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster.md) | fixed |
 | cluster | [A drain counted on a machine that only a restored catalog still had](N-cluster-a-drain-counts-on-a-restored-list.md) | fixed |
 | cluster | [Just after a restore, a drain was dropped or left one machine](N-cluster-a-drain-goes-by-entries-from-a-backup.md) | fixed |
 | cluster | [After a restore, a drain believes the old entry of a silent worker](N-cluster-a-drain-of-a-silent-worker-after-a-restore.md) | **open** |
