@@ -235,9 +235,9 @@ mod tests {
         let own = saved(1, 1);
         let displaced = |epoch| RunRecord { epoch, ..submitted(Digest(9), None) };
         let past = own.past_epochs_of(&displaced(5)).unwrap();
-        assert_eq!((past.epoch, past.status().epoch, past.past_epochs_of(&displaced(5))), (5, 1, None));
+        assert_eq!((past.epoch, past.status().epoch, past.past_epochs_of(&displaced(5))), (5, Some(1), None));
         let merged = past.with_missed(&RunRecord { epoch: 2, ..saved(3, 3) }).unwrap();
-        assert_eq!((merged.epoch, merged.displaced_epoch, merged.status().epoch), (5, 5, 2));
+        assert_eq!((merged.epoch, merged.displaced_epoch, merged.status().epoch), (5, 5, Some(2)));
 
         let goes_on = |epoch| RunRecord { epoch, ..own.clone() }.past_epochs_of(&displaced(2)).unwrap().coordinator;
         assert!(goes_on(2).is_none() && goes_on(3).is_some());
