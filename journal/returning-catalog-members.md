@@ -116,3 +116,19 @@ Once, a power cut just after a promotion, with another disk wiped, took 19 s to 
 promotion marked as committed on disk, so it took a rebuild. Thinking that through showed a hole: the launcher counted a
 disk from just before it asked for the promotion, so a mere learner's could have been chosen to rebuild from. A disk now
 counts once its own log holds the promotion. All the random faults were run again after this, and passed.
+
+## etcd 3.6
+
+3.4 is past its end of life. The launcher reads the log and the database of 3.6.17 unchanged, and the client now takes an error's
+text from `message`, which both releases send. Then 50 of the 51 catalog tests passed, and the last needed 3.6's own `etcdutl`.
+
+I expected the list of accepted releases to be the whole change. But etcd supports no upgrade that skips 3.5, so I tried what an operator would:
+
+| on three members | without a guard |
+| --- | --- |
+| Stop all, and start 3.6 on the data of 3.4 | It worked, after errors about the storage version. |
+| The same, back to 3.4 | It answered, as cluster version 3.0. |
+| One member at a time | The first joined as a learner, the other two lost their quorum, and after 16 s **it was founding an empty cluster, as no member had data**. |
+
+Two existing mechanisms now cover this. A launcher with another release counts as absent, like one with other members. The disk of
+another release is imported, like that of another cluster. CI runs two fleets on 3.6 and all else on 3.4, as both would double the catalog's tests.

@@ -47,6 +47,8 @@ call. Each random history must then recover, and survive a power cut with `f` de
 | --- | --- | --- |
 | in CI: every history of 7 scenes of 2 or 3 workers; 4,500 random ones; every weakened form | 0.8 million states | 14 s |
 | `every fewer-spares`, `forget-two`, `panel`: 4 or 5 machines | 0.8, 2.1 and 3.1 million states | 14, 32 and 80 s |
+| `every another-machine --batches 2` | 1.7 million states | 25 s |
+| `random 1000000`: up to 8 machines | 50 moves each, and about 15 worst restarts | under 12 minutes |
 
 Run the longer ones with `cargo run --release -p baton-mirror --example model -- SEARCH`. None has a violation.
 

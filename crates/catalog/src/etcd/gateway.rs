@@ -65,7 +65,7 @@ impl Gateway {
         let (status, body) = exchange.await.map_err(|it| failure(&it.cause, it.was_sent))?;
         match serde_json::from_slice::<Value>(&body) {
             Ok(answer) if status.is_success() && answer["header"].is_object() => Ok(answer),
-            Ok(answer) => Err(failure(answer["error"].as_str().unwrap_or("this is not etcd"), true)),
+            Ok(answer) => Err(failure(answer["message"].as_str().unwrap_or("this is not etcd"), true)),
             Err(error) => Err(failure(&error.to_string(), true)),
         }
     }

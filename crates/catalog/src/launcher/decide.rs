@@ -44,7 +44,9 @@ impl fmt::Display for Step {
             Step::Resume => write!(formatter, "starting from its disk, as there is no quorum to learn from"),
             Step::Yield => write!(formatter, "setting its data aside, as no quorum is left and another has newer data"),
             Step::Rebuild => write!(formatter, "rebuilding the cluster, as no other member has any data"),
-            Step::Import => write!(formatter, "copying its data into a new cluster, as it is of other members"),
+            Step::Import => {
+                write!(formatter, "copying its data into a new cluster, as it is of other members or another etcd")
+            }
         }
     }
 }
@@ -116,7 +118,9 @@ impl View {
         } else if self.absent() == 0 && self.others.iter().any(is_better) {
             Step::Yield
         } else {
-            Step::Wait("this disk is of a cluster with other members, and all the new ones must be there")
+            Step::Wait(
+                "this disk is of a cluster with other members or another etcd, and all the new ones must be there",
+            )
         }
     }
 

@@ -13,6 +13,7 @@ mod membership;
 mod peers;
 mod process;
 mod rejoin;
+mod release;
 mod report;
 mod scrub;
 mod stamping;
@@ -46,11 +47,10 @@ const LOOK_AROUND_AFTER: Duration = Duration::from_secs(3);
 const LEFT_OUT_AFTER: Duration = Duration::from_secs(15);
 
 pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
-    let peers = Peers::new(options)?;
-    process::check_release().await?;
+    let peers = Peers::new(options, release::installed().await?)?;
     let listener = http::listen(&peers.address(peers.me, Port::Launchers).to_string()).await?;
     let addresses = (0..peers.len()).map(|member| peers.address(member, Port::Peers).to_string());
-    let disk = Disk { root: options.dir.clone(), peers: addresses.collect() };
+    let disk = Disk { root: options.dir.clone(), peers: addresses.collect(), release: peers.release };
     let Inspection { log, is_foreign } = disk.inspect();
     let report = Arc::new(Mutex::new(Report {
         stage: Stage::Waiting,
@@ -153,8 +153,8 @@ impl Launcher {
 
     /// Returns when etcd is no longer running.
     async fn take(&mut self, step: Step) -> anyhow::Result<()> {
-        // Again, as etcd may have been upgraded since the launcher started.
-        process::check_release().await?;
+        let installed = release::installed().await?;
+        ensure!(installed == self.peers.release, "etcd {installed} has been installed; restart `baton catalog`");
         self.has_started_from_disk = !matches!(step, Step::Rejoin(_));
         let start = match step {
             Step::Wait(_) => return Ok(()),

@@ -30,6 +30,8 @@ pub(super) struct Peers {
     /// Sorted, so that all launchers number the members alike.
     members: Vec<Address>,
     pub me: usize,
+    /// Of etcd.
+    pub release: &'static str,
     pub http: Http,
     pub credentials: Option<Arc<Credentials>>,
     /// Whether web pages must be kept out. With credentials etcd lets in no browser anyway.
@@ -39,7 +41,7 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub fn new(options: &Options) -> anyhow::Result<Peers> {
+    pub fn new(options: &Options, release: &'static str) -> anyhow::Result<Peers> {
         let parse = |text: &String| {
             let address = Address::parse(text.trim()).filter(|address| (1..=u16::MAX - 2).contains(&address.port));
             address.with_context(|| format!("{text:?} is not HOST:PORT, with two more ports free after it"))
@@ -57,6 +59,7 @@ impl Peers {
         Ok(Peers {
             members,
             me,
+            release,
             http: Http::new(credentials.as_deref()),
             credentials,
             refuses_browsers,
@@ -95,23 +98,24 @@ impl Peers {
 
     /// Answers the other launchers. The list of members goes along, as counting majorities of two lists is unsound.
     pub fn router(&self, report: Arc<Mutex<Report>>) -> Router {
-        let members = self.names();
+        let members = self.description();
         Router::new().route(REPORT_PATH, get(async move || Json((members, *report.lock()))))
     }
 
     pub async fn report(&self, member: usize) -> Option<Report> {
         let address = self.address(member, Port::Launchers);
         let (members, report) = ask_for_report(&self.http, &address).await?;
-        if members != self.names() {
-            tracing::warn!("{address} was given other members ({members}); give every member the same list");
+        if members != self.description() {
+            tracing::warn!("{address} was given other members or another etcd ({members}); give every member the same");
             tokio::time::sleep(REPORT_WITHIN).await;
             return None;
         }
         Some(report)
     }
 
-    fn names(&self) -> String {
-        self.members.iter().map(Address::to_string).collect::<Vec<_>>().join(",")
+    fn description(&self) -> String {
+        let names = Vec::from_iter(self.members.iter().map(Address::to_string));
+        format!("{} with etcd {}", names.join(","), self.release)
     }
 }
 

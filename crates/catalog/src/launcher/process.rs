@@ -7,19 +7,15 @@ use std::{
     process::{ExitStatus, Stdio},
 };
 
-use anyhow::{Context, ensure};
 use baton_security::Files;
 use tokio::process::{Child, Command};
 
 use super::{
     browsers::{self, Relay},
     peers::{Peers, Port},
+    release,
 };
 use crate::etcd::gateway::HOST;
-
-/// The releases of etcd that the catalog's tests have passed with. `disk` reads and appends to files whose format etcd
-/// does not promise to keep, so any other release is refused. To add one, list it here and run the tests with it.
-const TESTED_RELEASES: &[&str] = &["3.4.23"];
 
 const SETTINGS: &[&str] = &[
     // Not etcd's default, so that a cluster that `etcdctl snapshot restore` makes has another id than the original.
@@ -65,17 +61,7 @@ pub(super) struct Etcd {
     _relay: Option<Relay>,
 }
 
-/// Fails, with advice, unless the `etcd` on the path is of a tested release.
-pub(super) async fn check_release() -> anyhow::Result<()> {
-    let advice = format!("install etcd {} (Debian 12: apt-get install etcd-server)", TESTED_RELEASES.join(" or "));
-    let output = etcd().arg("--version").output().await.with_context(|| format!("cannot run etcd; {advice}"))?;
-    let text = String::from_utf8_lossy(&output.stdout);
-    let release = text.lines().find_map(|line| line.strip_prefix("etcd Version: ")).unwrap_or("of an unknown release");
-    ensure!(TESTED_RELEASES.contains(&release), "Baton has not been tested with etcd {release}; {advice}");
-    Ok(())
-}
-
-fn etcd() -> Command {
+pub(super) fn etcd() -> Command {
     let mut command = Command::new("etcd");
     // etcd would take settings and proxies from the environment.
     command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
@@ -87,6 +73,7 @@ fn etcd() -> Command {
 impl Etcd {
     /// `bound` is the launcher's own socket. etcd listens on the same interface, which it takes only as a number.
     pub async fn start(peers: &Peers, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
+        release::mark(data, peers.release)?;
         let socket = |port| SocketAddr::new(bound.ip(), peers.address(peers.me, port).port);
         let needs_relay = peers.credentials.is_none() && !peers.requires_own_host;
         let relay = if needs_relay { Some(Relay::start(socket(Port::Clients)).await?) } else { None };

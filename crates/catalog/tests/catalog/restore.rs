@@ -43,10 +43,12 @@ async fn restore_with(token: &str, part: &str) {
     let peer_url = format!("https://{}:{}", address.split_once(':').unwrap().0, first_port(0) + 1);
     let member = ["--name=member-0", "--data-dir", &restored];
     let peers = ["--initial-advertise-peer-urls", &peer_url, &format!("--initial-cluster=member-0={peer_url}")];
-    assert!(
-        etcdctl(&[&["snapshot", "restore", &snapshot, "--initial-cluster-token", token], &member[..], &peers].concat())
-            .await
-    );
+    let restore = [&["snapshot", "restore", &snapshot, "--initial-cluster-token", token], &member[..], &peers].concat();
+    // After 3.4, etcd has another tool for this.
+    match Command::new("etcdutl").args(&restore).output().await {
+        Ok(output) => assert!(output.status.success()),
+        Err(_) => assert!(etcdctl(&restore).await),
+    }
 
     // The operator starts etcd by hand to look at the data, so the launcher's start is the second here too.
     let url = format!("http://{address}");

@@ -1,7 +1,7 @@
 //! What an etcd member has on its disk.
 //!
 //! This reads etcd's private files, as neither its API nor its tools can do what is needed without a quorum (see
-//! journal/returning-catalog-members.md). That is why `process::check_release` refuses every untested release.
+//! journal/returning-catalog-members.md). That is why `release::installed` refuses every untested release.
 
 mod database;
 mod wal;
@@ -41,6 +41,8 @@ pub(super) struct Disk {
     pub root: PathBuf,
     /// Where the members that this one was given listen for their peers, as `host:port`.
     pub peers: Vec<String>,
+    /// Of the etcd that is to run on it.
+    pub release: &'static str,
 }
 
 /// What a look at the disk has found.
@@ -48,7 +50,8 @@ pub(super) struct Disk {
 pub(super) struct Inspection {
     /// How far the log goes, if a member could vote with it: not if it is missing, damaged or has never met a leader.
     pub log: Option<Position>,
-    /// Whether the data names a peer that is none of this member's, as a copy from another cluster does.
+    /// Whether the data names a peer that is none of this member's, as a copy from another cluster does, or is of
+    /// another release.
     pub is_foreign: bool,
 }
 
@@ -98,7 +101,8 @@ impl Disk {
         // Zeros within the log look like its end. etcd would start, and ignore new entries as having been applied.
         ensure!(applied <= position.index, "the log ends at entry {}, and the database has {applied}", position.index);
         let is_own = |url: &String| self.peers.iter().any(|peer| url.split_once("://").is_some_and(|it| it.1 == peer));
-        Ok(Inspection { log: Some(position), is_foreign: !peer_urls.iter().all(is_own) })
+        let is_foreign = !peer_urls.iter().all(is_own) || super::release::of_data(&self.data()) != self.release;
+        Ok(Inspection { log: Some(position), is_foreign })
     }
 
     /// How far the log goes. etcd may be running.
