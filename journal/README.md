@@ -48,6 +48,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 ## SQL and inputs
 
+- [agreeing-with-peers](agreeing-with-peers.md): Where PostgreSQL and DuckDB agree, Baton does. One pass chooses types, and a stored run whose meaning has changed is paused.
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
 - [binding-names](binding-names.md): Every name is bound to one column before DataFusion sees the query.
 - [sweeping-functions](sweeping-functions.md): Every function is called with constants and with columns, every hint is run, and `-0.0` keeps its sign.

@@ -177,8 +177,7 @@ impl Coordinating<'_> {
         let others: Vec<_> = self.called().into_iter().map(start_other).collect();
         let (joined, executor) =
             join(try_join_all(others), Executor::join(&service.executors, start, Some(self.loop_end.clone()))).await;
-        let executor =
-            executor.map_err(|cause| Outcome::RetryableFailure(self.rank, RetryableFailure::Local(cause)))?;
+        let executor = executor.map_err(|cause| Outcome::RetryableFailure(self.rank, cause.into()))?;
         let joined =
             joined.map_err(|(reporter, retryable_failure)| Outcome::RetryableFailure(reporter, retryable_failure))?;
         let mut holdings = BTreeMap::from_iter(joined.into_iter().flatten());

@@ -7,7 +7,7 @@ use datafusion_expr::Operator;
 use crate::{Expr, ExprKind, MAX_ITERATIONS};
 
 /// Functions that have a result for any arguments.
-const TOTAL: [&str; 20] = [
+const TOTAL: [&str; 21] = [
     "strpos",
     "left",
     "right",
@@ -28,6 +28,7 @@ const TOTAL: [&str; 20] = [
     "to_bits",
     "from_bits",
     "interval_length",
+    "to_text",
 ];
 /// Functions that have one if it is a floating-point number, which may be NaN or infinite.
 const TOTAL_ON_FLOATS: [&str; 11] =

@@ -162,7 +162,7 @@ impl Executors {
             Request::Start(start) => {
                 match attribute_future(start.crash_scope.tag, Executor::join(self, *start, None)).await {
                     Ok(executor) => Reply::Started(executor.start_row().await),
-                    Err(cause) => Reply::Failed(cause),
+                    Err(cause) => Reply::Failed(cause.to_string()),
                 }
             }
             Request::Heartbeat(fence) => {

@@ -8,7 +8,9 @@
 mod algebra;
 mod compile;
 mod dialects;
+mod edition;
 mod file;
+mod kernels;
 mod lower;
 mod params;
 mod predicate;
@@ -24,7 +26,12 @@ use baton_types::InputSpec;
 use serde::{Deserialize, Serialize};
 
 use crate::file::Sections;
-pub use crate::{params::with_settings, predicate::Predicates, query::scalar_function};
+pub use crate::{
+    edition::{EDITION, as_in_edition},
+    params::with_settings,
+    predicate::Predicates,
+    query::scalar_function,
+};
 
 /// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of errors.
 #[derive(Clone, Debug)]

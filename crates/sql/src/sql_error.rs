@@ -1,6 +1,6 @@
 //! What is wrong with a piece of SQL, before it is known where in the file that SQL stands.
 
-use datafusion_common::{DataFusionError, SchemaError};
+use datafusion_common::{DataFusionError, Diagnostic, SchemaError};
 use datafusion_sql::sqlparser::tokenizer::Span;
 
 use crate::unique::as_written;
@@ -108,6 +108,11 @@ pub fn suggest<'a>(wrong: &str, things: &str, known: impl IntoIterator<Item = &'
     }
 }
 
+/// An error that keeps its hint on the way through DataFusion.
+pub fn refusal(cause: &str, hint: &str) -> DataFusionError {
+    DataFusionError::Plan(cause.into()).with_diagnostic(Diagnostic::new_error(cause, None).with_help(hint, None))
+}
+
 impl From<baton_plan::TooLarge> for SqlError {
     fn from(error: baton_plan::TooLarge) -> Self {
         Self::new(error.to_string(), "nest it less deeply, or split it into several columns or steps")
@@ -125,7 +130,7 @@ impl From<&DataFusionError> for SqlError {
         let mut sql_error = match error.find_root() {
             DataFusionError::SchemaError(error, _) => from_schema_error(error),
             DataFusionError::NotImplemented(what) if what.starts_with("Unsupported interval argument") => {
-                Self::new("an INTERVAL must be a constant", "to add days to a date, write `date + days`")
+                Self::new("an INTERVAL must be a constant", "multiply one, as in `days * INTERVAL '1 day'`")
                     .near("interval")
             }
             DataFusionError::NotImplemented(what) if what.starts_with("Operator DIV ") => {
@@ -177,6 +182,7 @@ fn from_message(message: &str) -> SqlError {
         _ if cause.contains("GROUP BY clause") => {
             "add it to the GROUP BY, or put it inside an aggregate such as min".into()
         }
+        _ if cause.contains("syntax for type interval") => "name each unit, as in '-1 day 2 hours 30 minutes'".into(),
         _ if cause.contains("oerce") || cause.contains("type") => "check the types here; CAST converts a value".into(),
         _ => "correct the query; docs/workflows.md describes the SQL".into(),
     };

@@ -2,6 +2,9 @@
 
 use arrow::datatypes::DataType;
 
+/// The fewest places that a quotient or a mean of decimals has.
+pub const QUOTIENT_PLACES: i8 = 18;
+
 /// The type of a column that holds such values. A bare `NULL` is kept as a `BIGINT`.
 pub fn storable(data_type: &DataType) -> DataType {
     if data_type.is_null() { DataType::Int64 } else { data_type.clone() }

@@ -51,9 +51,12 @@ pub struct Plans {
 /// Why a worker has no plan for a workflow that was accepted.
 #[derive(Debug, thiserror::Error)]
 pub enum NoPlan {
-    /// It does not compile here.
-    #[error("the workflow was accepted by another release of Baton")]
-    OtherRelease,
+    /// It does not compile here, or would mean something else, for this reason.
+    #[error(
+        "the workflow was accepted by another release of Baton, and cannot go on in this one: {0}. Its saved versions \
+         stay readable; see CHANGELOG.md, cancel the run and submit it again"
+    )]
+    OtherRelease(String),
     /// The worker was short of memory.
     #[error("too little room for planning: {0}")]
     NoRoom(#[from] Shortage),
@@ -87,8 +90,13 @@ impl Plans {
             move |root: &str| needs.paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
         match (DataRoot { inputs, name: &request.data, turn }).with(preview).await {
             Some(inputs) if request.workflow.len() <= MAX_WORKFLOW_BYTES => {
-                let definition =
-                    Definition { workflow: request.workflow.clone(), data: request.data.clone(), params, inputs };
+                let definition = Definition {
+                    workflow: request.workflow.clone(),
+                    data: request.data.clone(),
+                    params,
+                    edition: baton_sql::EDITION,
+                    inputs,
+                };
                 if self.check(turn, &definition, || may_compile(&definition)).await.is_ok() {
                     // More workers may have started meanwhile.
                     may_compile(&definition);
@@ -165,7 +173,9 @@ impl Plans {
             let definition = definition.clone();
             self.compute(turn, account, move || definition.compile())
         };
-        get_or_make(&self.compiled.get(key_of(&definition)).graph, compile).await?.map_err(|_| NoPlan::OtherRelease)
+        get_or_make(&self.compiled.get(key_of(&definition)).graph, compile)
+            .await?
+            .map_err(|errors| NoPlan::OtherRelease(errors.into_iter().map(|it| it.cause).next().unwrap_or_default()))
     }
 
     async fn compute<T: Send + 'static>(

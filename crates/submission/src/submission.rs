@@ -17,7 +17,7 @@ use baton_protocol::{
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
-use baton_sql::{InputFacts, InputPath, Predicates, Workflow};
+use baton_sql::{EDITION, InputFacts, InputPath, Predicates, Workflow, as_in_edition};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -46,6 +46,9 @@ pub struct Definition {
     /// The value of each of its parameters, also of those that have their defaults.
     #[serde(default)]
     pub params: Params,
+    /// The [`EDITION`] of the SQL when it was submitted.
+    #[serde(default)]
+    pub edition: u32,
     /// Without their files, which go only to the workers that read them.
     pub inputs: Vec<Snapshot>,
 }
@@ -123,7 +126,7 @@ impl Definition {
             files: std::mem::take(&mut snapshot.files),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
-        Ok((Self { workflow: workflow.into(), data: data.into(), params, inputs }, pinned))
+        Ok((Self { workflow: workflow.into(), data: data.into(), params, edition: EDITION, inputs }, pinned))
     }
 
     /// The rest must not reach the catalog.
@@ -162,10 +165,12 @@ impl Definition {
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let (workflow, facts) =
             (Workflow::parse(&self.workflow)?.with_params(&self.params), Vec::from_iter(self.inputs.iter().map(facts)));
-        let graph =
-            workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
+        let compile =
+            || workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint());
+        let graph = as_in_edition(self.edition, compile)
+            .map_err(|cause| vec![Diagnostic { line: 1, column: 1, cause, hint: "submit it again".into() }])??;
         Ok(Arc::new(Graph {
-            predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() })),
+            predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() }, self.edition)),
             ..graph
         }))
     }

@@ -1,6 +1,11 @@
-//! Finds the texts for which Arrow or DataFusion would make up a time of day.
+//! Finds the texts for which Arrow or DataFusion would make up a time of day, or shift one.
 
-use arrow::{array::timezone::Tz, compute::kernels::cast_utils::string_to_datetime};
+use std::{borrow::Cow, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, AsArray, StringArray, timezone::Tz},
+    compute::kernels::cast_utils::string_to_datetime,
+};
 use chrono::{
     FixedOffset, NaiveDateTime, Offset, TimeZone, Utc,
     format::{Parsed, StrftimeItems, parse},
@@ -86,4 +91,43 @@ fn local_time<'a>(text: &str, formats: impl Iterator<Item = &'a str>) -> Option<
     let (parts, _) = formats.find_map(|format| read(text, format)).filter(|(_, zone)| zone.is_some())?;
     let local = parts.to_naive_datetime_with_offset(0).ok().filter(|_| parts.timestamp().is_none())?;
     Some((local, text.rfind(' ')? + 1))
+}
+
+/// Texts of dates and times, as Arrow's cast must be given them. A type without a zone has what the clock showed, where
+/// Arrow would give the time in UTC.
+pub fn iso_texts(texts: &ArrayRef, keeps_zone: bool) -> ArrayRef {
+    let written = texts.as_string::<i32>();
+    let iso = |text| padded(if keeps_zone { text } else { on_the_clock(text) });
+    if written.iter().flatten().all(|text| matches!(iso(text), Cow::Borrowed(it) if it.len() == text.len())) {
+        return texts.clone();
+    }
+    Arc::new(StringArray::from_iter(written.iter().map(|text| text.map(iso))))
+}
+
+/// Whether an offset or the name of a zone follows a time in the text.
+pub fn names_a_zone(text: &str) -> bool {
+    on_the_clock(text) != text
+}
+
+fn on_the_clock(text: &str) -> &str {
+    let time = text.find(':').unwrap_or(text.len());
+    let zone = text[time..].find(|it: char| !it.is_ascii_digit() && !matches!(it, ':' | '.'));
+    let is_zone = |rest: &str| matches!(rest, "Z" | "z") || rest.parse::<Tz>().is_ok();
+    zone.map(|at| text.split_at(time + at)).filter(|(_, rest)| is_zone(rest.trim())).map_or(text, |(own, _)| own)
+}
+
+/// `2024/2/9 8:05` becomes `2024-02-09 08:05`.
+fn padded(text: &str) -> Cow<'_, str> {
+    if let [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', rest @ ..] = text.as_bytes()
+        && rest.get(2) != Some(&b':')
+    {
+        return text.into();
+    }
+    let (date, time) = text.trim().split_once([' ', 'T']).unwrap_or((text.trim(), ""));
+    let [year, month, day] = Vec::from_iter(date.splitn(4, ['-', '/']))[..] else { return text.into() };
+    if year.len() != 4 {
+        return text.into();
+    }
+    let zero = if time.find(':') == Some(1) { "0" } else { "" };
+    format!("{year}-{month:0>2}-{day:0>2} {zero}{time}").trim_end().to_owned().into()
 }

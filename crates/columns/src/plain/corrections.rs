@@ -1,5 +1,5 @@
 //! Corrects those of DataFusion's functions whose result depends on whether an argument is a constant or a column, or
-//! on the other rows of the batch. `crates/sql/tests/functions` is the sweep that finds them.
+//! on the other rows of the batch, or is not SQL's. `crates/sql/tests/functions` and `tests/test_peers.py` find them.
 //!
 //! Most go wrong on a row with a NULL: one implementation checks the row's other arguments, and another does not.
 //! So these functions are made strict: they never see such a row.
@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_null_array},
+    array::{Array, ArrayRef, AsArray, BooleanArray, StringArray, UInt32Array, new_null_array},
     buffer::NullBuffer,
     compute,
     datatypes::{DataType, Int64Type},
@@ -16,7 +16,7 @@ use baton_expr::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ColumnarValue;
 
-use super::{compare, conform, groups::in_groups, lists};
+use super::{compare, conform, groups::in_groups, lists, regexes, times};
 
 /// A `DOUBLE` has no digit further than this from its point.
 const MOST_PLACES: i64 = 400;
@@ -48,6 +48,12 @@ pub(super) fn apply(
             return Ok(beginnings?.into());
         }
         ("greatest", all) if data_type.is_nested() => return Ok(compare::greatest(all, data_type, rows)?.into()),
+        ("regexp_match", all) => return Ok(regexes::first_match(all, rows)?.into()),
+        ("regexp_replace", [_, _, replacement, ..]) => *replacement = map_texts(replacement, regexes::replacement)?,
+        ("to_date", [texts, _, ..]) if texts.data_type().is_string() => {
+            return times::with_whole_years(arguments, rows, invoke);
+        }
+        ("encode", [_, ColumnarValue::Scalar(ScalarValue::Utf8(Some(code)))]) if code == "base64" => *code += "pad",
         ("map", [keys, values]) => check_lengths(&keys.to_array(rows)?, &values.to_array(rows)?)?,
         _ => {}
     }
@@ -104,6 +110,18 @@ fn clamp(value: &mut ColumnarValue, least: i64, most: i64) {
         }
         _ => {}
     }
+}
+
+fn map_texts(value: &ColumnarValue, change: fn(&str) -> String) -> Result<ColumnarValue, EvalError> {
+    Ok(match value {
+        ColumnarValue::Scalar(text) => ScalarValue::Utf8(text.try_as_str().flatten().map(change)).into(),
+        ColumnarValue::Array(texts) => {
+            let texts = conform(texts.clone(), &DataType::Utf8)?;
+            ColumnarValue::Array(Arc::new(StringArray::from_iter(
+                texts.as_string::<i32>().iter().map(|it| it.map(change)),
+            )))
+        }
+    })
 }
 
 fn texts_by_row(arguments: &[ColumnarValue], rows: usize) -> Result<Vec<Vec<Option<String>>>, EvalError> {

@@ -14,6 +14,7 @@ mod lists;
 mod maps;
 mod math;
 mod overflow;
+mod regexes;
 mod sandboxed;
 mod times;
 mod zones;
@@ -101,7 +102,12 @@ impl Call<'_> {
     fn dispatch_in_zone(&self, mut arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
         let is_cast = matches!(self.function, Function::Cast | Function::TryCast);
         let is_try = matches!(self.function, Function::TryCast);
-        if (is_cast && matches!(self.data_type, DataType::Timestamp(..) | DataType::Date32))
+        let makes_a_date = is_cast && matches!(self.data_type, DataType::Timestamp(..) | DataType::Date32);
+        if makes_a_date && arguments[0].data_type() == DataType::Utf8 {
+            let keeps_zone = matches!(self.data_type, DataType::Timestamp(_, Some(_)));
+            arguments[0] = baton_types::iso_texts(&arguments[0].to_array(rows)?, keeps_zone).into();
+        }
+        if makes_a_date
             || matches!(self.function, Function::Scalar(function) if times::reads_a_time(function.name()) || function.name() == "to_date")
         {
             times::fix_offsets(&mut arguments, rows)?;

@@ -71,14 +71,6 @@ pub(super) fn check_result(
     rows: usize,
 ) -> Result<ColumnarValue, EvalError> {
     match (name, arguments) {
-        // The milliseconds of a duration of 25 days are too many for the result's type.
-        ("date_part", [_, value]) if matches!(value.data_type(), DataType::Duration(_)) => {
-            if result.to_array(rows)?.null_count() > value.to_array(rows)?.null_count() {
-                let cause = "this part of a duration overflows an INT; `date_part('epoch', ...)` gives its seconds";
-                return Err(EvalError::Invalid(cause.into()));
-            }
-            Ok(result)
-        }
         ("date_part", [ColumnarValue::Scalar(part), value]) if !part.is_null() => {
             if result.to_array(rows)?.null_count() > value.to_array(rows)?.logical_null_count() {
                 return Err(EvalError::Invalid("`date_part` overflows for this value".into()));

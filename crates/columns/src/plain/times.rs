@@ -1,17 +1,17 @@
-//! Makes it an error if a text does not say which time of day it is. Arrow and DataFusion would make one up.
+//! Makes it an error if a text does not say which year or time of day it is. Arrow and DataFusion would make one up.
 
 use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, StringArray},
     compute,
-    datatypes::DataType,
+    datatypes::{DataType, Date32Type, Int32Type},
 };
 use baton_expr::EvalError;
 use baton_types::{DroppedPart, dropped_part, is_count_of_ticks, with_fixed_offset};
 use datafusion_expr::ColumnarValue;
 
-use super::conform;
+use super::{conform, groups::in_groups};
 
 /// The texts that a cast to a time of day may be given.
 pub(super) fn without_numbers(texts: &ArrayRef, is_try: bool) -> Result<ArrayRef, EvalError> {
@@ -40,6 +40,36 @@ pub(super) fn fix_offsets(arguments: &mut [ColumnarValue], rows: usize) -> Resul
         arguments[0] = ColumnarValue::Array(Arc::new(StringArray::from_iter(texts)));
     }
     Ok(())
+}
+
+/// `to_date` with formats, in which `%Y` fits only four digits. DataFusion's `invoke` would read `03/04/24` as in the year 24.
+pub(super) fn with_whole_years(
+    arguments: Vec<ColumnarValue>,
+    rows: usize,
+    invoke: impl Fn(Vec<ColumnarValue>, usize) -> Result<ColumnarValue, EvalError>,
+) -> Result<ColumnarValue, EvalError> {
+    const YEAR_1000: i32 = -354_285;
+    let dates = invoke(arguments.clone(), rows)?.into_array(rows)?;
+    let days = dates.as_primitive::<Date32Type>();
+    if compute::min(days).is_none_or(|first| first >= YEAR_1000) {
+        return Ok(dates.into());
+    }
+    let early_rows = days.iter().enumerate().map(|(row, day)| day.filter(|&day| day < YEAR_1000).map(|_| row));
+    in_groups(early_rows.collect(), &arguments, |early_row, arguments, rows| {
+        if early_row.is_none() {
+            return invoke(arguments, rows);
+        }
+        let texts = conform(arguments[0].to_array(1)?, &DataType::Utf8)?;
+        let text = texts.as_string::<i32>().value(0);
+        let read = |format: &ColumnarValue| {
+            let date = invoke(vec![arguments[0].clone(), format.clone()], 1).ok()?.into_array(1).ok()?;
+            let years = compute::date_part(&date, compute::DatePart::Year).ok()?;
+            let year = years.as_primitive::<Int32Type>().iter().next()??;
+            (year >= 1000 || text.contains(&format!("{:04}", year.abs()))).then(|| date.into())
+        };
+        let short = || EvalError::Invalid(format!("`to_date` finds no year of four digits in '{text}'; %y reads two"));
+        arguments[1..].iter().find_map(read).ok_or_else(short)
+    })
 }
 
 fn formats_in(formats: &[ArrayRef], row: usize) -> impl Iterator<Item = &str> {

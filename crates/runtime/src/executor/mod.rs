@@ -162,16 +162,39 @@ pub struct Executor {
     over: CancellationToken,
 }
 
+/// Why a worker has not joined an epoch.
+#[derive(Debug, thiserror::Error)]
+pub enum NotJoined {
+    /// It was not asked to.
+    #[error("{0} is not in the worker group")]
+    Outside(String),
+    /// It took too long.
+    #[error("the epoch ended while it was being planned")]
+    Late,
+    /// It has no plan.
+    #[error(transparent)]
+    NoPlan(#[from] baton_submission::NoPlan),
+}
+
+impl From<NotJoined> for RetryableFailure {
+    fn from(error: NotJoined) -> Self {
+        match error {
+            NotJoined::NoPlan(baton_submission::NoPlan::OtherRelease(_)) => Self::Halted(error.to_string()),
+            _ => Self::Local(error.to_string()),
+        }
+    }
+}
+
 impl Executor {
     /// Plans the run and joins the epoch.
     pub async fn join(
         executors: &Arc<Executors>,
         start: Start,
         loop_end: Option<Arc<dyn Feedback>>,
-    ) -> Result<Arc<Self>, String> {
+    ) -> Result<Arc<Self>, NotJoined> {
         let Executors { host, fleet, memory, .. } = &**executors;
         let rank = start.worker_group.iter().position(|member| member.name == fleet.me.name);
-        let rank = rank.ok_or_else(|| format!("{} is not in the worker group", fleet.me.name))?;
+        let rank = rank.ok_or_else(|| NotJoined::Outside(fleet.me.name.clone()))?;
         fleet.learn(&start.worker_group);
         let earlier = |executor: &&Arc<Executor>| executor.start.run == start.run && executor.start.epoch < start.epoch;
         let earlier: Vec<_> = executors.running.lock().values().filter(earlier).cloned().collect();
@@ -181,8 +204,7 @@ impl Executor {
         let planning = executors.plans.plan(start.turn(0), &account, &start.definition, start.sizing, &start.revision);
         let planning = hindrance::report_while_planning(fleet, &start, rank, loop_end.as_deref(), planning);
         let planned = succession::while_epoch_lasts(executors, &start, loop_end.is_some(), planning).await;
-        let (program, plan) =
-            planned.ok_or("the epoch ended while it was being planned")?.map_err(|error| error.to_string())?;
+        let (program, plan) = planned.ok_or(NotJoined::Late)??;
 
         let topology = Topology::new(plan.clone(), rank, &start);
         let may_use_cache = baton_connectors::is_allowed(&start.definition.data);

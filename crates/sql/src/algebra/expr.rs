@@ -5,7 +5,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-use arrow::datatypes::DataType;
+use arrow::{array::AsArray, datatypes::DataType};
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
 use baton_types::{
     correct_cast_to_zone, first_instants, floats_to_decimals, is_count_of_ticks, is_date_to_instant,
@@ -21,6 +21,7 @@ use super::{
     fields::{ByName, renamed},
     instants::without_widening,
 };
+use crate::kernels;
 
 /// What to put in place of some columns.
 pub type Substitution = HashMap<usize, Expr>;
@@ -126,11 +127,10 @@ pub fn cutting_cast(value: Expr, data_type: &DataType) -> Expr {
     if value.data_type.is_null() || data_type.is_null() {
         return null(data_type);
     }
-    // Arrow panics on a timestamp whose local time is beyond its calendar. As text, the engine has its own answer.
-    // And it would take any number for a time of day.
+    // Arrow panics on a timestamp whose local time is beyond its calendar. And it would take
+    // any number for a time of day.
     if let ExprKind::Literal(known) = &value.kind
         && !(is_whole_number(known) && is_of_times(data_type))
-        && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
         && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| cast_constant(known, data_type)))
         && (matches!(data_type, DataType::Timestamp(_, Some(_))) || !is_past_its_zones_list(known))
     {
@@ -167,10 +167,13 @@ fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Resul
     if may_overflow_a_float(&known.data_type(), to, false) {
         return cast_constant(&ScalarValue::try_from_array(&to_narrow_floats(&known.to_array()?, to, false)?, 0)?, to);
     }
-    if let (Some(Some(text)), DataType::Timestamp(..) | DataType::Date32) = (known.try_as_str(), to)
-        && let Some(fixed) = baton_types::with_fixed_offset(text, std::iter::empty())
-    {
-        return cast_constant(&fixed.into(), to);
+    if let (ScalarValue::Utf8(Some(text)), DataType::Timestamp(..) | DataType::Date32) = (known, to) {
+        let iso = baton_types::iso_texts(&known.to_array()?, matches!(to, DataType::Timestamp(_, Some(_))));
+        let iso = iso.as_string::<i32>().value(0);
+        let fixed = baton_types::with_fixed_offset(iso, std::iter::empty()).unwrap_or(iso.into());
+        if fixed != *text {
+            return cast_constant(&fixed.into(), to);
+        }
     }
     if is_date_to_instant(&known.data_type(), to) {
         return ScalarValue::try_from_array(&first_instants(&known.to_array()?, to, false)?, 0);
@@ -185,14 +188,23 @@ fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Resul
     ScalarValue::try_from_array(&floats_to_decimals(&known.to_array()?, to, false)?, 0)?.cast_to(to)
 }
 
+/// Does the part of a cast that Arrow would do otherwise than SQL does.
+///
 /// A timestamp that loses its zone keeps the time on its clock, as one that gains a zone does. Arrow would give the time
 /// in UTC. DataFusion adds such a cast wherever a timestamp meets a date, which would then begin at midnight in UTC.
 pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
+    if matches!((&value.data_type, to), (DataType::Utf8, DataType::Timestamp(_, None) | DataType::Date32))
+        && constant_of(&value).is_none_or(|known| known.try_as_str().flatten().is_some_and(baton_types::names_a_zone))
+    {
+        crate::edition::note("a text that may name a zone, and becomes a DATE or a TIMESTAMP");
+    }
     match (&value.data_type, to) {
         (DataType::Timestamp(unit, Some(zone)), DataType::Timestamp(_, None)) if &**zone != "UTC" => {
             let data_type = DataType::Timestamp(*unit, None);
             Expr { kind: ExprKind::Function(to_local_time(), vec![value]), data_type }
         }
+        (DataType::Duration(_), DataType::Interval(_)) => kernels::durations_as_intervals().apply(vec![value]),
+        (from, DataType::Utf8) if kernels::has_own_text(from) => kernels::to_text().apply(vec![value]),
         _ => value,
     }
 }

@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use arrow::{
     compute::can_cast_types,
-    datatypes::{DataType, Field, Fields, Schema, SchemaRef},
+    datatypes::{DataType, Field, Fields, Schema, SchemaRef, TimeUnit},
 };
-use baton_plan::Expr;
+use baton_plan::{Expr, ExprKind};
 use baton_protocol::view::Diagnostic;
+use baton_types::partly_cast;
+use datafusion_expr::Operator;
 
 use crate::{
-    algebra::expr::cast,
+    algebra::expr::{cast, ready_for_cast, test},
     file::Text,
+    kernels,
     sql_error::{SqlError, suggest},
     types::type_name,
 };
@@ -51,12 +54,47 @@ pub fn conform(values: Vec<Expr>, table: &Schema) -> Result<Vec<Expr>, SqlError>
         return Err(SqlError::new(cause, format!("select {}, in this order", names.join(", "))));
     }
     let convert = |(value, field): (Expr, &Arc<Field>)| {
-        let Some(hint) = misfit(&value.data_type, field.data_type()) else { return Ok(cast(value, field.data_type())) };
+        let Some(hint) = misfit(&value.data_type, field.data_type()) else { return Ok(without_loss(value, field)) };
         let (from, to) = (type_name(&value.data_type), type_name(field.data_type()));
         let cause = format!("it gives a {from} for `{}`, which is a {to}", field.name());
         Err(SqlError::new(cause, hint))
     };
     values.into_iter().zip(fields).map(convert).collect()
+}
+
+/// A cast that is an error where it would cut a fraction off for an integer, or a part off a time.
+fn without_loss(value: Expr, column: &Field) -> Expr {
+    let to = column.data_type();
+    let read_as = |unit, zone| {
+        let data_type = DataType::Timestamp(unit, zone);
+        Expr { kind: ExprKind::TryCast(ready_for_cast(value.clone(), &data_type).into()), data_type }
+    };
+    let whole = match (&value.data_type, to) {
+        (DataType::Utf8, DataType::Date32) => read_as(TimeUnit::Microsecond, None),
+        (DataType::Utf8, DataType::Timestamp(_, zone)) => read_as(TimeUnit::Nanosecond, zone.clone()),
+        (DataType::Timestamp(unit, _), DataType::Timestamp(_, zone)) => {
+            cast(value.clone(), &DataType::Timestamp(*unit, zone.clone()))
+        }
+        _ => value.clone(),
+    };
+    let narrow = partly_cast(&whole.data_type, to, false, may_cut);
+    if narrow == whole.data_type {
+        return cast(value, to);
+    }
+    let is_cut = test(cast(cast(whole.clone(), &narrow), &whole.data_type), Operator::IsDistinctFrom, whole);
+    cast(kernels::uncut(column.name(), to).apply(vec![value, is_cut]), to)
+}
+
+fn may_cut(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        (Float32 | Float64 | Decimal128(_, 1..) | Decimal256(_, 1..), _) => to.is_integer(),
+        (Timestamp(..), Date32) => true,
+        (Timestamp(fine, _), Timestamp(coarse, _))
+        | (Duration(fine), Duration(coarse))
+        | (Time32(fine) | Time64(fine), Time32(coarse) | Time64(coarse)) => fine > coarse,
+        _ => false,
+    }
 }
 
 /// What to do, if a cast between these types is impossible, or would give the value a meaning that no one has asked for.
@@ -82,6 +120,9 @@ fn misfit(from: &DataType, to: &DataType) -> Option<&'static str> {
         }
         _ if from.is_temporal() && to.is_numeric() => {
             Some("a date or a time is no number; give `start` the type, as in `CAST(NULL AS DATE)`, or use `date_part`")
+        }
+        (Timestamp(..), Time32(_) | Time64(_)) => {
+            Some("that would cut off its date; give `start` a TIMESTAMP, or write CAST(value AS TIME)")
         }
         _ if can_cast_types(from, to) => None,
         _ => Some("columns go by position, and keep the types that `start` gave them"),

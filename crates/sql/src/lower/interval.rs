@@ -1,7 +1,6 @@
 //! Compares intervals by their length.
 //!
-//! Arrow compares the months, then the days, then the rest. The difference of two timestamps is all rest, so it would
-//! be less than `INTERVAL '1' DAY` however long it is.
+//! Arrow compares the months, then the days, then the rest, so 100 days would be less than a month.
 
 use std::sync::Arc;
 
@@ -16,10 +15,7 @@ use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDFImpl
 
 use super::operation::repeatable;
 use crate::{
-    algebra::{
-        expr::{case, cast, is_null, null, test},
-        instants::nanoseconds,
-    },
+    algebra::expr::{case, cast, is_null, null, test},
     sql_error::SqlError,
 };
 
@@ -31,12 +27,6 @@ const LENGTH: DataType = DataType::Decimal128(38, 0);
 pub(super) fn comparable(value: Expr) -> Expr {
     if !matches!(value.data_type, DataType::Interval(_)) {
         return value;
-    }
-    // Coercion makes an interval of a duration, but the time until 9999-12-31 is too long for one.
-    if let ExprKind::Cast(own) = &value.kind
-        && let DataType::Duration(_) = own.data_type
-    {
-        return nanoseconds((**own).clone());
     }
     let interval = cast(value, &DataType::Interval(IntervalUnit::MonthDayNano));
     let function = Length(Signature::any(1, Volatility::Immutable));

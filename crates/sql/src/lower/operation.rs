@@ -4,7 +4,6 @@ use arrow::{
     array::new_empty_array,
     compute::{can_cast_types, kernels::numeric},
     datatypes::DataType,
-    temporal_conversions::NANOSECONDS_IN_DAY,
 };
 use baton_plan::{Expr, ExprKind};
 use baton_types::in_plan;
@@ -124,11 +123,6 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
         Plus | Minus | Modulo if matches!(left.data_type, DataType::Interval(_)) && right.data_type.is_numeric() => {
             return Err(wrong_types(format!("there is no `{operator}` of an INTERVAL and a number")));
         }
-        // DataFusion's result is a date, without the hours.
-        Plus | Minus if data_type == DataType::Date32 && (has_part_of_a_day(&left) || has_part_of_a_day(&right)) => {
-            let cause = "a DATE cannot hold the part of a day that this INTERVAL has";
-            return Err(SqlError::new(cause, "cast the date to TIMESTAMP first").near("interval"));
-        }
         Plus | Minus | Multiply | Divide | Modulo | StringConcat => {}
         RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {}
         LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {}
@@ -140,11 +134,6 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
     }
     let folded = fold(&left, operator, &right).map(Expr::literal);
     Ok(folded.unwrap_or_else(|| Expr { kind: ExprKind::Binary(operator, Box::new(left), Box::new(right)), data_type }))
-}
-
-fn has_part_of_a_day(value: &Expr) -> bool {
-    let Some(ScalarValue::IntervalMonthDayNano(Some(interval))) = constant_of(value) else { return false };
-    interval.nanoseconds % NANOSECONDS_IN_DAY != 0
 }
 
 /// Arithmetic on two constants, unless it fails: then the error belongs to the first row that reaches it.

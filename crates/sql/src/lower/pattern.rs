@@ -55,7 +55,17 @@ fn as_regex(pattern: &str, escape: char) -> String {
     let literally = |character: char| format!(r"\x{{{:x}}}", character as u32);
     while let Some(next) = rest.next() {
         match next {
-            _ if next == escape => regex += &literally(rest.next().unwrap_or(escape)),
+            _ if next == escape => match rest.next().unwrap_or(escape) {
+                class if class.is_ascii_alphabetic() && class != escape => {
+                    crate::edition::note("a SIMILAR TO with an escaped letter");
+                    regex.extend(['\\', class]);
+                }
+                other => regex += &literally(other),
+            },
+            '[' if in_class && rest.as_str().starts_with(':') => {
+                regex.extend(['['].into_iter().chain(rest.by_ref().take_while(|it| *it != ']')).chain([']']));
+                continue;
+            }
             '%' if !in_class => regex += ".*",
             '_' if !in_class => regex.push('.'),
             '.' | '^' | '$' | '\\' if !in_class => regex += &literally(next),

@@ -13,6 +13,7 @@ use datafusion_expr::{
 use super::{
     Result, Scope, Site,
     aggregate::unaliased,
+    formats::{apply_formats, constant_text},
     interval,
     operation::{
         binary, casts_a_leaf, check_cast, check_pairing, in_list, negative, number_for_timestamp, repeatable, try_cast,
@@ -29,6 +30,8 @@ use crate::{
         fields::{ByName, renamed},
         instants::unwidened,
     },
+    edition::note,
+    kernels,
     query::{FIRST, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
     sql_error::SqlError,
 };
@@ -283,6 +286,22 @@ impl Site<'_, '_> {
         {
             arguments[0] = own;
         }
+        apply_formats(name, &mut arguments)?;
+        note_corrected(name, &arguments);
+        if let ("date_part", [part, span]) = (name, &mut arguments[..]) {
+            let is_epoch =
+                constant_text(part).is_some_and(|it| it.trim_matches(['\'', '"']).eq_ignore_ascii_case("epoch"));
+            match span.data_type {
+                DataType::Interval(_) if is_epoch => {
+                    return Ok(kernels::seconds_of_intervals().apply(vec![span.clone()]));
+                }
+                // The minutes of a duration would be all its minutes.
+                DataType::Duration(_) if !is_epoch => {
+                    *span = kernels::durations_as_intervals().apply(vec![span.clone()])
+                }
+                _ => {}
+            }
+        }
         if self.lowering.is_submission {
             try_call(&call.func, &arguments, data_type)?;
         }
@@ -295,7 +314,10 @@ impl Site<'_, '_> {
             }
             return Ok(cast(cast(value.clone(), &DataType::Timestamp(*unit, Some(zone.as_str().into()))), data_type));
         }
-        Ok(Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() })
+        // The `DOUBLE` 2.01 would be 2.009999999 seconds.
+        let is_of_floats = name == "to_timestamp" && arguments.first().is_some_and(|it| it.data_type.is_floating());
+        let value = Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() };
+        Ok(if is_of_floats { kernels::round_timestamps(TimeUnit::Microsecond).apply(vec![value]) } else { value })
     }
 
     fn rules(&self, call: &RuleSetFunction, data_type: &DataType) -> Result<Expr> {
@@ -315,6 +337,31 @@ impl Site<'_, '_> {
         let call =
             RuleCall { function: call.function, state: call.state, is_newest: false, scope: scope.into(), arguments };
         Ok(Expr { kind: ExprKind::Rules(call), data_type: data_type.clone() })
+    }
+}
+
+/// Notes a call whose result this edition has changed.
+fn note_corrected(name: &str, arguments: &[Expr]) {
+    let may_be = |place: usize, is_it: fn(&str) -> bool| arguments.get(place).and_then(constant_text).is_none_or(is_it);
+    let is_misread = |to: &str| {
+        let is_one_group = |rest: &str| rest.len() - rest.trim_start_matches(char::is_numeric).len() == 1;
+        to.contains('$') || !to.split('\\').skip(1).all(is_one_group)
+    };
+    match name {
+        "regexp_match"
+            if may_be(1, |it| it.contains('|') || it.split(')').skip(1).any(|it| it.starts_with(['?', '*', '{']))) =>
+        {
+            note("a `regexp_match` with an optional group");
+        }
+        "regexp_replace" if may_be(2, is_misread) => note("a replacement in `regexp_replace`"),
+        "encode" if may_be(1, |it| it == "base64") => note("`encode` to base64"),
+        "date_part"
+            if matches!(arguments[1].data_type, DataType::Duration(_) | DataType::Interval(_))
+                && may_be(0, |it| !it.eq_ignore_ascii_case("epoch")) =>
+        {
+            note("a part of a duration");
+        }
+        _ => {}
     }
 }
 

@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use baton_functions::{AggregateFunction, Typing};
 use datafusion_common::{Result, internal_err, plan_datafusion_err};
 use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility, function::AccumulatorArgs};
 
-use crate::sql_error::EXPECTS;
+use crate::{sql_error::EXPECTS, types::QUOTIENT_PLACES};
 
 /// DataFusion's own, most of which are there to be refused by name; and then those that take their place or are new.
 pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
     let mut all = datafusion_functions_aggregate::all_default_aggregate_functions();
+    for function in all.iter_mut().filter(|function| function.name() == "avg") {
+        *function = Arc::new(Mean(function.clone()).into());
+    }
     for function in AggregateFunction::all().filter(|function| matches!(function.typing(), Typing::Own(_))) {
         let aliases = function.aliases().iter().map(ToString::to_string).collect();
         all.push(Arc::new(
@@ -59,5 +62,37 @@ impl AggregateUDFImpl for Declared {
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         internal_err!("`{}` is lowered, and never called", self.name())
+    }
+}
+
+/// DataFusion's `avg`, with as many places for decimals as a quotient has.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Mean(Arc<AggregateUDF>);
+
+impl AggregateUDFImpl for Mean {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(match self.0.return_type(arguments)? {
+            DataType::Decimal128(_, ..QUOTIENT_PLACES) => {
+                crate::edition::note("`avg` of a decimal");
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_PLACES)
+            }
+            other => other,
+        })
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        internal_err!("`avg` is lowered, and never called")
     }
 }

@@ -27,13 +27,12 @@ use datafusion_sql::{
 use super::{
     Query, RuleSetFunction, clocks,
     functions::REGISTRY,
-    long_numbers::beside_floats,
     names::resolve,
     relations::Relations,
     rewrite::rewrite,
     steady::steady,
     texts_for_times::{keep_digits, shield_constants},
-    time_units, times_of_day,
+    time_units, times_of_day, typing,
     written_types::WrittenTypes,
 };
 use crate::sql_error::{Place, SqlError};
@@ -72,6 +71,7 @@ impl Binder {
 
     pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, SqlError> {
         let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
+        let expr = typing::in_expression(expr, schema)?;
         let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
         let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?.transform_up(keep_digits)?.data)?;
         Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
@@ -81,7 +81,7 @@ impl Binder {
 /// Restates the comparisons that coercion would get wrong, or refuse.
 fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     expr.transform_up(|part| {
-        let part = beside_floats(part, schema).transform_data(|part| Ok(shield_constants(part, schema)))?;
+        let part = shield_constants(part, schema);
         let part = part.transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
         part.transform_data(|part| clocks::split(part, schema))
     })
@@ -89,23 +89,28 @@ fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
 
 /// Restates each expression, under the name that it has.
 fn restate(plan: LogicalPlan, change: fn(Expr, &DFSchema) -> Result<Transformed<Expr>>) -> Result<LogicalPlan> {
-    let in_operator = |operator: LogicalPlan| {
-        let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
-        let keeping_name = |expr| {
-            let name = names.save(&expr);
-            Ok(change(expr, &schema)?.update_data(|expr| name.restore(expr)))
-        };
-        operator.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(keeping_name),
-            _ => keeping_name(expr),
-        })
+    Ok(plan.transform_up_with_subqueries(|operator| restate_operator(operator, &change))?.data)
+}
+
+/// The same for one operator.
+pub(super) fn restate_operator(
+    operator: LogicalPlan,
+    change: &dyn Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
+    let keeping_name = |expr| {
+        let name = names.save(&expr);
+        Ok(change(expr, &schema)?.update_data(|expr| name.restore(expr)))
     };
-    Ok(plan.transform_up_with_subqueries(in_operator)?.data)
+    operator.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(keeping_name),
+        _ => keeping_name(expr),
+    })
 }
 
 fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
     let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
-    let plan = analyze(restate(plan, prepare)?)?;
+    let plan = analyze(restate(typing::in_plan(plan)?, prepare)?)?;
     let mut plan = time_units::in_plan(restate(plan, |expr, _| expr.transform_up(keep_digits))?)?;
     // Each further round takes some outer references out of nanoseconds or into a zone, so there are only a few.
     while plan.transformed {

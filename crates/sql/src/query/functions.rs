@@ -18,6 +18,7 @@ use super::{
     names::{RuleCall, RuleColumn},
     rounding::{ROUNDINGS, Rounding},
     series::Series,
+    typing::{Operators, UNTYPED},
 };
 
 /// Gives its first argument. The second is never computed, and only changes how DataFusion names or places the call.
@@ -55,7 +56,11 @@ impl Registry {
         for function in scalars.iter_mut().filter(|function| function.name() == "map_extract") {
             *function = Arc::new(MapExtract(function.clone()).into());
         }
-        scalars.push(Arc::new(Mark(FIRST, Signature::variadic_any(Volatility::Immutable)).into()));
+        for function in scalars.iter_mut().filter(|function| function.name() == "ceil") {
+            *function = Arc::new(ScalarUDF::clone(function).with_aliases(["ceiling"]));
+        }
+        let mark = |name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into());
+        scalars.extend([FIRST, UNTYPED].map(mark));
         let mut options = ConfigOptions::default();
         options.sql_parser.collect_spans = true;
         options.sql_parser.map_string_types_to_utf8view = false;
@@ -69,6 +74,7 @@ impl Registry {
                 (it.name(), it.aliases())
             }),
             planners: vec![
+                Arc::new(Operators),
                 Arc::new(super::long_sums::LongSums),
                 Arc::new(super::frames::ExactOffsets),
                 Arc::new(super::rows::PaddedRows),
@@ -88,7 +94,11 @@ impl Registry {
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
         let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
-        known.map(String::as_str).filter(|name| *name != FIRST).chain(["rule_score", "rules_hit", "unnest"])
+        known.map(String::as_str).filter(|name| ![FIRST, UNTYPED].contains(name)).chain([
+            "rule_score",
+            "rules_hit",
+            "unnest",
+        ])
     }
 
     /// Whether it counts in `UInt64`, which would turn arithmetic with any other integer into decimal arithmetic.
@@ -186,7 +196,7 @@ impl ScalarUDFImpl for Mark {
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        Ok(arguments[0].clone())
+        Ok(if self.0 == UNTYPED { DataType::Null } else { arguments[0].clone() })
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {

@@ -237,6 +237,14 @@ fn check_alias(alias: &ast::TableAlias) -> Checked {
 
 fn check_item(item: &ast::SelectItem) -> Checked {
     use ast::SelectItem::{QualifiedWildcard, Wildcard};
+    // PostgreSQL's `x ISNULL` would select `x`.
+    if let ast::SelectItem::ExprWithAlias { expr: _, alias } = item
+        && alias.quote_style.is_none()
+        && ["isnull", "notnull"].contains(&&*super::folded(alias))
+    {
+        let hint = "write IS NULL or IS NOT NULL, or put the name between double quotes";
+        return ControlFlow::Break(SqlError::new(format!("there is no operator `{alias}`"), hint).at(alias.span));
+    }
     let (Wildcard(options) | QualifiedWildcard(_, options)) = item else { return ControlFlow::Continue(()) };
     let ast::WildcardAdditionalOptions {
         wildcard_token,

@@ -57,7 +57,7 @@ fn halfway(value: &Expr, to: &DataType) -> Option<String> {
 }
 
 /// The digits of such a number, with its sign.
-fn carried(value: &Expr) -> Option<String> {
+pub fn carried(value: &Expr) -> Option<String> {
     match value {
         Expr::Negative(value) => carried(value).map(negated),
         Expr::ScalarFunction(call) if call.name() == FIRST => match call.args[1].as_literal()?.try_as_str() {
@@ -72,11 +72,11 @@ fn negated(digits: String) -> String {
     digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned)
 }
 
-/// Makes a `DOUBLE` of a long whole number that meets one. Coercion would make a decimal of that, and fail on NaN.
+/// Makes a `DOUBLE` of a long whole number that meets one. It would otherwise make a decimal of `0.5`.
 pub fn beside_floats(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
     const CHOICES: [&str; 7] = ["coalesce", "nvl", "ifnull", "nullif", "least", "greatest", "make_array"];
     let whole = |value: &Expr| carried(value).filter(|digits| !digits.contains('.'))?.parse::<f64>().ok();
-    // A quotient of decimals has only four places.
+    // A quotient of decimals would have few of its digits left.
     if let Expr::BinaryExpr(it) = &mut expr
         && it.op == Operator::Divide
         && let Some(divisor) = whole(&it.right)

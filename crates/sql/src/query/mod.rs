@@ -16,6 +16,7 @@ mod names;
 mod params;
 mod parse;
 mod parts;
+mod precedence;
 mod relations;
 mod rewrite;
 mod rounding;
@@ -26,6 +27,7 @@ mod survey;
 mod texts_for_times;
 mod time_units;
 mod times_of_day;
+mod typing;
 mod written_types;
 
 pub use bind::Binder;

@@ -15,6 +15,7 @@ use super::{
     ignored::{refuse_ignored_syntax, refuse_misleading_tokens},
     params::bind_params,
     path_of,
+    precedence::StandardPrecedence,
     rewrite::rewrite,
     separate_path,
     survey::MAX_DEPTH,
@@ -105,7 +106,7 @@ fn parse<T>(
     }
     refuse_misleading_tokens(sql, &tokens).map_err(|error| vec![error])?;
     let mut parser =
-        Parser::new(&GenericDialect).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
+        Parser::new(&StandardPrecedence).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser).map_err(syntax)?;
     while parser.consume_token(&Token::SemiColon) {}
     match parser.peek_token() {

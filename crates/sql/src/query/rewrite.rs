@@ -14,7 +14,9 @@ use super::{
     number,
     rows::pad_row,
     take,
+    typing::hide_texts,
 };
+use crate::edition::note;
 
 pub fn rewrite(syntax: &mut impl VisitMut) {
     keep_digits(syntax);
@@ -60,7 +62,26 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        hide_texts(expr);
         match expr {
+            // To DataFusion `^` is exclusive or.
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::BitwiseXor, right } => {
+                note("`^`");
+                *expr = call(Ident::new("power"), vec![argument(take(left)), argument(take(right))]);
+            }
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::PGOverlap, right } => {
+                let known = call(Ident::new("array_compact"), vec![argument(take(left))]);
+                *expr = call(Ident::new("array_has_any"), vec![argument(known), argument(take(right))]);
+            }
+            ast::Expr::BinaryOp { left, op, .. } if matches!(&**left, ast::Expr::BinaryOp { op: first, .. } if first != op && [first, op].into_iter().all(is_on_bits)) =>
+            {
+                note("two operators on bits without parentheses");
+            }
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::BitwiseNot, expr: bits } => {
+                let ones = ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: number(1).into() };
+                *expr =
+                    ast::Expr::BinaryOp { left: take(bits).into(), op: ast::BinaryOperator::Xor, right: ones.into() };
+            }
             // DataFusion's variables have a type and are never taken for constants.
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {
                 *expr = ast::Expr::Identifier(Ident::with_span(*span, name.replace('$', "@")));
@@ -133,6 +154,11 @@ fn negated(interval: &ast::Interval) -> Option<ast::Interval> {
     let text = format!("{} months {} days {} nanoseconds", parts.months, parts.days, parts.nanoseconds);
     let value = ast::Expr::value(ast::Value::SingleQuotedString(text)).into();
     Some(ast::Interval { value, leading_field: None, ..interval.clone() })
+}
+
+fn is_on_bits(operator: &ast::BinaryOperator) -> bool {
+    use ast::BinaryOperator::*;
+    matches!(operator, BitwiseAnd | BitwiseOr | PGBitwiseShiftLeft | PGBitwiseShiftRight)
 }
 
 fn opposite(comparison: &ast::BinaryOperator) -> Option<ast::BinaryOperator> {

@@ -9,7 +9,7 @@ use arrow::{
     compute::kernels::cast_utils::string_to_time_nanoseconds,
     datatypes::{DataType, TimeUnit},
 };
-use baton_types::{map_leaves, with_fixed_offset};
+use baton_types::{map_leaves, names_a_zone};
 use datafusion_common::{DFSchema, Result, tree_node::Transformed};
 use datafusion_expr::{
     Case, Cast, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast,
@@ -31,10 +31,7 @@ pub fn shield_constants(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> 
             && call.args.iter().any(|argument| argument.get_type(schema).is_ok_and(|it| it.is_temporal()));
         for argument in &mut call.args {
             if let Expr::Literal(known, _) = argument
-                && (known
-                    .try_as_str()
-                    .flatten()
-                    .is_some_and(|text| has_part_of_a_second(text) || names_a_late_zone(text))
+                && (known.try_as_str().flatten().is_some_and(|text| has_part_of_a_second(text) || names_a_zone(text))
                     || meets_a_time && is_whole_number(known))
             {
                 let own = known.data_type();
@@ -44,11 +41,6 @@ pub fn shield_constants(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> 
         }
     }
     Transformed::new_transformed(expr, has_changed)
-}
-
-/// Coercion would read it with a wrong offset.
-fn names_a_late_zone(text: &str) -> bool {
-    with_fixed_offset(text, std::iter::empty()).is_some()
 }
 
 fn has_part_of_a_second(text: &str) -> bool {
@@ -93,7 +85,7 @@ fn refine_with_subquery(value: &mut Expr, subquery: &mut Subquery) -> Result<Opt
         Expr::ScalarFunction(row) if is_row => &mut row.args[..],
         value => std::slice::from_mut(value),
     };
-    let (mut items, input) = select_list(subquery);
+    let (mut items, input) = select_list(&subquery.subquery);
     let mut coarse = None;
     for (value, item) in values.iter_mut().zip(&mut items) {
         coarse = refine(vec![value, item])?.or(coarse);
@@ -104,11 +96,11 @@ fn refine_with_subquery(value: &mut Expr, subquery: &mut Subquery) -> Result<Opt
     Ok(coarse)
 }
 
-/// The items of a subquery, and what they are computed from.
-fn select_list(subquery: &Subquery) -> (Vec<Expr>, Arc<LogicalPlan>) {
-    match &*subquery.subquery {
+/// The items of a query, and what they are computed from.
+pub fn select_list(query: &Arc<LogicalPlan>) -> (Vec<Expr>, Arc<LogicalPlan>) {
+    match &**query {
         LogicalPlan::Projection(select) => (select.expr.clone(), select.input.clone()),
-        other => (other.schema().columns().into_iter().map(Expr::Column).collect(), subquery.subquery.clone()),
+        other => (other.schema().columns().into_iter().map(Expr::Column).collect(), query.clone()),
     }
 }
 
@@ -127,7 +119,7 @@ fn recast(operand: &mut Expr, fine: &DataType) -> Result<()> {
     match operand {
         Expr::Alias(alias) => recast(&mut alias.expr, fine)?,
         Expr::ScalarSubquery(scalar) => {
-            let (mut items, input) = select_list(scalar);
+            let (mut items, input) = select_list(&scalar.subquery);
             recast(&mut items[0], fine)?;
             scalar.subquery = LogicalPlan::Projection(Projection::try_new(items, input)?).into();
         }

@@ -20,9 +20,9 @@ use super::{DRY_RUN_TASK, job::Job};
 const LIMITS: Limits =
     Limits { memory_bytes: 128 << 20, processor_time: Some(Duration::from_secs(3)), may_yield: true };
 
-/// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple.
+/// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple. The number is the run's edition.
 #[derive(Debug)]
-pub(crate) struct VettedPredicates(pub Predicates);
+pub(crate) struct VettedPredicates(pub Predicates, pub u32);
 
 /// Predicates, and the columns that they may name.
 #[derive(Serialize, Deserialize)]
@@ -37,7 +37,8 @@ pub(super) struct NewPredicates {
 
 impl PredicateParser for VettedPredicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        self.0.parse(text, scope)
+        baton_sql::as_in_edition(self.1, || self.0.parse(text, scope))
+            .map_err(|cause| EvalError::Halted(crate::NoPlan::OtherRelease(cause).to_string()))?
     }
 
     fn is_simple(&self, text: &str, scope: &[ScopeColumn]) -> bool {

@@ -9,7 +9,11 @@ use datafusion_sql::sqlparser::{
 
 use super::{Result, RuleColumn, items::Item, structs::Structs};
 use crate::{
-    query::{folded, parts::Parts, quoted},
+    query::{
+        folded,
+        parts::{Parts, any_part},
+        quoted,
+    },
     sql_error::SqlError,
 };
 
@@ -75,14 +79,14 @@ pub struct Scope<'a> {
     outer: Option<&'a Scope<'a>>,
 }
 
-/// Says whether a name is first looked for in the `FROM` or in the select list.
+/// Says how a name may mean an item of the select list. The `FROM` always comes first.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Clause {
-    /// The `FROM` comes first. Of several columns of one name, the one that is selected is meant.
+    /// Of several columns of one name, the one that is selected is meant.
     Plain,
-    /// The select list comes first, and a computed item is referred to by its unique name.
+    /// A computed item is referred to by its unique name.
     OrderBy,
-    /// The `ORDER BY` of a `DISTINCT ON`, which is sorted before the select list is computed. That still comes first.
+    /// The `ORDER BY` of a `DISTINCT ON`, which is sorted before the select list is computed.
     EarlyOrderBy,
 }
 
@@ -179,17 +183,29 @@ impl<'a> Scope<'a> {
     }
 
     fn bare(self, name: &Ident) -> Result<Option<Meaning<'a>>> {
-        let item = || Ok(self.find_item(name)?.map(|at| Meaning::of(&self.items[at])));
-        if matches!(self.clause, Clause::OrderBy | Clause::EarlyOrderBy)
-            && let Some(item) = item()?
-        {
-            return Ok(Some(item));
-        }
+        let item = || Ok::<_, SqlError>(self.find_item(name)?.map(|at| Meaning::of(&self.items[at])));
+        let is_sorting = self.clause != Clause::Plain;
         match find_bare(self.columns, name) {
-            Ok(Some(at)) => Ok(Some(Meaning::Column(&self.columns[at]))),
+            // After `sum(amount) AS amount`, the column itself is out of reach.
+            Ok(Some(at))
+                if is_sorting
+                    && let Ok(Some(Meaning::Item(total))) = item()
+                    && Parts::of(&total.value).has_aggregate
+                    && any_part(&total.value, |part| *part == self.columns[at].reference(Span::empty())) =>
+            {
+                Ok(Some(Meaning::Item(total)))
+            }
+            Ok(Some(at)) => {
+                let is_other = |it: usize| self.items[it].value != self.columns[at].reference(Span::empty());
+                if is_sorting && self.find_item(name).is_ok_and(|it| it.is_some_and(is_other)) {
+                    crate::edition::note("an ORDER BY with a name that is both a column's and a result's");
+                }
+                Ok(Some(Meaning::Column(&self.columns[at])))
+            }
             Ok(None) => item(),
             Err(ambiguous) => match item()? {
                 Some(Meaning::Column(selected)) if selected.name == folded(name) => Ok(Some(Meaning::Column(selected))),
+                Some(selected) if is_sorting => Ok(Some(selected)),
                 _ => Err(ambiguous),
             },
         }

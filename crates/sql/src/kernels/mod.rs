@@ -1,0 +1,119 @@
+//! Functions that no query can name. The front end puts them around a cast or an operator that would go wrong alone.
+//!
+//! They run in the worker's own process, so each makes one pass over its arguments.
+
+mod formats;
+mod texts;
+mod times;
+
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use arrow::{
+    array::{ArrayRef, AsArray},
+    datatypes::DataType,
+};
+use baton_plan::{Expr, ExprKind};
+use baton_types::{Style, formatter};
+use datafusion_common::{Result, ScalarValue, exec_err};
+use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+pub use formats::{as_strftime, strftime_formats};
+pub use texts::{has_own_text, to_text};
+pub use times::{durations_as_intervals, round_timestamps, scale_spans, seconds_of_intervals};
+
+use crate::{algebra::expr::constant_of, types::type_name};
+
+type Compute = dyn Fn(&[ArrayRef]) -> Result<ArrayRef> + Send + Sync;
+
+/// One such function. Its name must say all that it depends on, as two with one name count as the same.
+pub struct Kernel {
+    name: String,
+    /// `None` stands for the type of the first argument.
+    result: Option<DataType>,
+    compute: Box<Compute>,
+    signature: Signature,
+}
+
+impl Kernel {
+    fn new(
+        name: impl Into<String>,
+        result: Option<DataType>,
+        compute: impl Fn(&[ArrayRef]) -> Result<ArrayRef> + Send + Sync + 'static,
+    ) -> Self {
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        Self { name: name.into(), result, compute: Box::new(compute), signature }
+    }
+
+    /// The call, for DataFusion's plan.
+    pub fn call(self, arguments: Vec<datafusion_expr::Expr>) -> datafusion_expr::Expr {
+        ScalarUDF::from(self).call(arguments)
+    }
+
+    /// The call, for ours. It is made at once if all arguments are constants, unless it fails.
+    pub fn apply(self, arguments: Vec<Expr>) -> Expr {
+        let constants: Option<Vec<_>> = arguments.iter().map(|it| constant_of(it)?.to_array().ok()).collect();
+        let result = constants.and_then(|constants| (self.compute)(&constants).ok());
+        if let Some(Ok(known)) = result.map(|result| ScalarValue::try_from_array(&result, 0)) {
+            return Expr::literal(known);
+        }
+        let data_type = self.result.as_ref().unwrap_or(&arguments[0].data_type).clone();
+        Expr { kind: ExprKind::Function(Arc::new(self.into()), arguments), data_type }
+    }
+}
+
+/// Gives the values for a column of the loop, and fails where its second argument says that `data_type` would cut one.
+pub fn uncut(column: &str, data_type: &DataType) -> Kernel {
+    let complaint = format!(
+        "does not fit `{column}`, which `start` has made a {}; give it a wider type there, as with 1.0 for 1 or with \
+         TIMESTAMP(9), or cut the value yourself with CAST",
+        type_name(data_type)
+    );
+    Kernel::new(format!("uncut[{column} {data_type}]"), None, move |arguments| {
+        match arguments[1].as_boolean().iter().position(|is_cut| is_cut == Some(true)) {
+            Some(row) => exec_err!("{} {complaint}", formatter(&arguments[0], Style::Iso)?.value(row)),
+            None => Ok(arguments[0].clone()),
+        }
+    })
+}
+
+impl ScalarUDFImpl for Kernel {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(self.result.as_ref().unwrap_or(&arguments[0]).clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let arguments = call.args.iter().map(|it| it.to_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
+        Ok((self.compute)(&arguments)?.into())
+    }
+}
+
+impl fmt::Debug for Kernel {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.name)
+    }
+}
+
+impl PartialEq for Kernel {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Kernel {}
+
+impl Hash for Kernel {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}

@@ -1,0 +1,107 @@
+//! Timestamps, intervals and durations.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray},
+    compute::{cast, try_binary},
+    datatypes::{
+        DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    },
+    error::ArrowError,
+    temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY, SECONDS_IN_DAY},
+};
+use datafusion_common::Result;
+
+use super::Kernel;
+use crate::edition::note;
+
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+/// Rounds timestamps to whole `unit`s. An infinity stays as it is.
+pub fn round_timestamps(unit: TimeUnit) -> Kernel {
+    note("a timestamp that is rounded");
+    Kernel::new(format!("round_to_{unit}"), None, move |arguments| {
+        let (ticks, tick) = ticks(&arguments[0])?;
+        let step = (nanoseconds_in(unit) / tick).max(1);
+        let round = |it: i64| match it.unsigned_abs() < (i64::MAX - step) as u64 {
+            true => (it + step / 2 * it.signum()) / step * step,
+            false => it,
+        };
+        retyped(ticks.unary(round), arguments[0].data_type())
+    })
+}
+
+/// The difference of two timestamps, as days and the rest. Arrow's cast would give only hours.
+pub fn durations_as_intervals() -> Kernel {
+    Kernel::new("to_interval", Some(INTERVAL), |arguments| Ok(Arc::new(intervals(&arguments[0])?)))
+}
+
+/// `date_part('epoch', interval)`, in which a year has 365.25 days, and each further month 30.
+pub fn seconds_of_intervals() -> Kernel {
+    note("the `epoch` of an interval");
+    Kernel::new("epoch", Some(DataType::Float64), |arguments| {
+        Ok(Arc::new(intervals(&arguments[0])?.unary::<_, Float64Type>(|it| {
+            let days = f64::from(it.months / 12) * 365.25 + f64::from(it.months % 12) * 30.0 + f64::from(it.days);
+            days * SECONDS_IN_DAY as f64 + it.nanoseconds as f64 / NANOSECONDS as f64
+        })))
+    })
+}
+
+/// Multiplies or divides intervals or durations by `DOUBLE`s. A part of a month becomes days, and one of a day a time.
+pub fn scale_spans(divides: bool) -> Kernel {
+    let scale = move |count: f64, factor: f64| if divides { count / factor } else { count * factor };
+    Kernel::new(if divides { "divide_interval" } else { "multiply_interval" }, None, move |arguments| {
+        let (spans, factors) = (&arguments[0], arguments[1].as_primitive::<Float64Type>());
+        if let DataType::Duration(_) = spans.data_type() {
+            let of_ticks = |ticks: i64, factor| whole(scale(ticks as f64, factor).round());
+            return retyped(try_binary(&ticks(spans)?.0, factors, of_ticks)?, spans.data_type());
+        }
+        let scaled: IntervalMonthDayNanoArray = try_binary(&intervals(spans)?, factors, |it, factor| {
+            let (months, days) = (scale(it.months.into(), factor), scale(it.days.into(), factor));
+            let more_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
+            let microseconds = ((days.fract() + more_days.fract()) * SECONDS_IN_DAY as f64 * 1e6).round();
+            let rest = whole(scale(it.nanoseconds as f64, factor).round() + microseconds * 1e3)?;
+            Ok(IntervalMonthDayNano::new(whole(months)?, whole(days.trunc() + more_days.trunc())?, rest))
+        })?;
+        Ok(cast(&scaled, spans.data_type())?)
+    })
+}
+
+/// Intervals of any kind, or durations.
+pub(super) fn intervals(spans: &ArrayRef) -> Result<IntervalMonthDayNanoArray> {
+    if !matches!(spans.data_type(), DataType::Duration(_)) {
+        return Ok(cast(spans, &INTERVAL)?.as_primitive::<IntervalMonthDayNanoType>().clone());
+    }
+    let (ticks, tick) = ticks(spans)?;
+    let day = NANOSECONDS_IN_DAY / tick;
+    let split = |it: i64| whole((it / day) as f64).map(|days| IntervalMonthDayNano::new(0, days, it % day * tick));
+    Ok(ticks.try_unary(split)?)
+}
+
+/// The numbers that timestamps or durations are stored as, and the nanoseconds that one of them counts.
+pub(super) fn ticks(values: &ArrayRef) -> Result<(Int64Array, i64)> {
+    let (DataType::Timestamp(unit, _) | DataType::Duration(unit)) = values.data_type() else {
+        return datafusion_common::internal_err!("{} has no unit", values.data_type());
+    };
+    Ok((cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().clone(), nanoseconds_in(*unit)))
+}
+
+fn retyped(ticks: Int64Array, data_type: &DataType) -> Result<ArrayRef> {
+    let data = arrow::array::ArrayData::from(ticks).into_builder().data_type(data_type.clone());
+    Ok(arrow::array::make_array(data.build()?))
+}
+
+fn nanoseconds_in(unit: TimeUnit) -> i64 {
+    match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1_000,
+        TimeUnit::Nanosecond => 1,
+    }
+}
+
+fn whole<T: TryFrom<i128>>(number: f64) -> Result<T, ArrowError> {
+    let whole = T::try_from(number as i128).ok().filter(|_| number.is_finite());
+    whole.ok_or_else(|| ArrowError::ArithmeticOverflow("an interval is too long, or is divided by zero".into()))
+}

@@ -1,0 +1,98 @@
+//! The types of sums, products and quotients.
+
+use arrow::{
+    datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit},
+    temporal_conversions::NANOSECONDS_IN_DAY,
+};
+use datafusion_common::{DFSchema, Result, ScalarValue};
+use datafusion_expr::Operator;
+
+use super::{
+    meeting::{make_constants_unsigned, make_fractions_exact},
+    operand::Operand,
+};
+use crate::{edition::note, types::QUOTIENT_PLACES};
+
+/// Arrow gives a quotient so many more places than its dividend has.
+const ADDED_PLACES: i8 = 4;
+/// With more in the divisor, 128 bits would hold only dividends of under 16 digits before the point.
+const MOST_NARROW_DIVISOR_PLACES: i8 = 4;
+/// This leaves a product 14 digits before its point. That of two quotients would have 2.
+const MOST_PRODUCT_PLACES: i8 = 24;
+const ANY_INTEGER: DataType = DataType::Decimal128(20, 0);
+
+/// Casts the operands, and gives the type that the result must be cast to, if any.
+pub fn prepare(
+    left: &mut Operand,
+    operator: Operator,
+    right: &mut Operand,
+    schema: &DFSchema,
+) -> Result<Option<DataType>> {
+    keep_hours(left, right);
+    keep_hours(right, left);
+    let had_float = left.data_type.is_floating() || right.data_type.is_floating();
+    make_fractions_exact(&mut [left, right], schema)?;
+    if left.is_whole() && right.is_whole() {
+        return Ok(of_integers(left, operator, right));
+    }
+    let Some((first, second)) = digits(&left.data_type).zip(digits(&right.data_type)) else { return Ok(None) };
+    let is_wide = [&left, &right].iter().any(|it| matches!(it.data_type, DataType::Decimal256(..)));
+    if had_float || is_wide || operator == Operator::Divide || first.1.saturating_add(second.1) > MOST_PRODUCT_PLACES {
+        note("arithmetic on decimals");
+    }
+    let (wide, narrow) = (
+        |places| DataType::Decimal256(DECIMAL256_MAX_PRECISION, places),
+        |places| DataType::Decimal128(DECIMAL128_MAX_PRECISION, places),
+    );
+    let (dividend, product) =
+        (first.1.max(QUOTIENT_PLACES - ADDED_PLACES), MOST_PRODUCT_PLACES.max(first.1).max(second.1));
+    let (left_places, places) = match operator {
+        Operator::Divide if !is_wide && second.1 <= MOST_NARROW_DIVISOR_PLACES => {
+            left.cast(narrow(dividend));
+            return Ok(None);
+        }
+        Operator::Divide => (dividend, (dividend + ADDED_PLACES).min(DECIMAL128_MAX_PRECISION as i8)),
+        Operator::Multiply
+            if !is_wide && first.0 + second.0 > DECIMAL128_MAX_PRECISION && first.1 + second.1 > product =>
+        {
+            (first.1, product)
+        }
+        // Coercion would give both sides the places of either, or make floats of them.
+        _ if is_wide => (first.1, 0),
+        _ => return Ok(None),
+    };
+    left.cast(if left_places == first.1 { DataType::Decimal256(first.0, first.1) } else { wide(left_places) });
+    right.cast(DataType::Decimal256(second.0, second.1));
+    Ok((!is_wide).then(|| narrow(places)))
+}
+
+/// Where an unsigned number of 64 bits may give a negative one, the result is a `BIGINT`. The cast truncates a quotient.
+fn of_integers(left: &mut Operand, operator: Operator, right: &mut Operand) -> Option<DataType> {
+    let mut sides = [left, right];
+    sides.iter().find(|it| it.data_type == DataType::UInt64 || it.data_type.is_decimal())?;
+    note("arithmetic on unsigned numbers");
+    make_constants_unsigned(&mut sides);
+    if operator != Operator::Minus && sides.iter().all(|it| it.data_type.is_unsigned_integer()) {
+        return None;
+    }
+    sides.into_iter().for_each(|side| side.cast(ANY_INTEGER));
+    Some(DataType::Int64)
+}
+
+/// A date stays one only if the interval that it meets is known to be whole days.
+fn keep_hours(date: &mut Operand, interval: &Operand) {
+    let is_whole_days = matches!(interval.expr.as_literal(),
+        Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.nanoseconds % NANOSECONDS_IN_DAY == 0);
+    if date.data_type == DataType::Date32 && matches!(interval.data_type, DataType::Interval(_)) && !is_whole_days {
+        date.convert(DataType::Timestamp(TimeUnit::Microsecond, None), "a date plus a computed interval");
+    }
+}
+
+/// All the digits of an exact number, and those after its point.
+fn digits(data_type: &DataType) -> Option<(u8, i8)> {
+    match *data_type {
+        DataType::Decimal128(digits, places) | DataType::Decimal256(digits, places) => Some((digits, places)),
+        _ if data_type.is_integer() => digits(&ANY_INTEGER),
+        _ => None,
+    }
+}

@@ -1,0 +1,237 @@
+//! Goes through an expression from its leaves up, and applies to each part the rule for its kind.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
+use datafusion_common::{
+    DFSchema, Result, ScalarValue,
+    tree_node::{Transformed, TreeNode},
+};
+use datafusion_expr::{
+    Cast, Expr, ExprSchemable, Operator, TryCast,
+    expr::{InSubquery, SetComparison},
+    lit,
+};
+use datafusion_functions::core::coalesce;
+
+use super::{
+    arithmetic,
+    meeting::{Meeting, meet, meet_in_queries},
+    operand::{Operand, Origin, written_decimal},
+    untyped::{UNTYPED, read_texts},
+};
+use crate::{
+    edition::note,
+    kernels,
+    query::{FIRST, long_numbers::beside_floats, time_units::is_comparison},
+    sql_error::refusal,
+};
+
+/// These give one of their arguments.
+const CHOICES: [&str; 5] = ["coalesce", "nvl", "nullif", "least", "greatest"];
+/// These give a decimal if their first argument is one.
+const EXACT: [&str; 6] = ["abs", "round", "trunc", "floor", "ceil", FIRST];
+/// These give a `DOUBLE`, also of a `FLOAT`.
+const INEXACT: &str = "acos acosh asin asinh atan atan2 atanh cbrt cos cosh cot degrees exp ln log log10 log2 radians sin sinh sqrt tan tanh";
+
+pub fn in_expression(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    Ok(typed(expr, schema)?.expr)
+}
+
+/// An expression that is made of [`Origin::Fractions`], with decimals in their place.
+pub(super) fn as_decimal(expr: Expr, schema: &DFSchema) -> Result<Operand> {
+    fn with_decimals(expr: Expr) -> Result<Expr> {
+        if let Some(exact) = written_decimal(&expr) {
+            return Ok(lit(exact));
+        }
+        let (outline, mut parts) = take_apart(expr)?;
+        for place in terms(&outline, parts.len()) {
+            parts[place] = with_decimals(std::mem::take(&mut parts[place]))?;
+        }
+        put_together(outline, parts.into_iter())
+    }
+    typed(with_decimals(expr)?, schema)
+}
+
+fn typed(expr: Expr, schema: &DFSchema) -> Result<Operand> {
+    let (outline, parts) = take_apart(beside_floats(expr, schema).data)?;
+    let mut operands = Vec::with_capacity(parts.len());
+    for part in parts {
+        operands.push(typed(part, schema)?);
+    }
+    of_operands(outline, operands, schema)
+}
+
+#[inline(never)] // Its frame would be on the stack once for each level of the tree.
+fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema) -> Result<Operand> {
+    match &mut outline {
+        Expr::ScalarFunction(call) if call.name() == UNTYPED && operands.len() == 1 => return Ok(operands.remove(0)),
+        // DataFusion's own makes floats of decimals, and texts of numbers.
+        Expr::ScalarFunction(call) if call.name() == "nvl" && operands.len() == 2 => {
+            let own = call.func.call(operands.iter().map(Operand::stand_in).collect()).get_type(schema).ok();
+            if own.is_none_or(|own| own != operands[0].data_type && !own.is_integer()) {
+                note("an `nvl` or an `ifnull`");
+            }
+            call.func = coalesce();
+        }
+        _ => {}
+    }
+    let wanted = prepare(&mut outline, &mut operands, schema)?;
+    let stand_in = put_together(outline.clone(), operands.iter().map(Operand::stand_in))?;
+    let data_type = stand_in.get_type(schema).unwrap_or(DataType::Null);
+    let origin = origin(&data_type, terms(&outline, operands.len()).into_iter().map(|place| &operands[place]));
+    let mut result = Operand::new(put_together(outline, operands.into_iter().map(|it| it.expr))?, data_type);
+    result.origin = origin.filter(|_| result.origin == Origin::Other).unwrap_or(result.origin);
+    wanted.into_iter().for_each(|wanted| result.cast(wanted));
+    Ok(result)
+}
+
+/// Casts the operands of one part, and gives the type that its result must be cast to, if any.
+fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> Result<Option<DataType>> {
+    use Operator::{BitwiseAnd, BitwiseOr, BitwiseShiftLeft, BitwiseShiftRight, BitwiseXor};
+    let terms = terms(outline, operands.len());
+    match (outline, operands) {
+        (Expr::BinaryExpr(it), [left, right]) if it.op.is_numerical_operators() => {
+            return arithmetic::prepare(left, it.op, right, schema);
+        }
+        (Expr::BinaryExpr(it), sides)
+            if matches!(it.op, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight)
+                && sides.iter().any(|side| side.data_type.is_floating() || has_places(&side.data_type)) =>
+        {
+            return Err(refusal("an operator on bits takes only integers", "write CAST(number AS BIGINT)"));
+        }
+        (Expr::BinaryExpr(it), _) if !is_comparison(it.op) => {}
+        (Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_), all) => {
+            meet(&mut Vec::from_iter(all), Meeting::Comparison, schema)?;
+        }
+        (
+            Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. }),
+            [value],
+        ) if subquery.subquery.schema().fields().len() == 1 => {
+            let query = std::slice::from_mut(&mut subquery.subquery);
+            meet_in_queries(Some((value, schema)), query, 0, Meeting::Comparison)?;
+        }
+        (Expr::Case(case), all) => {
+            let (mut results, mut tests) = (vec![], vec![]);
+            for (place, operand) in all.iter_mut().enumerate() {
+                if terms.binary_search(&place).is_ok() { &mut results } else { &mut tests }.push(operand);
+            }
+            if case.expr.is_some() {
+                meet(&mut tests, Meeting::Comparison, schema)?;
+            }
+            read_texts(&mut results);
+            meet(&mut results, Meeting::Choice, schema)?;
+        }
+        (Expr::ScalarFunction(call), [_, first, second]) if call.name() == "nvl2" => {
+            meet(&mut [first, second], Meeting::Choice, schema)?;
+        }
+        (Expr::ScalarFunction(call), all) if CHOICES.contains(&call.name()) || call.name() == "make_array" => {
+            let mut all = Vec::from_iter(all);
+            if call.name() == "coalesce" {
+                read_texts(&mut all);
+            }
+            meet(&mut all, Meeting::Choice, schema)?;
+        }
+        (Expr::ScalarFunction(call), all) if INEXACT.split(' ').any(|name| name == call.name()) => {
+            all.iter_mut()
+                .filter(|it| it.data_type == DataType::Float32)
+                .for_each(|it| it.convert(DataType::Float64, "a function of a FLOAT"));
+        }
+        (Expr::ScalarFunction(call), [value, places @ ..]) if call.name() == "trunc" => {
+            let places = places.first().map_or(Some(&ScalarValue::Int64(Some(0))), |it| it.expr.as_literal());
+            if let (&DataType::Decimal128(digits, own @ 1..), Some(&ScalarValue::Int64(Some(places)))) =
+                (&value.data_type, places)
+            {
+                note("`trunc` of a decimal");
+                return Ok(Some(DataType::Decimal128(digits, places.clamp(0, own.into()) as i8)));
+            }
+        }
+        (Expr::ScalarFunction(call), [value, model]) if call.name().ends_with("cast_to_type") => {
+            round_for_cast(value, &model.data_type);
+        }
+        (Expr::WindowFunction(call), [value, _, default, ..])
+            if matches!(call.fun.name(), "lag" | "lead") && call.params.args.len() == 3 =>
+        {
+            make_room_for_default(value, default, schema)?;
+        }
+        (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), [value]) => {
+            round_for_cast(value, field.data_type());
+        }
+        _ => {}
+    }
+    Ok(None)
+}
+
+/// The default of `lag` is cast to the type of its value, which must not cut it.
+fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DFSchema) -> Result<()> {
+    let what = "a default of `lag` or `lead`";
+    let is_fraction = |it: &Operand| it.data_type.is_numeric() && !it.data_type.is_integer();
+    if value.data_type.is_numeric() && value.data_type != DataType::Float32 && is_fraction(default) {
+        meet(&mut [value, default], Meeting::Choice, schema)?;
+        value.convert(coalesce().call(vec![value.stand_in(), default.stand_in()]).get_type(schema)?, what);
+    } else if let (DataType::Date32, DataType::Timestamp(..)) = (&value.data_type, &default.data_type) {
+        value.convert(default.data_type.clone(), what);
+    }
+    Ok(())
+}
+
+/// Arrow would cut off the places of a decimal, and the digits of a timestamp's second.
+fn round_for_cast(value: &mut Operand, to: &DataType) {
+    match (&value.data_type, to) {
+        (DataType::Decimal128(_, 1..), _) if to.is_integer() => {
+            value.convert(DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0), "a cast of a decimal to an integer");
+        }
+        (DataType::Decimal256(_, 1..), _) if to.is_integer() => {
+            value.convert(DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0), "a cast of a decimal to an integer");
+        }
+        (DataType::Utf8, DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone)) => {
+            value.cast(DataType::Timestamp(TimeUnit::Microsecond, zone.clone()));
+            round_for_cast(value, to);
+        }
+        (DataType::Timestamp(own, _), DataType::Timestamp(unit, _)) if own > unit => {
+            value.expr = kernels::round_timestamps(*unit).call(vec![std::mem::take(&mut value.expr)]);
+        }
+        _ => {}
+    }
+}
+
+fn has_places(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
+}
+
+/// The places, among so many operands, of those that decide which kind of number a part gives.
+fn terms(outline: &Expr, operands: usize) -> Vec<usize> {
+    let is_term = |&place: &usize| match outline {
+        Expr::Alias(_) | Expr::Negative(_) => true,
+        Expr::BinaryExpr(it) => it.op.is_numerical_operators(),
+        Expr::Case(it) => {
+            place > 0 && place % 2 == usize::from(it.expr.is_none()) || it.else_expr.is_some() && place + 1 == operands
+        }
+        Expr::ScalarFunction(call) => CHOICES.contains(&call.name()) || place == 0 && EXACT.contains(&call.name()),
+        _ => false,
+    };
+    (0..operands).filter(is_term).collect()
+}
+
+/// The origin that a result has from its terms, if those of its own kind of number all have the same.
+fn origin<'a>(result: &DataType, terms: impl Iterator<Item = &'a Operand>) -> Option<Origin> {
+    let is_alike = |it: &DataType| it.is_floating() && result.is_floating() || it.is_decimal() && result.is_decimal();
+    let terms = Vec::from_iter(terms);
+    let mut origins = terms.iter().filter(|term| is_alike(&term.data_type)).map(|term| term.origin);
+    match origins.next() {
+        Some(first) => origins.all(|other| other == first).then_some(first),
+        None => (result.is_decimal() && !terms.is_empty()).then_some(Origin::Integers),
+    }
+}
+
+/// A part without its operands, and those.
+fn take_apart(expr: Expr) -> Result<(Expr, Vec<Expr>)> {
+    let mut parts = vec![];
+    let outline = expr.map_children(|part| {
+        parts.push(part);
+        Ok(Transformed::yes(Expr::default()))
+    })?;
+    Ok((outline.data, parts))
+}
+
+fn put_together(outline: Expr, mut parts: impl Iterator<Item = Expr>) -> Result<Expr> {
+    Ok(outline.map_children(|_| Ok(Transformed::yes(parts.next().expect("it was taken apart"))))?.data)
+}

@@ -1,0 +1,129 @@
+//! Values that must get one type: those of a comparison, a `CASE`, a `UNION` or a function such as `coalesce`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion_common::{DFSchema, Result, ScalarValue};
+use datafusion_expr::{Expr, LogicalPlan, Projection};
+
+use super::{
+    expression::as_decimal,
+    operand::{Operand, Origin, decimal},
+};
+use crate::{edition::note, query::texts_for_times::select_list, sql_error::refusal};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Meeting {
+    Comparison,
+    /// One of them is the result, so neither may a number become a text, nor the text `012` a number.
+    Choice,
+}
+
+pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) -> Result<()> {
+    let Some(number) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_numeric) else { return Ok(()) };
+    let types = |values: &[&mut Operand]| Vec::from_iter(values.iter().map(|it| it.data_type.clone()));
+    let before = types(values);
+    for value in values.iter_mut() {
+        if let Some(known) = value.text().and_then(|text| read_number(text.trim(), &number)) {
+            **value = Operand::constant(known);
+        } else if meeting == Meeting::Choice && value.data_type.is_string() {
+            return Err(refusal(
+                "numbers and texts cannot share a CASE, a UNION, a list or a call such as `coalesce`",
+                "write NULL for a missing number, or give them one type with CAST(number AS VARCHAR) or CAST(text AS DOUBLE)",
+            ));
+        }
+    }
+    make_fractions_exact(values, schema)?;
+    make_constants_unsigned(values);
+    let floats = values.iter().map(|it| it.data_type.clone()).filter(DataType::is_floating);
+    if let Some(float) = floats.max_by_key(DataType::primitive_width) {
+        values.iter_mut().filter(|it| it.data_type.is_decimal()).for_each(|it| it.cast(float.clone()));
+    }
+    // The `FLOAT` that was written as 0.1 is not the `DOUBLE` 0.1.
+    let is_float_or_constant = |it: &&mut Operand| it.data_type == DataType::Float32 || it.expr.as_literal().is_some();
+    if meeting == Meeting::Comparison
+        && has(values, |it| it.data_type == DataType::Float32)
+        && values.iter().all(is_float_or_constant)
+    {
+        for value in values.iter_mut() {
+            if let Some(&ScalarValue::Float64(Some(wide))) = value.expr.as_literal()
+                && (wide as f32).to_string() == wide.to_string()
+            {
+                **value = Operand::constant((wide as f32).into());
+            }
+        }
+    }
+    for (value, before) in values.iter().zip(before).filter(|(value, before)| value.data_type != *before) {
+        // A comparison has always gone by a constant's own value.
+        let is_exact =
+            if before.is_string() { value.data_type == number } else { value.data_type != DataType::Float32 };
+        if !(meeting == Meeting::Comparison && value.expr.as_literal().is_some() && is_exact) {
+            note("a comparison or a choice between a decimal, a float, an unsigned number or a text");
+        }
+    }
+    Ok(())
+}
+
+/// The same for one column of some queries, and perhaps a `value` that they are compared with.
+pub fn meet_in_queries(
+    value: Option<(&mut Operand, &DFSchema)>,
+    queries: &mut [Arc<LogicalPlan>],
+    column: usize,
+    meeting: Meeting,
+) -> Result<()> {
+    let types = Vec::from_iter(queries.iter().map(|query| query.schema().field(column).data_type().clone()));
+    if types.iter().chain(value.as_ref().map(|(it, _)| &it.data_type)).all(|it| *it == types[0]) {
+        return Ok(());
+    }
+    let lists = Vec::from_iter(queries.iter().map(select_list));
+    let item = |items: &[Expr]| items[column].clone().unalias_nested().data;
+    let mut operands = Vec::from_iter(lists.iter().zip(types).map(|((items, _), it)| Operand::new(item(items), it)));
+    let (value, schema) = value.unzip();
+    let mut all = Vec::from_iter(value.into_iter().chain(&mut operands));
+    meet(&mut all, meeting, schema.unwrap_or(&DFSchema::empty()))?;
+    for ((query, (mut items, input)), operand) in queries.iter_mut().zip(lists).zip(operands) {
+        if operand.expr != item(&items) {
+            let (table, field) = query.schema().qualified_field(column);
+            items[column] = operand.expr.alias_qualified(table.cloned(), field.name());
+            *query = LogicalPlan::Projection(Projection::try_new(items, input)?).into();
+        }
+    }
+    Ok(())
+}
+
+/// Makes `0.5` a decimal where it meets one, unless a real float is there too.
+pub fn make_fractions_exact(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
+    if has(values, |it| it.data_type.is_decimal() && it.origin != Origin::Integers)
+        && !has(values, |it| it.data_type.is_floating() && it.origin != Origin::Fractions)
+    {
+        for value in values.iter_mut().filter(|it| it.origin == Origin::Fractions) {
+            **value = as_decimal(std::mem::take(&mut value.expr), schema)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives `10` the type of a `BIGINT UNSIGNED` that it meets. Coercion would make decimals of both.
+pub fn make_constants_unsigned(values: &mut [&mut Operand]) {
+    if has(values, |it| it.data_type == DataType::UInt64) {
+        for value in values {
+            if let Some(&ScalarValue::Int64(Some(number @ 0..))) = value.expr.as_literal() {
+                **value = Operand::constant(number.unsigned_abs().into());
+            }
+        }
+    }
+}
+
+fn has(values: &[&mut Operand], is_it: impl Fn(&Operand) -> bool) -> bool {
+    values.iter().any(|value| is_it(value))
+}
+
+/// The number in a text, with all its digits, where it meets a number of the type `beside`.
+fn read_number(text: &str, beside: &DataType) -> Option<ScalarValue> {
+    if let Ok(whole) = text.parse::<i64>() {
+        return Some(ScalarValue::from(whole).cast_to(beside).unwrap_or(whole.into()));
+    }
+    let unsigned = text.parse::<u64>().ok().map(ScalarValue::from);
+    let exact = unsigned.or_else(|| decimal(text).filter(|_| beside.is_decimal()));
+    exact.or_else(|| Some(text.parse::<f64>().ok()?.into()))
+}

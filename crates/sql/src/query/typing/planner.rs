@@ -1,0 +1,57 @@
+//! Operators that DataFusion's planner would refuse for their types.
+
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use datafusion_common::{DFSchema, Result, ScalarValue};
+use datafusion_expr::{
+    Expr, ExprSchemable, cast,
+    planner::{ExprPlanner, PlannerResult, RawBinaryExpr},
+};
+use datafusion_sql::sqlparser::ast::BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
+
+use crate::kernels;
+
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+#[derive(Debug)]
+pub struct Operators;
+
+impl ExprPlanner for Operators {
+    fn plan_binary_op(&self, expr: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let RawBinaryExpr { op, mut left, mut right } = expr;
+        let type_of = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
+        let is_span = |side: &Expr| matches!(type_of(side), DataType::Interval(_) | DataType::Duration(_));
+        let scaled = |span, factor, divides| {
+            let arguments = vec![span, cast(factor, DataType::Float64)];
+            Ok(PlannerResult::Planned(kernels::scale_spans(divides).call(arguments)))
+        };
+        match op {
+            Multiply if is_span(&right) && type_of(&left).is_numeric() => return scaled(right, left, false),
+            Multiply | Divide if is_span(first_factor(&left)) && is_span(&left) && type_of(&right).is_numeric() => {
+                return scaled(left, right, op == Divide);
+            }
+            Plus | Minus if matches!(type_of(&right), DataType::Duration(_)) && type_of(&left) == DataType::Date32 => {
+                left = cast(left, DataType::Timestamp(TimeUnit::Microsecond, None));
+            }
+            Eq | NotEq | Lt | LtEq | Gt | GtEq if matches!(right, Expr::Literal(ScalarValue::Utf8(_), _)) => {
+                match type_of(&left) {
+                    DataType::Boolean => right = cast(right, DataType::Boolean),
+                    DataType::Interval(_) | DataType::Duration(_) => right = cast(right, INTERVAL),
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
+    }
+}
+
+/// Its type is found much sooner than that of a long product.
+fn first_factor(mut product: &Expr) -> &Expr {
+    use datafusion_expr::Operator;
+    while let Expr::BinaryExpr(it) = product
+        && matches!(it.op, Operator::Multiply | Operator::Divide)
+    {
+        product = &it.left;
+    }
+    product
+}
