@@ -1,0 +1,1 @@
+"""Evaluates expressions over one table in Baton, PostgreSQL and DuckDB."""
