@@ -110,8 +110,8 @@ def test_an_instant_keeps_its_zone_where_it_meets_a_date(cluster, tmp_path):
         f"(SELECT min(v) FROM (VALUES (TIMESTAMP '2024-11-03' AT TIME ZONE '{NEW_YORK}'), (DATE '2025-01-01')) u(v))"
         " = TIMESTAMPTZ '2024-11-03T04:00:00Z'",
         # A cast that is written still gives the time on the clock.
-        "CAST(coalesce(CAST(x AS TIMESTAMP), day) AS VARCHAR) = '2024-11-03T01:30:00'",
-        "CAST(coalesce(CAST([x] AS TIMESTAMP[]), [day])[1] AS VARCHAR) = '2024-11-03T01:30:00'",
+        "CAST(coalesce(CAST(x AS TIMESTAMP), day) AS VARCHAR) = '2024-11-03 01:30:00'",
+        "CAST(coalesce(CAST([x] AS TIMESTAMP[]), [day])[1] AS VARCHAR) = '2024-11-03 01:30:00'",
     ]
     assert_all_true(cluster, tmp_path, columns, conditions)
 
@@ -457,16 +457,18 @@ def test_a_query_within_the_limits_of_nesting_is_taken(cluster, tmp_path, query)
 
 
 def test_a_zone_that_a_text_names_has_summer_time_after_2099(cluster, tmp_path):
-    readings = ["CAST(noon AS TIMESTAMP)", "to_timestamp(noon)", "to_timestamp(noon, '%F %T %Z')"]
+    readings = ["CAST(noon AS TIMESTAMPTZ)", "to_timestamp(noon)", "to_timestamp(noon, '%F %T %Z')"]
     conditions = [f"{reading} = TIMESTAMP '2150-07-01 16:00:00'" for reading in readings]
     conditions += [
-        f"TIMESTAMP '2150-07-01 12:00:00 {NEW_YORK}' = TIMESTAMP '2150-07-01 16:00:00'",
+        f"TIMESTAMPTZ '2150-07-01 12:00:00 {NEW_YORK}' = TIMESTAMP '2150-07-01 16:00:00'",
         "CAST(noon AS TIMESTAMPTZ) = TIMESTAMPTZ '2150-07-01 16:00:00Z'",
-        "CAST([noon] AS TIMESTAMP[])[1] = TIMESTAMP '2150-07-01 16:00:00'",
+        "CAST([noon] AS TIMESTAMPTZ[])[1] = TIMESTAMP '2150-07-01 16:00:00'",
+        "CAST(noon AS TIMESTAMP) = TIMESTAMP '2150-07-01 12:00:00'",
+        "CAST([noon] AS TIMESTAMP[])[1] = TIMESTAMP '2150-07-01 12:00:00'",
         "to_date(replace(noon, '12:00', '19:30')) = DATE '2150-07-01'",
-        "TRY_CAST(replace(noon, '07-01', '01-01') AS TIMESTAMP) = TIMESTAMP '2150-01-01 17:00:00'",
-        "TRY_CAST(replace(noon, '07-01 12', '03-08 02') AS TIMESTAMP) = TIMESTAMP '2150-03-08 07:00:00'",
-        "CAST(replace(noon, 'New_York', 'St_Johns') AS TIMESTAMP) = TIMESTAMP '2150-07-01 14:30:00'",
+        "TRY_CAST(replace(noon, '07-01', '01-01') AS TIMESTAMPTZ) = TIMESTAMP '2150-01-01 17:00:00'",
+        "TRY_CAST(replace(noon, '07-01 12', '03-08 02') AS TIMESTAMPTZ) = TIMESTAMP '2150-03-08 07:00:00'",
+        "CAST(replace(noon, 'New_York', 'St_Johns') AS TIMESTAMPTZ) = TIMESTAMP '2150-07-01 14:30:00'",
     ]
     assert_all_true(cluster, tmp_path, {"noon": [f"2150-07-01 12:00:00 {NEW_YORK}"]}, conditions)
 
@@ -479,10 +481,14 @@ def test_a_csv_file_has_summer_time_after_2099(cluster, tmp_path):
 def test_a_function_that_is_given_a_text_has_summer_time_after_2099(cluster, tmp_path):
     evening = f"2150-07-01 19:30:00 {NEW_YORK}"
     conditions = [
-        f"date_part('hour', '{evening}') = 23",
-        f"extract(hour FROM '{evening}') = 23",
-        f"date_trunc('hour', '{evening}') = TIMESTAMP '2150-07-01 23:00:00'",
-        f"date_bin(INTERVAL '1 hour', '{evening}') = TIMESTAMP '2150-07-01 23:00:00'",
+        condition
+        for given, hour in [(f"'{evening}'", 19), ("evening", 19), (f"TIMESTAMPTZ '{evening}'", 23)]
+        for condition in [
+            f"date_part('hour', {given}) = {hour}",
+            f"extract(hour FROM {given}) = {hour}",
+            f"date_trunc('hour', {given}) = TIMESTAMP '2150-07-01 {hour}:00:00'",
+            f"date_bin(INTERVAL '1 hour', {given}) = TIMESTAMP '2150-07-01 {hour}:00:00'",
+        ]
     ]
     assert_all_true(cluster, tmp_path, {"evening": [evening]}, conditions)
 
@@ -591,7 +597,7 @@ def test_the_clocks_change_in_every_year(zone, cluster, tmp_path):
     columns = {"x": pa.array(instants, pa.timestamp("us", zone)), "noon": noons, "text": [str(it) for it in noons]}
     conditions = [
         "date_part('hour', x) = 12 AND CAST(x AS TIMESTAMP) = noon AND CAST(x AS TIME) = TIME '12:00:00'",
-        "to_char(x, '%H') = '12' AND CAST(x AS VARCHAR) LIKE '%T12:00:00%'",
+        "to_char(x, '%H') = '12' AND CAST(x AS VARCHAR) LIKE '% 12:00:00%'",
         "x = text AND x = noon AND x = CAST(x AS VARCHAR)",
         "date_part('hour', x + INTERVAL '6 months') = 12",
         "CAST(date_trunc('month', x) AS TIMESTAMP) = date_trunc('month', noon)",
@@ -723,7 +729,7 @@ def test_a_float_is_infinite_only_if_its_number_was(cluster, tmp_path):
         "CAST(1e300 AS FLOAT)",
         "CAST(x * 1e300 AS FLOAT)",
         "CAST({a: ['1e300']} AS STRUCT<a FLOAT[]>)",
-        "to_char(arrow_cast(three << 61, 'Duration(s)'), '%H')",
+        "to_char(arrow_cast(three << 61, 'Duration(s)'), 'pretty')",
     ],
 )
 def test_an_overflow_is_an_error(expression, cluster, tmp_path):

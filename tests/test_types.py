@@ -118,7 +118,7 @@ def test_other_types_are_refused_by_name(column, words, cluster, tmp_path):
 def test_dates_are_those_of_the_columns_zone(cluster, tmp_path):
     pq.write_table(pa.table({"x": pa.array([datetime(2020, 1, 1, tzinfo=UTC)], ZONED)}), tmp_path / "t.parquet")
     query = "SELECT date_part('year', x) AS year, CAST(x AS DATE) AS day, CAST(x AS VARCHAR) AS text FROM t"
-    want = {"year": 2019, "day": date(2019, 12, 31), "text": "2019-12-31T19:00:00-05:00"}
+    want = {"year": 2019, "day": date(2019, 12, 31), "text": "2019-12-31 19:00:00-05"}
     assert answer(cluster, tmp_path, **copy_of("t.parquet", query)).to_pylist() == [want]
 
 
@@ -295,7 +295,7 @@ EXTREMES = {
     "listed": (f"[{ODD}]", ["+262143-01-01T22:59:59+23:00"]),
     "keyed": (f"map([1], [{ODD}])", {"1": "+262143-01-01T22:59:59+23:00"}),
     "latest": (f"arrow_cast({GREATEST}, 'Timestamp(Second, None)')", "+292277026596-12-04T15:30:07"),
-    "text": (f"CAST({ODD} AS VARCHAR)", "+262143-01-01T22:59:59+23:00"),
+    "text": (f"CAST({ODD} AS VARCHAR)", "+262143-01-01 22:59:59+23"),
     "day": ("arrow_cast(CAST(2147483647 AS INT), 'Date32')", "+5881580-07-11"),
     "wait": (f"arrow_cast({LEAST + 1}, 'Duration(Second)')", f"-PT{GREATEST}S"),
 }

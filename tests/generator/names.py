@@ -130,8 +130,7 @@ class Names:
         values = [self.window(scope) if self.chance(0.07) else self.value(scope, tables, depth) for _ in names]
         qualify = f" QUALIFY {self.window(scope)} <= 2" if self.chance(0.07) else ""
         sums = [f"{self.rng.choice(scope.own())} + {self.rng.choice(scope.own())}"]
-        # Inside a sort key's expression, DuckDB takes the column of the `FROM`, and Baton the selected one.
-        return values, qualify, scope.own() + [it for it in sums if not set(it.split()) & set(names)]
+        return values, qualify, scope.own() + sums
 
     def window(self, scope):
         value, partition, order = (self.rng.choice(scope.own()) for _ in range(3))

@@ -58,6 +58,14 @@ def cast(expression, to):
     return f"(CASE WHEN typeof({expression}) IN ('DOUBLE', 'FLOAT') THEN {truncated} ELSE {plain} END)"
 
 
+def cast_whole(expression, to):
+    """The cast of a `next` or an `update`, which must cut off no fraction."""
+    if to.upper() not in INTEGER_TYPES:
+        return f"CAST({expression} AS {to})"
+    has_fraction = f"TRY_CAST({expression} AS DOUBLE) % 1 <> 0"
+    return f"(CASE WHEN {has_fraction} THEN error('a fraction is cut off') ELSE CAST({expression} AS {to}) END)"
+
+
 def bind(sql, iteration, last, expand_rules):
     """Fills in one iteration's parameters. `expand_rules(function, table)` gives the SQL for a call on a rule set."""
 

@@ -122,7 +122,7 @@ class _Program:
     def _create(self, name, table, sql):
         """Stores a query's rows with the names and types that `name` had the first time, by position."""
         types = self._types_of(name, f"({sql})")
-        columns = ", ".join(f'{dialect.cast(f"c{n}", to)} AS "{column}"' for n, (column, to) in enumerate(types))
+        columns = ", ".join(f'{dialect.cast_whole(f"c{n}", to)} AS "{column}"' for n, (column, to) in enumerate(types))
         positions = ", ".join(f"c{n}" for n in range(len(types)))
         self.db.execute(f'CREATE OR REPLACE TABLE "{table}" AS SELECT {columns} FROM ({sql}) AS q({positions})')
 

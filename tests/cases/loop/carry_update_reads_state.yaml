@@ -14,8 +14,8 @@ carry:
     key: [code]
     start: SELECT code, 0 AS level, colour FROM colours
     update: |
-      SELECT code, level * 0.9 + k, CASE WHEN k % 2 = 0 THEN colour END FROM levels CROSS JOIN knob WHERE code <>
-      $iteration
+      SELECT code, trunc(level * 0.9 + k), CASE WHEN k % 2 = 0 THEN colour END FROM levels CROSS JOIN knob WHERE
+      code <> $iteration
 steps:
   out: SELECT * FROM levels
 sinks:

@@ -7,7 +7,7 @@ loop:
 state:
   s:
     start: SELECT 10 AS whole, 0.5 AS real_number, 'a' AS label
-    next: SELECT whole * 1.37 AS label, $iteration AS whole, whole AS other FROM s
+    next: SELECT trunc(whole * 1.37) AS label, $iteration AS whole, whole AS other FROM s
 steps:
   out: SELECT whole, real_number, label, count(*) AS n FROM s CROSS JOIN shops GROUP BY 1, 2, 3
 sinks:

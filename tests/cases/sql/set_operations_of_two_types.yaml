@@ -6,8 +6,8 @@ loop:
   iterations: 1
 steps:
   halves: SELECT x / 2 AS half FROM (SELECT id AS x FROM claims INTERSECT SELECT 1.0) t
-  codes: SELECT code FROM (VALUES ('7'), ('007'), ('8')) t(code) INTERSECT SELECT 7
-  other_codes: SELECT code FROM (VALUES ('7'), ('007'), ('8')) t(code) EXCEPT ALL SELECT 7
+  codes: SELECT code FROM (VALUES (7), (70), (8)) t(code) INTERSECT SELECT '007'
+  other_codes: SELECT code FROM (VALUES (7), (70), (8)) t(code) EXCEPT ALL SELECT '007'
   merged: SELECT DISTINCT 9007199254740992 + id % 2 AS x FROM claims EXCEPT ALL SELECT 9007199254740992.0
   by_name: SELECT id, day FROM claims UNION ALL BY NAME SELECT provider, 0.5 AS id FROM claims
   sorted: SELECT claims.id FROM claims EXCEPT SELECT day FROM claims ORDER BY claims.id DESC LIMIT 2
@@ -21,3 +21,7 @@ sinks:
 ---
 data:
   claims/: SELECT i AS id, i % 3 AS provider, i * 1000 AS amount, i % 4 AS day FROM range(10) t(i)
+# As in PostgreSQL. DuckDB would make texts of the numbers.
+oracle_steps:
+  codes: SELECT 7 AS code
+  other_codes: SELECT * FROM (VALUES (8), (70)) t(code)
