@@ -68,6 +68,10 @@ pub struct Config {
     #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]
     #[arg(default_value_t = baton_node::DEFAULT_CATALOG_BYTES, value_parser = parse_catalog_size)]
     pub catalog_bytes: u64,
+    /// The labels of the machines, with commas between them, of which most must see the same files in an input's folder.
+    /// Left out, it is all machines. Give every worker the same list
+    #[arg(long, env = "BATON_REFERENCE_MACHINES", value_name = "LABELS", help_heading = NODES)]
+    reference_machines: Option<String>,
     // `eagerly` is off by default. It takes gains that `auto` finds too small, and what they come to was not measured.
     // It is off as a change of plan has its own cost. Turn it on to test such changes. See journal/planning-again.md.
     /// When a run changes its plan after counting its rows: never, for a clear gain, or for any gain
@@ -185,6 +189,12 @@ pub fn refuse_unknown_variables(cli: &Command) -> Result<()> {
 }
 
 impl Config {
+    /// See the field.
+    pub fn reference_machines(&self) -> Vec<String> {
+        let labels = self.reference_machines.iter().flat_map(|list| list.split(',')).map(str::trim);
+        labels.filter(|label| !label.is_empty()).map(String::from).collect()
+    }
+
     fn from_env() -> Result<Self> {
         // An empty variable counts as unset.
         let is_set = |name: &std::ffi::OsStr| env::var_os(name).is_some_and(|value| !value.is_empty());

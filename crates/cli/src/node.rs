@@ -236,6 +236,7 @@ fn configure(args: &WorkerArgs, bound: SocketAddr, trace: bool) -> Config {
         address: args.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port())),
         memory_bytes: args.memory.unwrap_or_else(|| resources::memory_each(1)),
         catalog_bytes: config::get().catalog_bytes,
+        reference_machines: config::get().reference_machines(),
         cache: config::get().cache_budgets(),
         host_name,
         bootstrap_expect: args.bootstrap_expect,

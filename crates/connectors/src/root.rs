@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use crate::{InputError, error::Result, source};
+use crate::{InputError, InputSpec, error::Result, source};
 
 /// Whether the root is a folder, of which each machine may have its own view. It is an error if it is no data root, or
 /// not one that this process may read.
 pub fn is_folder(root: &str) -> Result<bool, InputError> {
     Ok(source::open(root)?.store().is_some_and(|store| !store.is_remote()))
+}
+
+/// Whether one machine's listing of an input may be wrong, so that others must confirm it.
+pub fn needs_confirmation(root: &str, _spec: &InputSpec) -> bool {
+    is_folder(root) == Ok(true)
 }
 
 /// Whether a data root is in an object store, where every read waits for a network.

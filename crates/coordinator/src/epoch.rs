@@ -223,6 +223,12 @@ impl Coordinating<'_> {
             if has_left || service.fleet.is_draining() {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
+            if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)
+                && self.lease.record().missing.is_none()
+            {
+                self.lease.write(|record| record.pause_until(vote.clone(), reason.clone())).await?;
+                return Err(Outcome::Done);
+            }
             if began.elapsed() > unreadable::INPUT_FOUND_AFTER {
                 unreadable::note_lack(self.lease, false).await;
             }
@@ -247,6 +253,7 @@ impl Coordinating<'_> {
             let record = self.lease.record();
             if let Some(batch) = self.idle_until().filter(|_| record.missing.is_none()) {
                 let reason = format!("waiting for _SUCCESS in {}; other runs have its memory meanwhile", batch.folder);
+                let reason = batch.unconfirmed.clone().map_or(reason, |(_, reason)| reason);
                 let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
                 return Outcome::Done;
             } else if record.saved_version() > before && record.missing.is_none() {

@@ -4,7 +4,6 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_cluster::Entry;
-use baton_inputs::StoreTrust;
 use baton_protocol::{Epoch, Fence, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord, view::Phase};
 use baton_scheduler::Reservation;
 use parking_lot::Mutex;
@@ -34,8 +33,6 @@ pub(crate) struct Lease {
     counted_to: Mutex<Instant>,
     /// Those of the batches that this epoch has opened. They go with every write, so before any version or error.
     pub real_places: Mutex<RealPlaces>,
-    /// It too goes with every write, so a loss is saved no later than the batch that has shown it.
-    pub store_trust: Arc<StoreTrust>,
     pub old_batches: OldBatches,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
     entry: tokio::sync::Mutex<Entry>,
@@ -52,7 +49,6 @@ impl Lease {
             epoch: record.epoch,
             fence,
             reservation,
-            store_trust: Arc::new(StoreTrust::new(record.distrusts_stores)),
             record: Mutex::new(record),
             counted_to: Mutex::new(Instant::now()),
             real_places: Mutex::default(),
@@ -81,7 +77,6 @@ impl Lease {
                 record.usage.time = counted + (now - *self.counted_to.lock());
             }
             record.real_places.add(self.real_places.lock().iter());
-            record.distrusts_stores |= self.store_trust.is_lost();
             change(&mut record);
             record.enforce(&self.service.quota);
             if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {

@@ -4,15 +4,15 @@
 //! wrong batch, and need not wait for a vote. It still tries one, as that finds the right copy if this worker's is stale.
 //! Without one, each copy that is in reach is tried in turn, by a coordinator that has it.
 
-use baton_connectors::{File, InputError};
-use baton_inputs::{Asking, DataRoot, InputScope, StoreTrust, pin_batches};
+use baton_connectors::InputError;
+use baton_inputs::{Arrival, Asking, DataRoot, InputScope, pin_batches};
 use baton_protocol::{Digest, Version, copies::Member, pause::Condition};
 use baton_submission::Submission;
 use parking_lot::Mutex;
 
 use crate::lease::Lease;
 
-type Pinned = Vec<Result<Option<Vec<File>>, InputError>>;
+type Pinned = Vec<Result<Arrival, InputError>>;
 
 /// How one epoch has come by them.
 #[derive(Default)]
@@ -39,12 +39,11 @@ impl OldBatches {
         submission: &Submission,
         worker_group: &[Member],
         (inputs, streams): (&[usize], &[InputScope]),
-        trust: &StoreTrust,
         version: Version,
     ) -> Pinned {
         let as_seen_here = async || {
-            let pinned = pin_batches(root, worker_group, streams, trust, version, Asking::Never).await;
-            pinned.iter().all(|batch| matches!(batch, Ok(Some(_)))).then_some(pinned)
+            let pinned = pin_batches(root, worker_group, streams, version, Asking::Never).await;
+            pinned.iter().all(|batch| matches!(batch, Ok(Arrival::Pinned(_)))).then_some(pinned)
         };
         // Each further vote would wait for the same machines.
         if self.unconfirmed().is_some()
@@ -52,7 +51,13 @@ impl OldBatches {
         {
             return pinned;
         }
-        let voted = pin_batches(root, worker_group, streams, trust, version, Asking::Once).await;
+        let voted = pin_batches(root, worker_group, streams, version, Asking::Once).await;
+        // It does not wait for a vote: if this worker has no copy, another coordinates.
+        let or_error = |(batch, stream): (_, &InputScope)| match batch {
+            Ok(Arrival::Unconfirmed(reason)) => Err(InputError::unsettled(&stream.path, reason)),
+            batch => batch,
+        };
+        let voted = Vec::from_iter(voted.into_iter().zip(streams).map(or_error));
         let undecided = inputs.iter().zip(&voted).find_map(|(&input, batch)| {
             let error = batch.as_ref().err().filter(|error| error.is_transient())?;
             Some((Condition::Vote { input, version }, error.summary()))

@@ -202,8 +202,9 @@ async fn holds(service: &CoordinatorService, record: &mut RunRecord, condition: 
             streams::has_arrived(service, record, &submission, input, version, asking).await
         }
         (&Condition::Vote { input, version }, Ok(submission)) => {
+            let is_replay = version <= record.saved_version();
             streams::has_arrived(service, record, &submission, input, version, Asking::Once).await
-                || offer_own_copy(service, record, &submission, input, version).await
+                || (is_replay && offer_own_copy(service, record, &submission, input, version).await)
         }
     }
 }

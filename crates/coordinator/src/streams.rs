@@ -9,7 +9,7 @@ use std::{
 
 use baton_connectors::{File, InputError};
 use baton_host::Turn;
-use baton_inputs::{Asking, DataRoot, InputScope, StoreTrust, pin_batches};
+use baton_inputs::{Arrival, Asking, DataRoot, InputScope, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     Digest, Rank, Version,
@@ -31,12 +31,15 @@ use crate::{
     lease::Lease,
     splits::{MAX_SPLIT_BYTES, MOST_SPLITS},
     unreadable,
+    worker_group::reaches_second_machine,
 };
 
 /// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
 const SLOW_LISTING: Duration = Duration::from_secs(3);
 /// How often the coordinator asks others about a batch that it does not see, in case its own mount is missing or stale.
 const ASKING_GAP: Duration = Duration::from_millis(500);
+/// For so long an epoch waits for machines to confirm a batch, before its run is paused.
+const VOTE_PATIENCE: Duration = Duration::from_secs(2);
 /// How many versions' batches are pinned ahead, if so many may be in flight. No more than these open for each write of
 /// the run's record.
 const MOST_VERSIONS_AHEAD: u64 = 8;
@@ -51,7 +54,7 @@ pub(crate) struct Batches {
     early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
     pub log: Arc<BatchLog>,
-    /// The batch that the next version waits for, if other machines have been asked and do not see it either.
+    /// The batch that the next version waits for, if other machines have been asked and do not confirm it.
     pub absent: Mutex<Option<AbsentBatch>>,
 }
 
@@ -60,11 +63,20 @@ pub(crate) struct AbsentBatch {
     pub input: usize,
     pub version: Version,
     pub folder: String,
+    /// If it has arrived, and too few machines confirm it: since when, and who is waited for.
+    pub unconfirmed: Option<(Instant, String)>,
 }
 
 impl AbsentBatch {
     pub fn arrival(&self) -> Condition {
         Condition::Batch { input: self.input, version: self.version }
+    }
+
+    /// The pause, if machines have been too few for longer than one takes to restart. A pause lets any worker end the
+    /// wait, which matters if it is the coordinator that is cut off from most.
+    pub fn overdue_vote(self) -> Option<(Condition, String)> {
+        let (_, reason) = self.unconfirmed.filter(|(since, _)| since.elapsed() >= VOTE_PATIENCE)?;
+        Some((Condition::Vote { input: self.input, version: self.version }, reason))
     }
 }
 
@@ -101,40 +113,45 @@ pub(crate) async fn await_batches(
     {
         (batches, awaited, is_proposed, *reason.lock()) = (early, Vec::new(), true, None);
     }
-    let mut ask_at = Instant::now();
+    let (mut ask_at, mut unconfirmed_since) = (Instant::now(), None);
     while !awaited.is_empty() {
-        let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
+        let is_due = Instant::now() >= ask_at || unconfirmed_since.is_some();
+        let asking = if is_due { Asking::Always } else { Asking::OnceSeenHere };
         let (root, worker_group) = (executor.data_root(), &executor.start.worker_group);
         let scopes = Vec::from_iter(awaited.iter().map(|&input| scope_of(submission, input, version)));
         let pinning = async {
             match is_replay {
-                true => {
-                    lease
-                        .old_batches
-                        .pin(root, submission, worker_group, (&awaited, &scopes), &lease.store_trust, version)
-                        .await
-                }
-                false => pin_batches(root, worker_group, &scopes, &lease.store_trust, version, asking).await,
+                true => lease.old_batches.pin(root, submission, worker_group, (&awaited, &scopes), version).await,
+                false => pin_batches(root, worker_group, &scopes, version, asking).await,
             }
         };
         let listed = explain_if_slow(pinning, folder(&awaited[0]), reason).await;
         if asking == Asking::Always {
             ask_at = Instant::now() + ASKING_GAP;
         }
+        let mut unconfirmed = None;
         for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
             if let Err(error) = &files {
                 unreadable::note_lack(lease, error.is_out_of_sight()).await;
             }
             match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
-                Some(files) if version == 1 => confirm(&batches[input], &files, folder(&input))
+                Arrival::Pinned(files) if version == 1 => confirm(&batches[input], &files, folder(&input))
                     .map_err(|error| Fault::of_input(&inputs[input].name, &error))?,
-                Some(files) => batches[input] = files,
-                None => awaited.push(input),
+                Arrival::Pinned(files) => batches[input] = files,
+                Arrival::Awaited => awaited.push(input),
+                Arrival::Unconfirmed(why) => {
+                    awaited.insert(0, input);
+                    unconfirmed = Some(why);
+                }
             }
         }
-        *reason.lock() = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
+        unconfirmed_since = unconfirmed.as_ref().map(|_| unconfirmed_since.unwrap_or_else(Instant::now));
+        let incomplete = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
+        *reason.lock() = unconfirmed.clone().or(incomplete);
         if asking == Asking::Always || awaited.is_empty() {
-            *known.absent.lock() = awaited.first().map(|&input| AbsentBatch { input, version, folder: folder(&input) });
+            let unconfirmed = unconfirmed_since.zip(unconfirmed);
+            *known.absent.lock() =
+                awaited.first().map(|&input| AbsentBatch { input, version, folder: folder(&input), unconfirmed });
         }
         if !awaited.is_empty() {
             sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
@@ -174,8 +191,7 @@ fn confirm(submitted: &[File], voted: &[File], path: String) -> Result<(), Input
 }
 
 /// Whether an epoch would now get past this batch, be it with its rows or with an error. What this worker alone cannot
-/// see, another will. If the vote shows that most machines have left the run's store, that is noted in the `record`, as the
-/// next epoch may find them down.
+/// see, another will. A run that waits for a new batch to be confirmed is told for whom.
 pub(crate) async fn has_arrived(
     service: &CoordinatorService,
     record: &mut RunRecord,
@@ -186,10 +202,18 @@ pub(crate) async fn has_arrived(
 ) -> bool {
     let root = root_of(service, record, submission);
     let scope = std::slice::from_ref(&submission.inputs[input].scope);
-    let trust = StoreTrust::new(record.distrusts_stores);
-    let pinned = pin_batches(root, &service.fleet.known(), scope, &trust, version, asking).await;
-    record.distrusts_stores = trust.is_lost();
-    pinned.iter().all(|batch| batch.as_ref().map_or_else(|error| !error.is_local(), Option::is_some))
+    match pin_batches(root, &[], scope, version, asking).await.remove(0) {
+        Ok(Arrival::Pinned(_)) => true,
+        Ok(Arrival::Unconfirmed(reason)) => {
+            // A worker that is cut off would name all others.
+            if version > record.saved_version() && reaches_second_machine(&service.fleet).await {
+                record.pause_until(Condition::Vote { input, version }, reason);
+            }
+            false
+        }
+        Ok(Arrival::Awaited) => false,
+        Err(error) => !error.is_local(),
+    }
 }
 
 /// The data root of a run that has no epoch.
@@ -248,13 +272,12 @@ pub(crate) fn pin_ahead(
         let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
         let (coordinator, streams, log) = (executor.clone(), streams.clone(), known.log.clone());
         let asking = if version <= saved { Asking::Once } else { Asking::OnceSeenHere };
-        let trust = lease.store_trust.clone();
         executor.spawn(async move {
             let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
             let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
-            let found = pin_batches(root, worker_group, &scopes, &trust, version, asking).await;
+            let found = pin_batches(root, worker_group, &scopes, version, asking).await;
             for (input, batch) in streams.into_iter().zip(found) {
-                let Ok(Some(files)) = batch else { return };
+                let Ok(Arrival::Pinned(files)) = batch else { return };
                 batches[input] = files;
             }
             log.propose(version, digest_of(&batches));

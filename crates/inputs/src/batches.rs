@@ -1,163 +1,173 @@
-//! Pins the batches that all of a run's streams have for one version.
-//!
-//! The vote in `pin` ends as soon as enough machines see the very same files, as they nearly always do on shared
-//! storage. That first step is taken here for all streams in one call to each, so a workflow with many streams pays for one
-//! round trip. Every batch that this does not settle gets a vote of its own.
+//! Pins the batches that all of a run's streams have for one version, by the rule of [`pin`](crate::pin).
 
 use std::time::Duration;
 
 use baton_connectors::{File, InputError, ListedBytes};
-use baton_protocol::{Digest, Version, codec, copies::Member};
-use baton_store::LocalStores;
-use futures::{
-    StreamExt,
-    future::join_all,
-    stream::{self, FuturesUnordered},
-};
-use tokio::time::{sleep, timeout};
+use baton_protocol::{Version, copies::Member};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
 
 use crate::{
-    Answer, Asking, DataRoot, InputScope, Question, StoreTrust, digests,
-    pin::{Listing, VOTE_TIMEOUT, digest_of, pin_batch, voters},
-    tally::{first_voters, needed_voters},
+    DataRoot, InputScope, digests,
+    pin::{Pinned, SENSELESS, pin},
+    references::References,
+    tally::Lack,
+    view::{Listing, Source, list},
+    vote::{self, Vote},
 };
 
-/// Further machines are asked if the first have not answered in this time.
-const HEDGE_DELAY: Duration = Duration::from_millis(20);
-/// Each vote holds its list of files, whose size is not known beforehand.
-const VOTES_AT_ONCE: usize = 8;
+/// Each pin holds its list of files, whose size is not known beforehand.
+const PINS_AT_ONCE: usize = 8;
+/// How soon a vote that has decided nothing may be held again.
+const RETRY_GAP: Duration = Duration::from_millis(100);
 
-/// A batch's listing, and the store on which it was found complete.
-type Look = (Listing, Option<Digest>);
+/// What has been found of a stream's batch.
+#[derive(Clone, Debug)]
+pub enum Arrival {
+    /// Its files.
+    Pinned(Vec<File>),
+    /// It is not complete yet.
+    Awaited,
+    /// Too few of the reference machines see the same files there, for this reason.
+    Unconfirmed(String),
+}
 
-/// For each of the `streams`, its pinned batch, or `None` if that is not complete yet. The `worker_group` are
-/// asked first.
+/// Whether to ask others about a batch, and above all about one that this worker does not see yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Asking {
+    /// Ask them in any case, as this worker's mount may be missing or stale.
+    Always,
+    /// Ask them only once this worker sees the batch.
+    OnceSeenHere,
+    /// Ask them in any case, but do not wait for the batch to reach more of them. It is an old one.
+    Once,
+    /// Go by this worker's view. The caller has another way to tell whether that is right.
+    Never,
+}
+
+/// For each of the `streams`, its batch. The `worker_group` are asked first.
 pub async fn pin_batches(
     root: DataRoot<'_>,
     worker_group: &[Member],
     streams: &[InputScope],
-    trust: &StoreTrust,
     version: Version,
     asking: Asking,
-) -> Vec<Result<Option<Vec<File>>, InputError>> {
-    // All machines see a bucket alike, and its listings are slow enough to be worth making side by side.
-    let settled = match baton_connectors::is_folder(root.name) {
-        Ok(true) => {
-            let looks = look(root, Vec::from_iter(streams.iter().map(|stream| stream.path.clone())), version).await;
-            // That is this worker's limit, on which others have no vote.
-            if let Some((error, _)) = looks.iter().find(|(it, _)| matches!(it, Err(InputError::TooCostly { .. }))) {
-                return vec![error.clone(); streams.len()];
-            }
-            pin_undisputed(root, worker_group, streams, trust, looks, version, asking).await
+) -> Vec<Result<Arrival, InputError>> {
+    let source =
+        |it: &InputScope| Source { spec: it.path.as_str().into(), batch: Some(version), omitted: it.omitted.clone() };
+    let sources = Vec::from_iter(streams.iter().map(source));
+    if asking == Asking::Never || baton_connectors::is_folder(root.name) == Ok(false) {
+        return within_limit(&sources, Vec::from_iter(sources.iter().map(|source| pin_as_seen(root, source)))).await;
+    }
+    loop {
+        let own = list(root, &sources).await;
+        // That is this worker's limit, on which others have no vote.
+        if let Some(Err(error @ InputError::TooCostly { .. })) = own.iter().map(|it| &it.files).find(is_too_costly) {
+            return vec![Err(error.clone()); streams.len()];
         }
-        _ => vec![None; streams.len()],
+        let is_unseen = own.iter().all(|listing| listing.files == Ok(None));
+        if is_unseen && asking == Asking::OnceSeenHere {
+            return vec![Ok(Arrival::Awaited); streams.len()];
+        }
+        tokio::select! {
+            biased;
+            arrivals = confirm_and_pin(root, worker_group, &sources, own, asking) => return arrivals,
+            // Few have been asked, and one may be silent. That must not hold up a batch that has arrived meanwhile.
+            () = await_arrival(root, &sources), if is_unseen => {}
+        }
+    }
+}
+
+fn is_too_costly<T>(files: &&Result<T, InputError>) -> bool {
+    matches!(files, Err(InputError::TooCostly { .. }))
+}
+
+async fn pin_as_seen(root: DataRoot<'_>, source: &Source) -> Result<Arrival, InputError> {
+    match list(root, std::slice::from_ref(source)).await.remove(0).files? {
+        Some(files) => digests::digest(root, files, &source.omitted).await.map(Arrival::Pinned),
+        None => Ok(Arrival::Awaited),
+    }
+}
+
+async fn confirm_and_pin(
+    root: DataRoot<'_>,
+    worker_group: &[Member],
+    sources: &[Source],
+    own: Vec<Listing>,
+    asking: Asking,
+) -> Vec<Result<Arrival, InputError>> {
+    let mut preferred = worker_group;
+    if let Some((source, unseen)) = sources.iter().zip(&own).find(|(_, listing)| listing.files == Ok(None))
+        && unseen.view(root, source, unseen.digest).await == Err(Lack::Nothing)
+    {
+        // If this worker lacks its mount, so may all of its group. Only others can then show that the batch is there.
+        preferred = &[];
+    }
+    let (references, mut votes) = (References::new(root.inputs, preferred), Vec::new());
+    for (source, own) in sources.iter().zip(own) {
+        votes.push(Vote::new(root, &references, source.clone(), own).await);
+    }
+    vote::hold(root, &references, &mut votes).await;
+    if votes.iter().any(|vote| vote.tally.winner().is_none() && !vote.is_early()) {
+        sleep(RETRY_GAP).await;
+    }
+    let shared = Vec::from_iter(votes.iter().map(|vote| shared_files(root, vote)));
+    let listed =
+        shared.iter().zip(&votes).filter_map(|(files, vote)| Some(((*files)?.to_vec(), &vote.source.omitted[..])));
+    let mut read = digests::digest_batches(root, listed.collect()).await.into_iter();
+    let pinned = Vec::from_iter(shared.iter().map(|files| files.and_then(|_| read.next()?)));
+    let conclude = async |(vote, pinned): (&Vote<'_>, Option<Vec<File>>)| match pinned {
+        Some(files) => Ok(Arrival::Pinned(files)),
+        None => outcome(root, vote, asking).await,
     };
-    let or_vote = async |(stream, settled): (&InputScope, Option<Option<Vec<File>>>)| match settled {
-        Some(batch) => Ok(batch),
-        None => pin_batch(root, worker_group, stream, trust, version, asking).await,
-    };
-    let mut votes = stream::iter(Vec::from_iter(streams.iter().zip(settled).map(or_vote))).buffered(VOTES_AT_ONCE);
-    let (mut bytes, mut batches) = (ListedBytes::default(), Vec::new());
-    while let Some(batch) = votes.next().await {
-        if let Ok(Some(files)) = &batch
-            && let Err(error) = bytes.add(&streams[batches.len()].path, files)
+    within_limit(sources, Vec::from_iter(votes.iter().zip(pinned).map(conclude))).await
+}
+
+/// This worker's listing, if most machines see those very files. Such batches are read together, and not listed again.
+fn shared_files<'a>(root: DataRoot<'_>, vote: &'a Vote<'_>) -> Option<&'a [File]> {
+    let winners = vote.winners(root);
+    let is_shared = !winners.is_empty() && winners.iter().all(|(_, listing)| *listing == vote.own.digest);
+    vote.own.files.as_ref().ok()?.as_deref().filter(|_| is_shared)
+}
+
+async fn outcome(root: DataRoot<'_>, vote: &Vote<'_>, asking: Asking) -> Result<Arrival, InputError> {
+    if vote.tally.winner().is_some() {
+        return match pin(root, vote).await? {
+            Pinned::Batch(files) => Ok(files.map_or(Arrival::Awaited, Arrival::Pinned)),
+            Pinned::Input(_) => Err(InputError::unsettled(&vote.source.spec.path, SENSELESS)),
+        };
+    }
+    match &vote.own.files {
+        Err(error) if vote.tally.support() == 0 && !vote.own.is_view(root) => Err(error.clone()),
+        _ if vote.is_early() || (vote.tally.is_arriving() && asking != Asking::Once) => Ok(Arrival::Awaited),
+        _ => Ok(Arrival::Unconfirmed(vote.explain(root))),
+    }
+}
+
+/// Waits until this worker sees one of the batches.
+async fn await_arrival(root: DataRoot<'_>, sources: &[Source]) {
+    loop {
+        sleep(baton_connectors::poll_gap(root.name)).await;
+        if list(root, sources).await.iter().any(|listing| matches!(listing.files, Ok(Some(_)))) {
+            return;
+        }
+    }
+}
+
+/// Makes the `pins` of the `sources`, as long as their lists of files are not too large together.
+async fn within_limit(
+    sources: &[Source],
+    pins: Vec<impl Future<Output = Result<Arrival, InputError>>>,
+) -> Vec<Result<Arrival, InputError>> {
+    let (mut pins, mut bytes, mut batches) =
+        (stream::iter(pins).buffered(PINS_AT_ONCE), ListedBytes::default(), Vec::new());
+    while let Some(batch) = pins.next().await {
+        if let Ok(Arrival::Pinned(files)) = &batch
+            && let Err(error) = bytes.add(&sources[batches.len()].spec.path, files)
         {
-            return vec![Err(error); streams.len()];
+            return vec![Err(error); sources.len()];
         }
         batches.push(batch);
     }
     batches
-}
-
-/// The outer `None` is for a batch that needs a vote, and the inner one for a batch that is not complete yet.
-async fn pin_undisputed(
-    root: DataRoot<'_>,
-    worker_group: &[Member],
-    streams: &[InputScope],
-    trust: &StoreTrust,
-    looks: Vec<Look>,
-    version: Version,
-    asking: Asking,
-) -> Vec<Option<Option<Vec<File>>>> {
-    let (mut settled, mut seen) = (vec![None; streams.len()], Vec::new());
-    let paths = Vec::from_iter(streams.iter().map(|stream| stream.path.clone()));
-    let stores = Vec::from_iter(looks.iter().map(|(_, store)| *store));
-    for (stream, (listing, store)) in looks.into_iter().enumerate() {
-        let has_moved = trust.store_of(&streams[stream]).is_some_and(|trusted| store != Some(trusted));
-        match listing {
-            // A vote finds out whether most machines have.
-            Ok(Some(_)) if has_moved && asking != Asking::Never => {}
-            Ok(Some(files)) => seen.push((stream, files)),
-            Ok(None) if asking == Asking::OnceSeenHere => settled[stream] = Some(None),
-            Ok(None) | Err(_) => {}
-        }
-    }
-    let fleet = root.inputs.fleet.known();
-    let voters = if asking == Asking::Never { Vec::new() } else { voters(root, &[worker_group, &fleet]) };
-    if !seen.is_empty() && !voters.is_empty() {
-        let paths = Vec::from_iter(seen.iter().map(|(stream, _)| paths[*stream].clone()));
-        let looks = seen.iter().map(|(stream, files)| (Ok(Some(files.clone())), stores[*stream])).collect();
-        let mut own = digests_of(root, &paths, version, looks).await.into_iter().enumerate();
-        let asking = quorum_of_answers(root, &voters, Question::List { paths, version });
-        let Ok(Some(answers)) = timeout(VOTE_TIMEOUT, asking).await else { return settled };
-        seen.retain(|_| {
-            let (place, own) = own.next().expect("each listing has a digest");
-            answers.iter().all(|theirs| theirs.get(place) == Some(&own))
-        });
-    }
-    let (seen, listed): (Vec<_>, Vec<_>) =
-        seen.into_iter().map(|(stream, files)| (stream, (files, &streams[stream].omitted[..]))).unzip();
-    for (stream, pinned) in seen.into_iter().zip(digests::digest_batches(root, listed).await) {
-        settled[stream] = pinned.map(Some);
-    }
-    settled
-}
-
-/// The first answers, of as many `voters` as make a quorum with this worker. Those that seem to be down are left to the
-/// full vote.
-async fn quorum_of_answers(root: DataRoot<'_>, voters: &[&Member], question: Question) -> Option<Vec<Vec<Digest>>> {
-    let needed = needed_voters(voters.len());
-    let alive = voters.iter().filter(|voter| !root.inputs.fleet.is_suspect(voter));
-    let ask = |(place, &voter): (usize, &&Member)| {
-        let (question, voter) = (question.clone(), voter.clone());
-        async move {
-            if place >= needed {
-                sleep(HEDGE_DELAY).await;
-            }
-            root.ask(&voter, question).await
-        }
-    };
-    let mut calls =
-        FuturesUnordered::from_iter(Vec::from_iter(alive.take(first_voters(voters.len())).enumerate().map(ask)));
-    let mut answers = Vec::new();
-    while answers.len() < needed {
-        (answers.len() + calls.len() >= needed).then_some(())?;
-        if let Some(Answer::Listed(digests)) = calls.next().await? {
-            answers.push(digests);
-        }
-    }
-    Some(answers)
-}
-
-/// This worker's answer to [`Question::List`].
-pub(crate) async fn listing_digests(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Digest> {
-    digests_of(root, &paths, version, look(root, paths.clone(), version).await).await
-}
-
-/// They cover the store, as a copy that is made of links has the same listing.
-async fn digests_of(root: DataRoot<'_>, paths: &[String], version: Version, looks: Vec<Look>) -> Vec<Digest> {
-    let digests = paths.iter().zip(&looks).map(|(path, (listing, _))| digest_of(root, path, Some(version), listing));
-    let digests = join_all(Vec::from_iter(digests)).await;
-    digests.into_iter().zip(&looks).map(|(listing, (_, store))| Digest::of(&codec::encode(&(listing, store)))).collect()
-}
-
-async fn look(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Look> {
-    root.with(move |root| {
-        let with_store = |(listing, path): (Listing, &String)| {
-            let store = if matches!(listing, Ok(Some(_))) { baton_connectors::folder_id(root, path) } else { None };
-            (listing, store.map(Digest))
-        };
-        baton_connectors::list_batches(root, &paths, version).into_iter().zip(&paths).map(with_store).collect()
-    })
-    .await
 }

@@ -5,10 +5,9 @@
 //!
 //! | file | what it holds |
 //! | --- | --- |
-//! | `pin` | pinning an input, or a stream's batch, as most machines see it |
-//! | `tally` | how many machines that takes |
-//! | `trust` | whether a run's streams are still on the store of their submission |
-//! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
+//! | `pin`, `batches` | pinning an input, or a version's batches: one worker lists, and for a plain folder others confirm |
+//! | `references`, `view` | which machines confirm, and what one of them sees |
+//! | `vote`, `tally` | asking them, and how many it takes |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
 //! | `outages` | the data that this worker cannot read just now |
@@ -18,8 +17,10 @@ mod digests;
 mod inquiry;
 mod outages;
 mod pin;
+mod references;
 mod tally;
-mod trust;
+mod view;
+mod vote;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -29,33 +30,34 @@ use baton_host::{
     Host, Turn,
     crash::{attribute_future, current_tag},
 };
-use baton_protocol::{Digest, Version, copies::Member, crashes::RunTag};
+use baton_protocol::{Digest, copies::Member, crashes::RunTag};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    pin::{Pinned, Source, View},
-    tally::Origin,
+    pin::Pinned,
+    view::{Look, Source},
 };
 
 pub use crate::{
-    batches::pin_batches,
+    batches::{Arrival, Asking, pin_batches},
     inquiry::{Doubt, Verdict, inquire},
-    pin::{Asking, InputScope, pin_input},
-    trust::StoreTrust,
+    pin::{InputScope, pin_input},
 };
 
 /// One worker's view of the inputs.
 pub struct Inputs {
     host: Host,
     fleet: Arc<Fleet>,
+    /// The labels that the operator has named, if any.
+    reference_machines: Vec<String>,
     outages: Mutex<BTreeSet<String>>,
 }
 
 impl Inputs {
-    /// The view of a worker that has just started.
-    pub fn new(host: Host, fleet: Arc<Fleet>) -> Arc<Self> {
-        Arc::new(Self { host, fleet, outages: Mutex::default() })
+    /// The view of a worker that has just started. With no `reference_machines`, every machine is one.
+    pub fn new(host: Host, fleet: Arc<Fleet>, reference_machines: Vec<String>) -> Arc<Self> {
+        Arc::new(Self { host, fleet, reference_machines, outages: Mutex::default() })
     }
 
     /// Answers another worker.
@@ -91,27 +93,24 @@ impl Rpc for Request {
 /// What one worker asks of another about the files below a data root.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// What do you see there? The asker's own listing has this digest. Gets [`Answer::View`].
-    View(Source, Digest),
+    /// What do you see there? The asker's own listings have these digests. Gets [`Answer::Looked`].
+    Look { sources: Vec<Source>, listings: Vec<Digest> },
     /// Pin it, if your listing still has this digest. Gets [`Answer::Pinned`] or [`Answer::Changed`].
     Pin(Source, Digest),
     /// Read these files, or recall their digests. Gets [`Answer::Digested`].
     Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String> },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
     Check { probe: Probe, scope: Option<String> },
-    /// What are the digests of your listings of these streams' batches? Gets [`Answer::Listed`].
-    List { paths: Vec<String>, version: Version },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    View(View, Origin),
+    Looked(Vec<Look>),
     Pinned(Result<Pinned, InputError>),
     /// The listing is no longer the one with which this worker has voted.
     Changed,
     Digested(Result<Vec<File>, InputError>),
     Checked(Result<(), InputError>),
-    Listed(Vec<Digest>),
 }
 
 /// One worker's access to one data root.
@@ -139,8 +138,7 @@ impl DataRoot<'_> {
 
     async fn answer(self, question: Question) -> Answer {
         match question {
-            Question::View(source, listing) => pin::view(self, &source, listing).await,
-            Question::List { paths, version } => Answer::Listed(batches::listing_digests(self, paths, version).await),
+            Question::Look { sources, listings } => Answer::Looked(view::look(self, &sources, &listings).await),
             Question::Pin(source, voted) => pin::pin_as_voted(self, &source, voted).await,
             Question::Digest { listed, block_bytes, omitted } => {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)

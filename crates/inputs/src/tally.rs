@@ -1,201 +1,181 @@
-//! Counts what the machines see of an input, and says when that is enough. It calls no one and reads no clock.
+//! Counts what the reference machines see of an input. It calls no one and reads no clock.
 //!
-//! Where machines have copies of their own, several may lag alike, so a view needs more than half of all machines. One
-//! that is slow or down, or sees nothing, counts against it. On shared storage there is only one view to be had, so those
-//! that are down can be counted for it. But a fleet may have two shared stores. So that takes a store which most machines
-//! have been seen to share. One that is up is never counted for a view that it has not given, as it may have moved to the
-//! other store. Exactly half are never enough by their number alone.
+//! A view needs more than half of them. One that is down, sees nothing or cannot look stays in the total, and supports
+//! no view.
 
-use baton_protocol::{Digest, copies::DURABLE_COPIES};
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-/// So many machines are asked beside those that a majority needs, so that a slow one holds up nothing.
-const SPARE_VOTERS: usize = 4;
+/// A reason names so many machines for each thing that is wrong.
+const NAMED_MACHINES: usize = 5;
 
-/// How many of so many `others` must agree with this machine, for the rest not to be waited for.
-pub(crate) fn needed_voters(others: usize) -> usize {
-    others.div_ceil(2)
-}
-
-/// How many of so many `others` are asked at once. On shared storage they settle it.
-pub(crate) fn first_voters(others: usize) -> usize {
-    needed_voters(others) + SPARE_VOTERS
-}
-
-/// Where a machine has looked. It is equal only for machines that share their storage.
+/// Why a machine has no view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    /// The digest of its listing.
-    pub listing: Digest,
-    /// The identity of the input's folder, or of that in which a stream's batches arrive.
-    pub store: Option<Digest>,
+pub(crate) enum Lack {
+    /// It has not answered.
+    Silent,
+    /// It sees nothing there, as if its mount were missing.
+    Nothing,
+    /// It has the stream, but not yet this batch.
+    NotYet,
+    /// It could not look just now.
+    Unable,
 }
 
-/// The shared storage on which two machines are enough, if all others are down.
-#[derive(Clone, Copy)]
-pub(crate) enum Trusted {
-    /// All machines see a bucket alike.
-    Bucket,
-    /// For a batch, that on which the stream's first batch was pinned, if that was shared. A submission has none.
-    Store(Option<Digest>),
+/// The answers so far.
+pub(crate) struct Tally<'a, View> {
+    needed: usize,
+    /// Of every reference machine, by its label.
+    answers: BTreeMap<&'a str, Result<View, Lack>>,
+    /// Each view with its number of machines. The one with the most is first.
+    counts: Vec<(View, usize)>,
 }
 
-/// The votes so far, of voters of the type `T`.
-pub(crate) struct Tally<View, T> {
-    /// Those that have a vote, or may have one.
-    machines: usize,
-    /// With those that see nothing.
-    all_machines: usize,
-    /// Those that have the stream, but not yet this batch. They will have a vote once it arrives.
-    waiting: usize,
-    /// Those that are up, but could not look.
-    unable: usize,
-    trusted: Trusted,
-    /// Those that agree. The largest group is first.
-    pub groups: Vec<(View, Vec<(T, Origin)>)>,
-}
-
-impl<View: PartialEq, T> Tally<View, T> {
-    pub fn new(machines: usize, trusted: Trusted) -> Self {
-        Self { machines, all_machines: machines, waiting: 0, unable: 0, trusted, groups: Vec::new() }
+impl<'a, View: Clone + PartialEq> Tally<'a, View> {
+    /// Most of these `machines` must agree.
+    pub fn new(machines: impl IntoIterator<Item = &'a str>) -> Self {
+        let answers = BTreeMap::from_iter(machines.into_iter().map(|machine| (machine, Err(Lack::Silent))));
+        Self { needed: answers.len() / 2 + 1, answers, counts: Vec::new() }
     }
 
-    pub fn add(&mut self, view: View, voter: T, origin: Origin) {
-        match self.groups.iter_mut().find(|(seen, _)| *seen == view) {
-            Some((_, group)) => group.push((voter, origin)),
-            None => self.groups.push((view, vec![(voter, origin)])),
+    /// For an input of which any one listing is right.
+    pub fn content_with_one(self) -> Self {
+        Self { needed: 1, ..self }
+    }
+
+    /// The answer of a machine that is no reference is dropped.
+    pub fn add(&mut self, machine: &str, answer: Result<View, Lack>) {
+        let Some(noted) = self.answers.get_mut(machine) else { return };
+        if let Ok(view) = &answer {
+            match self.counts.iter_mut().find(|(seen, _)| seen == view) {
+                Some((_, count)) => *count += 1,
+                None => self.counts.push((view.clone(), 1)),
+            }
+            self.counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         }
-        self.groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
+        *noted = answer;
     }
 
-    /// A machine sees nothing, as if its mount were missing.
-    pub fn abstain(&mut self) {
-        self.machines -= 1;
+    /// How many more machines the leading view needs.
+    pub fn shortfall(&self) -> usize {
+        self.needed.saturating_sub(self.support())
     }
 
-    /// A machine has the stream, and waits for the batch. Until that arrives, it counts against every view.
-    pub fn note_waiting(&mut self) {
-        self.waiting += 1;
+    /// How many machines have the leading view.
+    pub fn support(&self) -> usize {
+        self.counts.first().map_or(0, |(_, count)| *count)
     }
 
-    /// A machine has answered that it could not look.
-    pub fn note_unable(&mut self) {
-        self.unable += 1;
+    /// The view that enough machines have.
+    pub fn winner(&self) -> Option<&View> {
+        self.counts.first().filter(|_| self.shortfall() == 0).map(|(view, _)| view)
     }
 
-    /// Whether the largest group has won. `others_are_down` says that no further vote will come.
-    pub fn is_decided(&self, others_are_down: bool) -> bool {
-        let Some((_, largest)) = self.groups.first() else { return false };
-        self.all_machines == 1 || largest.len() >= self.needed(others_are_down)
+    /// The machines that have given this answer.
+    pub fn machines_with(&self, answer: Result<&View, &Lack>) -> Vec<&'a str> {
+        self.answers.iter().filter(|(_, given)| given.as_ref() == answer).map(|(machine, _)| *machine).collect()
     }
 
-    /// How many votes the largest group must have.
-    fn needed(&self, others_are_down: bool) -> usize {
-        let most = self.all_machines / 2 + 1;
-        let are_most_with_those_down = self.machines - self.waiting - self.unable >= most;
-        let needed = match (self.trusted, self.only_origin().filter(|_| others_are_down)) {
-            (Trusted::Bucket, Some(_)) => DURABLE_COPIES,
-            (Trusted::Bucket, None) => self.machines / 2 + 1,
-            _ if !are_most_with_those_down => most,
-            (Trusted::Store(known), Some(origin)) if known.is_some() && known == origin.store => DURABLE_COPIES,
-            _ => most,
+    /// Whether enough machines have looked, and found nothing to read.
+    pub fn is_absent(&self) -> bool {
+        self.count(Lack::Nothing) + self.count(Lack::NotYet) >= self.needed
+    }
+
+    /// Whether the leading view may win just by the batch reaching those that wait for it.
+    pub fn is_arriving(&self) -> bool {
+        self.count(Lack::NotYet) >= self.shortfall()
+    }
+
+    /// Whether each machine has this view, or has yet to answer or to get the batch.
+    pub fn is_unopposed(&self, view: &View) -> bool {
+        self.machines_with(Ok(view)).len() + self.count(Lack::Silent) + self.count(Lack::NotYet) == self.answers.len()
+    }
+
+    /// Says who is waited for. The operator may have `named` the reference machines.
+    pub fn explain(&self, path: &str, are_named: bool) -> String {
+        let (needed, all, support) = (self.needed, self.answers.len(), self.support());
+        let (if_lost, if_bare) = match are_named {
+            true => ("name others in BATON_REFERENCE_MACHINES", "Or name others in BATON_REFERENCE_MACHINES"),
+            false => (
+                "run `baton forget WORKER` for each that is gone for good",
+                "Drain those that are not meant to have it",
+            ),
         };
-        needed.max(DURABLE_COPIES)
+        let lacking = |lack| self.machines_with(Err(&lack));
+        // The order of equal counts depends on timing, and the reason must not.
+        let mut camps = Vec::from_iter(self.counts.iter().map(|(view, _)| name_some(&self.machines_with(Ok(view)))));
+        camps.sort();
+        let mut reason = format!(
+            "too few workers confirm what is in `{path}`: {needed} of {all} machines must see the same files, and \
+             {support} do."
+        );
+        if camps.len() > 1 {
+            reason += &format!(" These groups see different files there: {}.", camps.join("; "));
+        }
+        for (machines, before, after) in [
+            (lacking(Lack::Silent), "No answer from", format!(": start them, or {if_lost}")),
+            (lacking(Lack::Nothing), "Nothing is there on", format!("; is it mounted on them? {if_bare}")),
+            (lacking(Lack::Unable), "It cannot be read on", String::new()),
+            (lacking(Lack::NotYet), "It has no _SUCCESS yet on", String::new()),
+        ] {
+            if !machines.is_empty() {
+                reason += &format!(" {before} {}{after}.", name_some(&machines));
+            }
+        }
+        reason.trim_end_matches('.').into()
     }
 
-    /// Whether so many machines see nothing that all the others together are too few.
-    pub fn lacks_mounts(&self) -> bool {
-        !self.groups.is_empty() && self.machines < self.needed(false)
-    }
-
-    pub fn has_waiting(&self) -> bool {
-        self.waiting > 0
-    }
-
-    /// Whether the largest group is most of the machines that do not lack the batch, and would win once that has
-    /// reached the others.
-    pub fn leads(&self) -> bool {
-        let Some((_, largest)) = self.groups.first() else { return false };
-        let most = DURABLE_COPIES.max((self.machines - self.waiting) / 2 + 1);
-        largest.len() >= most && largest.len() + self.waiting >= self.needed(false)
-    }
-
-    fn only_origin(&self) -> Option<Origin> {
-        let [(_, votes)] = &self.groups[..] else { return None };
-        common_origin(votes)
+    fn count(&self, lack: Lack) -> usize {
+        self.machines_with(Err(&lack)).len()
     }
 }
 
-/// The origin of these votes, if they all have the same.
-pub(crate) fn common_origin<T>(votes: &[(T, Origin)]) -> Option<Origin> {
-    let (_, first) = votes.first()?;
-    votes.iter().all(|(_, origin)| origin == first).then_some(*first)
+fn name_some(machines: &[&str]) -> String {
+    match machines.split_at(machines.len().min(NAMED_MACHINES)) {
+        (all, []) => all.join(", "),
+        (first, rest) => format!("{} and {} more", first.join(", "), rest.len()),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// A letter is a view. All who give it in lower case see the very same files. `-` sees nothing, `.` waits for
-    /// the batch, and `?` cannot look. Most machines have once been seen to share `a`.
-    fn is_decided(machines: usize, votes: &str, others_are_down: bool) -> bool {
-        let mut tally = Tally::new(machines, Trusted::Store(Some(Digest(b'a'.into()))));
-        for (voter, vote) in votes.bytes().enumerate() {
-            let listing = Digest(if vote.is_ascii_lowercase() { vote.into() } else { 1000 + voter as u128 });
-            let origin = Origin { listing, store: Some(listing) };
-            match vote {
-                b'-' => tally.abstain(),
-                b'.' => tally.note_waiting(),
-                b'?' => tally.note_unable(),
-                _ => tally.add(vote.to_ascii_lowercase(), voter, origin),
-            }
+    const MACHINES: [&str; 6] = ["m0", "m1", "m2", "m3", "m4", "m5"];
+
+    /// A letter is a view. `-` sees nothing, `.` waits for the batch, `?` cannot look, and `_` is down.
+    fn tally(answers: &str) -> Tally<'static, u8> {
+        let mut tally = Tally::new(MACHINES.into_iter().take(answers.len()));
+        for (machine, answer) in MACHINES.into_iter().zip(answers.bytes()) {
+            let lacks = [(b'-', Lack::Nothing), (b'.', Lack::NotYet), (b'?', Lack::Unable), (b'_', Lack::Silent)];
+            tally.add(machine, lacks.iter().find(|(sign, _)| *sign == answer).map_or(Ok(answer), |it| Err(it.1)));
         }
-        tally.is_decided(others_are_down)
+        tally
     }
 
     #[test]
-    fn copies_need_most_of_all_machines_whoever_is_down() {
-        for others_are_down in [false, true] {
-            for (machines, votes) in [(5, "AA"), (5, "aab"), (4, "AABC"), (4, "AA-"), (20, "AAAAAAAAAA"), (3, "A--")] {
-                assert!(!is_decided(machines, votes, others_are_down), "{votes} of {machines}");
-            }
-            assert!(is_decided(5, "AABBB", others_are_down) && is_decided(1, "A", others_are_down));
+    fn a_view_needs_more_than_half_of_all_machines_whatever_ails_the_others() {
+        for answers in ["aa___", "aa---", "aa...", "aa???", "aa-.?", "aabb", "aaa___", "a_", "abc", ""] {
+            assert_eq!(tally(answers).winner(), None, "{answers}");
+        }
+        for answers in ["a", "aa", "bbaaa", "a_a-a", "aaaa__"] {
+            assert_eq!(tally(answers).winner(), Some(&b'a'), "{answers}");
         }
     }
 
     #[test]
-    fn shared_storage_does_without_machines_that_are_down_but_not_without_slow_ones() {
-        assert!(is_decided(5, "aa", true) && !is_decided(5, "aa", false) && !is_decided(5, "a", true));
-        assert!(is_decided(300, "aaaaa", true) && !is_decided(300, "aaaaab", false));
+    fn a_machine_that_is_no_reference_has_no_say() {
+        let mut tally = tally("a__");
+        tally.add("another", Ok(b'a'));
+        assert_eq!(tally.shortfall(), 1);
     }
 
     #[test]
-    fn an_unknown_store_does_not_win_while_those_that_are_down_could_outvote_it() {
-        assert!(!is_decided(5, "bb", true) && !is_decided(300, &"b".repeat(149), true) && is_decided(5, "bbb", true));
-        assert!(["bb-", "bb--", "bb---"].iter().all(|votes| !is_decided(5, votes, true)));
-        assert!(is_decided(5, "bbb--", true));
-    }
-
-    #[test]
-    fn a_known_store_does_not_win_while_those_that_are_up_could_outvote_it() {
-        for votes in ["aa---", "aa...", "aa???", "aa-.?", "aa--b"] {
-            assert!(!is_decided(5, votes, true) && !is_decided(4, &votes[..4], true), "{votes}");
-        }
-        assert!(is_decided(5, "aa--", true) && is_decided(5, "aa.?", true) && is_decided(4, "aa-", true));
-    }
-
-    #[test]
-    fn half_of_the_machines_decide_only_on_files_that_most_have_shared() {
-        assert!(!is_decided(4, "bb", true) && !is_decided(300, &"b".repeat(150), true) && is_decided(4, "aa", true));
-        assert!(is_decided(2, "bb", false) && is_decided(3, "bb", false));
-    }
-
-    #[test]
-    fn machines_that_share_a_second_store_do_not_win_by_answering_first() {
-        for machines in [2, 9, 10, 11, 300] {
-            let votes = "a".repeat(1 + needed_voters(machines - 1));
-            assert!(is_decided(machines, &votes, false) && 2 * votes.len() > machines);
-            assert!(!is_decided(machines, &"a".repeat(machines / 2), false), "half of {machines}");
+    fn the_reason_names_every_machine_that_is_waited_for() {
+        let reason = tally("ba_-?.").explain("days/2/", false);
+        for part in ["4 of 6", "files there: m0; m1.", "from m2:", "there on m3;", "read on m4.", "yet on m5"] {
+            assert!(reason.contains(part), "{reason}");
         }
     }
 }

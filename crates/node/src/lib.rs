@@ -47,6 +47,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// It accepts no run while the catalog holds more than this.
     pub catalog_bytes: u64,
+    /// The labels of the machines that say what a folder holds. With none, all machines do.
+    pub reference_machines: Vec<String>,
     /// How much its cache may keep.
     pub cache: CacheBudgets,
     /// The names of the database connections that it has been given.
@@ -91,7 +93,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         config.catalog_bytes,
     );
     let Cluster { fleet, registry, store, .. } = &*cluster;
-    let inputs = Inputs::new(host.clone(), fleet.clone());
+    let inputs = Inputs::new(host.clone(), fleet.clone(), config.reference_machines);
     let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));
     let queue = AdmissionQueue::new(tuning.admission, fleet.clone(), registry.clone());
     let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);

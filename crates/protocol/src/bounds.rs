@@ -138,7 +138,6 @@ mod tests {
             acknowledged: MOST,
             // The most versions in flight, and those that are pinned ahead of them.
             batches: (0..1024 + 8).map(|version| (MOST - version, DIGEST)).collect(),
-            distrusts_stores: false,
             held: false,
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {

@@ -33,8 +33,8 @@ pub enum Condition {
     Halted,
     /// A copy of what was saved, as that has come out differently when it was computed again.
     Copy,
-    /// Enough machines to compare an old batch, or a worker with a copy that has not been tried. A replay has read the batch
-    /// without them, and has come out differently.
+    /// Enough machines to confirm a batch. If a replay has read it without them, and has come out differently, a worker with
+    /// a copy that has not been tried will also do.
     Vote {
         /// The stream's position among the inputs.
         input: usize,

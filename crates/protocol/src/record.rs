@@ -94,9 +94,6 @@ pub struct RunRecord {
     /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
-    /// Most machines have given a batch from another store than that of the submission, so two never decide one again.
-    #[serde(default)]
-    pub distrusts_stores: bool,
     /// A user or a [`Halt`] has paused it, so it does not resume by itself.
     pub held: bool,
     /// Why the cluster has stopped it, if it has.
@@ -220,7 +217,6 @@ impl RunRecord {
             saved: None,
             acknowledged: 0,
             batches: BTreeMap::new(),
-            distrusts_stores: false,
             held: false,
             halt: None,
             usage: Usage::default(),

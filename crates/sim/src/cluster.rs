@@ -118,6 +118,7 @@ impl Cluster {
             // With the smaller budget nearly every table is spilled.
             memory_bytes: self.world.chance.pick(&budgets).max(*self.least_memory_bytes.lock()),
             catalog_bytes: baton_node::DEFAULT_CATALOG_BYTES,
+            reference_machines: Vec::new(),
             cache: Default::default(),
             connections: Vec::new(),
             trace: true,

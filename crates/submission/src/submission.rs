@@ -117,12 +117,7 @@ impl Definition {
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
-            scope: InputScope {
-                path: input.spec.path.clone(),
-                omitted: Vec::new(),
-                store: None,
-                is_provisional: false,
-            },
+            scope: InputScope { path: input.spec.path.clone(), omitted: Vec::new(), is_provisional: false },
             files: std::mem::take(&mut snapshot.files),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();

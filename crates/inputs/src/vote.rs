@@ -1,0 +1,107 @@
+//! Asks the reference machines to confirm what this worker has listed.
+//!
+//! A slow machine is waited for, so timers decide only who is asked, and never what an input is.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_protocol::{Digest, copies::Member};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
+
+use crate::{
+    Answer, DataRoot, Question,
+    references::References,
+    tally::{Lack, Tally},
+    view::{Listing, Look, Source, View},
+};
+
+/// So many are asked about batches that this worker does not see yet. The next look asks others.
+const FIRST_LOOKS: usize = 2;
+/// After each such time without an answer, so many machines are asked beside those that are needed.
+const HEDGES: [(Duration, usize); 2] = [(Duration::from_millis(20), 4), (Duration::from_secs(2), usize::MAX)];
+
+/// The vote on one source.
+pub(crate) struct Vote<'a> {
+    pub source: Source,
+    /// This worker's.
+    pub own: Listing,
+    pub tally: Tally<'a, View>,
+    /// What `own` holds, once another machine's copy has had to be compared with it.
+    own_contents: Option<Result<View, Lack>>,
+    /// By machine, the other workers that have answered, with the digests of their listings.
+    voters: BTreeMap<&'a str, (&'a Member, Digest)>,
+}
+
+impl<'a> Vote<'a> {
+    /// With this worker's own answer counted.
+    pub async fn new(root: DataRoot<'_>, references: &'a References, source: Source, own: Listing) -> Self {
+        let mut tally = Tally::new(references.machines.iter().map(String::as_str));
+        tally.add(&root.inputs.fleet.me.machine, own.view(root, &source, own.digest).await);
+        Self { source, own, tally, own_contents: None, voters: BTreeMap::new() }
+    }
+
+    /// The workers that have the winning view, with the digests of their listings. This one is first, if it is one.
+    pub fn winners(&self, root: DataRoot<'a>) -> Vec<(&'a Member, Digest)> {
+        let Some(view) = self.tally.winner() else { return Vec::new() };
+        let me = (*view == View::Same).then_some((&root.inputs.fleet.me, self.own.digest));
+        let others = self.tally.machines_with(Ok(view)).into_iter().filter_map(|it| self.voters.get(it).copied());
+        me.into_iter().chain(others).collect()
+    }
+
+    /// Says who is waited for.
+    pub fn explain(&self, root: DataRoot<'_>) -> String {
+        self.tally.explain(&self.source.folder(), !root.inputs.reference_machines.is_empty())
+    }
+
+    /// Whether it is about a batch that no one has seen so far.
+    pub fn is_early(&self) -> bool {
+        self.own.files == Ok(None) && self.tally.support() == 0
+    }
+
+    async fn count(&mut self, root: DataRoot<'_>, voter: &'a Member, (mut view, listing): Look) {
+        if matches!(view, Ok(View::Files(_))) {
+            if self.own_contents.is_none() {
+                self.own_contents = Some(self.own.view(root, &self.source, listing).await);
+            }
+            if self.own_contents.as_ref() == Some(&view) {
+                view = Ok(View::Same);
+            }
+        }
+        self.tally.add(&voter.machine, view);
+        self.voters.insert(&voter.machine, (voter, listing));
+    }
+}
+
+/// Asks until each of the `votes` is decided, or every machine has answered or failed to. A machine gets one call for all.
+pub(crate) async fn hold<'a>(root: DataRoot<'_>, references: &'a References, votes: &mut [Vote<'a>]) {
+    let (sources, listings): (Vec<_>, Vec<_>) = votes.iter().map(|it| (it.source.clone(), it.own.digest)).unzip();
+    let question = Question::Look { sources, listings };
+    let ask = async |voter: &'a Member| (voter, root.ask(voter, question.clone()).await);
+    let (mut unasked, mut calls) = (references.others.iter(), FuturesUnordered::new());
+    let (mut hedges, mut spare, mut heard) = (&HEDGES[..], 0, 0);
+    loop {
+        let wanted = |vote: &Vote| match (vote.is_early(), vote.tally.shortfall()) {
+            (true, _) => FIRST_LOOKS.saturating_sub(heard),
+            (false, 0) => 0,
+            (false, shortfall) => shortfall.saturating_add(spare),
+        };
+        let wanted = votes.iter().map(wanted).max().unwrap_or(0);
+        calls.extend(unasked.by_ref().take(wanted.saturating_sub(calls.len())).map(ask));
+        if wanted == 0 || calls.is_empty() {
+            return;
+        }
+        let (patience, more) = hedges[0];
+        match timeout(patience, calls.next()).await {
+            Ok(answer) => {
+                heard += 1;
+                if let Some((voter, Some(Answer::Looked(looks)))) = answer {
+                    for (vote, look) in votes.iter_mut().zip(looks) {
+                        vote.count(root, voter, look).await;
+                    }
+                }
+            }
+            Err(_) if hedges.len() == 1 && votes.iter().all(Vote::is_early) => return,
+            Err(_) => (spare, hedges) = (more, &HEDGES[1..]),
+        }
+    }
+}
