@@ -28,8 +28,7 @@ def test_a_recovery_does_not_wait_for_a_worker_that_has_neither_its_disk_nor_the
     play(UNJOINED_BLANK)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-later-batch-waits-for-lost-machines")
-def test_two_machines_on_one_store_take_a_later_batch():
+def test_two_machines_take_a_later_batch_once_the_lost_half_is_forgotten():
     play(945368)
 
 

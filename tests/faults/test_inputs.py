@@ -372,6 +372,18 @@ def refusal(worker, workflow):
     return said.stderr
 
 
+def wait_until_awaited(fleet, run, folder, absent, saved):
+    """The run pauses at this saved version, and names the machines of all `absent` workers."""
+    machines = ", ".join(sorted(worker.machine for worker in absent))
+
+    def is_verdict(status):
+        is_named = f"No answer from {machines}:" in (status["reason"] or "")
+        return status["saved_version"] > saved or (status["phase"] == "paused" and is_named)
+
+    status = fleet.wait_for_status(run, "a verdict", is_verdict)
+    assert status["saved_version"] == saved and f"too few workers confirm what is in `{folder}`" in status["reason"]
+
+
 def wait_for_refusal(worker, workflow):
     wait_for("the reason", lambda: "baton forget" in refusal(worker, workflow))
 
@@ -443,16 +455,14 @@ def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(
             mount(worker, tmp_path / f"lagging-{number % stores}")
         kill(fleet.workers[2:])
         run = Client(fleet.workers[0].address, 2).submit(workflow, ROOT)
-        fleet.wait_for_status(
-            run, "a verdict", lambda it: it["phase"] == "finished" or "copies of their own" in (it["reason"] or "")
-        )
+        wait_until_awaited(fleet, run, "days/1/", fleet.workers[2:], saved=0)
         start(fleet.workers[2:])
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [1, 1]
 
 
 @pytest.mark.parametrize("second_store", ["from the start", "mounted later", None])
-def test_two_machines_go_on_alone_only_on_the_store_that_most_had_at_submission(second_store, tmp_path):
+def test_two_machines_wait_for_a_third_also_on_the_store_that_most_had_at_submission(second_store, tmp_path):
     """The second store has the same first batch, and only the `_SUCCESS` of the next."""
     workflow, data, lagging = tmp_path / "workflow.yaml", tmp_path / "run/data", tmp_path / "lagging"
     workflow.write_text(
@@ -475,11 +485,7 @@ def test_two_machines_go_on_alone_only_on_the_store_that_most_had_at_submission(
             mount(worker, lagging)
         for store in (data, lagging):
             (store / "days/2/_SUCCESS").touch()
-
-        def is_verdict(status):
-            return status["phase"] == "finished" or (second_store and "copies of their own" in (status["reason"] or ""))
-
-        fleet.wait_for_status(run, "a verdict", is_verdict)
+        wait_until_awaited(fleet, run, "days/2/", fleet.workers[2:], saved=1)
         start(fleet.workers[2:])
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [1, 1]

@@ -13,7 +13,18 @@ from harness.client import Client
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, start
-from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, refusal, totals, wait_for_refusal, write_count
+from .test_inputs import (
+    CASE,
+    ROOT,
+    bad_copy,
+    mount,
+    mounted_fleet,
+    refusal,
+    totals,
+    wait_for_refusal,
+    wait_until_awaited,
+    write_count,
+)
 from .test_mounts import flag_of, spoil, spoilable_fleet
 from .test_pauses import set_memory
 
@@ -103,7 +114,7 @@ def test_a_store_is_not_taken_for_the_fleets_because_most_machines_lacked_their_
         kill(fleet.workers[2:])
         write_batch(data, 2)
         write_batch(lagging, 2, files=0)
-        wait_for_verdict(fleet, run, "copies of their own")
+        wait_until_awaited(fleet, run, "days/2/", fleet.workers[2:], saved=1)
         start(fleet.workers[2:])
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert totals(tmp_path / "got") == [1, 1]
@@ -155,8 +166,11 @@ def test_half_of_the_machines_do_not_fail_a_run_by_their_stale_store(tmp_path):
         run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
         run.advance(3)
         kill(fleet.workers[2:])
-        run.advance(4)
-        kill(fleet.workers[:2])
+        run.feed(4)
+        wait_until_awaited(fleet, run.id, "days/4/", fleet.workers[2:], saved=3)
+        start(fleet.workers[2:3])
+        fleet.wait_for_version(run.id, 4)
+        kill(fleet.workers[:3])
         mount_all(fleet.workers[:2], bad_copy("stale", tmp_path))
         start(fleet.workers[:2])
         fleet.wait_for_status(run.id, "a reason", lambda it: "has changed" in (it["reason"] or ""))
@@ -208,7 +222,7 @@ def test_a_batch_that_waits_for_missing_mounts_says_so(machines, mounted, tmp_pa
     assert totals(tmp_path / "got") == [1, 1]
 
 
-def test_a_stream_that_a_drained_machine_has_taken_goes_on_with_two_machines(tmp_path):
+def test_a_stream_that_a_drained_machine_has_taken_goes_on_with_three_of_the_other_five(tmp_path):
     workflow, data = write_stream(tmp_path), tmp_path / "run/data"
     write_batch(data, 1)
     with mounted_fleet(tmp_path, 6) as fleet:
@@ -217,6 +231,8 @@ def test_a_stream_that_a_drained_machine_has_taken_goes_on_with_two_machines(tmp
         fleet.wait_for_version(run, 1)
         kill(fleet.workers[2:])
         write_batch(data, 2)
+        wait_until_awaited(fleet, run, "days/2/", fleet.workers[2:5], saved=1)
+        start(fleet.workers[2:3])
         fleet.wait_for_phase(run, "finished")
 
 
@@ -317,11 +333,6 @@ def test_two_machines_take_the_files_that_most_have_shared_once_a_third_is_back(
     assert totals(tmp_path / "second") == [3]
 
 
-DOWN = pytest.param(
-    "are down", marks=pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-an-old-store-while-most-are-down")
-)
-
-
 def afflict(workers, trouble, tmp_path):
     if trouble == "lack their mount":
         mount_all(workers, tmp_path / "empty")
@@ -342,7 +353,7 @@ def test_a_store_that_most_have_left_does_not_give_an_input_while_those(trouble,
         wait_for("the reason", lambda: "too few workers" in refusal(fleet.workers[0], workflow))
 
 
-@pytest.mark.parametrize("trouble", ["lack their mount", "cannot look", "wait for it", DOWN])
+@pytest.mark.parametrize("trouble", ["lack their mount", "cannot look", "wait for it", "are down"])
 def test_a_store_that_most_have_left_does_not_give_a_batch_while_those(trouble, cache, tmp_path):
     workflow, old, new = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "new"
     for store in (old, new):
@@ -393,7 +404,7 @@ def test_a_stream_no_longer_trusts_its_store_once_most_have_given_a_batch_from_o
         for store in new:
             write_batch(store, 3)
         write_batch(old, 3, files=0)
-        wait_for_verdict(fleet, run, "`days/3/`: too few workers")
+        wait_until_awaited(fleet, run, "days/3/", moved, saved=2)
         start(moved)
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert totals(tmp_path / "got") == [1, 1, 1]
@@ -421,13 +432,13 @@ def test_a_stream_that_waits_without_its_memory_also_learns_that_most_have_left_
         kill(moved)
         write_batch(old, 2, files=0)
         fleet.command("cancel", other)
-        wait_for_verdict(fleet, run, "`days/2/`: too few workers")
+        wait_until_awaited(fleet, run, "days/2/", moved, saved=1)
         start(moved)
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert totals(tmp_path / "got") == [1, 1]
 
 
-def test_a_stream_still_trusts_its_store_after_its_coordinator_alone_has_given_a_batch_from_a_copy(tmp_path):
+def test_a_stream_goes_on_with_a_bare_majority_after_its_coordinator_alone_has_given_a_batch_from_a_copy(tmp_path):
     workflow, data, copy = write_stream(tmp_path, days=3), tmp_path / "run/data", tmp_path / "copy"
     for store, day in [(data, 1), (copy, 1), (copy, 2)]:
         write_batch(store, day)
@@ -437,8 +448,10 @@ def test_a_stream_still_trusts_its_store_after_its_coordinator_alone_has_given_a
         mount(coordinator, copy)
         write_batch(data, 2)
         fleet.wait_for_version(run, 2)
-        kill(sorted(fleet.workers, key=lambda worker: worker is coordinator)[2:])
+        kill(down := sorted(fleet.workers, key=lambda worker: worker is coordinator)[2:])
         write_batch(data, 3)
+        wait_until_awaited(fleet, run, "days/3/", down, saved=2)
+        start(down[:1])
         fleet.wait_for_phase(run, "finished")
 
 

@@ -54,18 +54,10 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
     }
 }
 
-/// A client has been given this `reason` for a refusal.
+/// A client has been given this `reason` for a refusal, or in a status.
 pub fn note_reason(cluster: &Cluster, reason: &str) {
-    if reason.contains("most must compare them") {
+    if reason.contains("too few workers confirm") {
         cluster.world.count(TOO_FEW_VOTES);
-    }
-}
-
-/// A status has this `reason`. Only a first batch must wait for most machines. For a later one, two on the stream's store are
-/// enough, and the operator must not hide it if they wait.
-pub fn note_status(cluster: &Cluster, reason: &str) {
-    if reason.contains("/1/`") {
-        note_reason(cluster, reason);
     }
 }
 

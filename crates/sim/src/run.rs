@@ -341,7 +341,7 @@ impl Run {
 
     fn check_status(&self, status: &RunStatus, seen: &Seen) -> Verdict {
         tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
-        crate::operator::note_status(&self.cluster, status.reason.as_deref().unwrap_or_default());
+        crate::operator::note_reason(&self.cluster, status.reason.as_deref().unwrap_or_default());
         let mut told = self.told.lock();
         let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
         require!(RULE, *uid == status.uid, "{} has become another run", status.id);
