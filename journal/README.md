@@ -64,6 +64,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [a-cold-start](a-cold-start.md): Fewer bytes are touched, unread texts are not pinned, and flat Parquet columns have a decoder of our own.
 - [pins-by-column](pins-by-column.md): Only readable columns are digested, and each is cached by its own contents.
+- [who-lists](who-lists.md): Most reference machines confirm a plain folder, and one that is down counts for no view.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
 - [sources-and-sinks](sources-and-sinks.md): A format, a store and a database are each one folder behind a trait, and a new format is sandboxed by default.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.

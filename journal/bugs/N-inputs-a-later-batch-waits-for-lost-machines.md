@@ -1,6 +1,6 @@
 # N: A stream's later batch can wait for machines that are lost, although two share its store
 
-**State:** open. **Against:** P24.
+**State:** now the rule. **Against:** P24.
 
 **Found by.** The last sweep of the simulator's seeds, at 8f4de524.
 
@@ -10,9 +10,9 @@ that were watched, and said that most machines must compare it. It asked for `ba
 **Cause.** Not traced. Two machines on the store of the submission should be enough for a later batch. This run was submitted while one machine was lost and a worker was cut off,
 so it may never have come to trust that store. It is not known whether one of the fixes for stores caused this.
 
-**Fix.** None. `baton forget` of the lost workers should end the wait.
+**Fix.** [Every batch of a plain folder needs most machines](../who-lists.md). `baton forget` of the lost workers ends the wait.
 
-**Test.** That seed in `tests/test_open_seeds.py` is expected to fail. It will lose its history when the engine changes.
+**Test.** That seed in `tests/test_open_seeds.py` passes once its operator has forgotten them. It will lose its history when the engine changes.
 
 **Cost.** None.
 

@@ -423,7 +423,7 @@ Independent checks tried to break the fixes:
 | inputs | [A question to a frozen worker holds up a batch that has arrived](N-inputs-a-frozen-worker-delays-a-batch.md) | fixed |
 | inputs | [A few seconds of 404 from a gateway in front of S3 failed a run for good](N-inputs-a-gateways-404-failed-a-run.md) | fixed |
 | inputs | [A gateway's own page ended an S3 listing, and a run finished with rows missing](N-inputs-a-gateways-page-ended-a-listing.md) | fixed |
-| inputs | [A stream's later batch can wait for machines that are lost, although two share its store](N-inputs-a-later-batch-waits-for-lost-machines.md) | **open** |
+| inputs | [A stream's later batch can wait for machines that are lost, although two share its store](N-inputs-a-later-batch-waits-for-lost-machines.md) | now the rule |
 | inputs | [A replay cannot use a right copy that only one machine has](N-inputs-a-lone-right-copy-is-never-tried.md) | fixed |
 | inputs | [A right copy waits for a slow stale one](N-inputs-a-lone-right-copy-waits-for-a-slow-one.md) | **open** |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
@@ -447,7 +447,7 @@ Independent checks tried to break the fixes:
 | inputs | [Two empty copies of a batch outvoted three whole ones](N-inputs-an-empty-copy-looked-shared.md) | fixed |
 | inputs | [An enormous folder, or many streams over a large one, kills a worker](N-inputs-an-enormous-folder-kills-a-worker.md) | fixed |
 | inputs | [An INT96 timestamp lost the zone that its file names](N-inputs-an-int96-lost-its-zone.md) | fixed |
-| inputs | [A store that most machines have left is believed for a stream while they are down](N-inputs-an-old-store-while-most-are-down.md) | **open** |
+| inputs | [A store that most machines have left is believed for a stream while they are down](N-inputs-an-old-store-while-most-are-down.md) | fixed |
 | inputs | [A store that most machines have left is believed, although they are up](N-inputs-an-old-store-while-most-are-up.md) | fixed |
 | inputs | [With `BATON_CACHE_DIGESTS`, a new run can give the answer of a file's old contents](N-inputs-cached-digests-miss-a-write.md) | fixed |
 | inputs | [A link to nothing in a batch was retried for ever](N-inputs-dangling-link-in-a-batch.md) | fixed |

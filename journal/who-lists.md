@@ -1,0 +1,31 @@
+# Who says what a folder holds
+
+**Problem.** [A stream believed an old store while most machines were down](bugs/N-inputs-an-old-store-while-most-are-down.md). To let a
+stream go on with two machines, those that were down were counted for the store that most had shared at submission. Each history that broke
+this had added a mechanism: a store's identity by its folder's inode, a stamp for an empty batch, a trust that could be lost, a field in the
+record for that loss, and a second vote to find out whether most had left. None could be complete. Machines that go down, and machines that
+move and then go down, look the same to the rest.
+
+| option | wrong batch | progress | verdict |
+| --- | --- | --- | --- |
+| Keep the trust, and let it expire | still, within that time | two machines, for a while | a timer would decide an answer |
+| One machine lists, and is believed | whenever its mount lags | always | right only for S3 and for tables with a log |
+| Most machines confirm names and sizes | if a stale copy has the same sizes | a majority | weaker than before |
+| **Most machines confirm, and copies are compared by content** | only if most machines are wrong | a majority | chosen |
+
+**The rule.** One worker lists. For a plain folder, a view needs more than half of the reference machines. One that is down, sees nothing or cannot
+look stays in the total. An operator who wants streams to outlast half of the fleet names a few machines, which also spares the others every listing.
+
+Inodes and times remain for one purpose: a machine whose listing has the lister's own confirms without opening a file. Any other reads its copy.
+They no longer change how many machines it takes.
+
+**A wait is a pause.** An undecided vote used to end the epoch as a failed read, so the run went from coordinator to coordinator and said
+`retrying`. To wait inside the epoch is simpler, but a coordinator on the small side of a partition would then hold the run while the other side has a
+majority. So after 2 s the run pauses on a condition, which every worker checks, and the first that hears a majority takes it over.
+
+**What stayed.** Two machines may still take a stream's submission if the others are down or lack its first batch, and the run then waits for the
+vote before it reads. To refuse would have been six lines shorter, but a scheduled submission would fail where it now waits. A replay still needs no majority,
+as the saved digest already says which batch is right.
+
+**Cost.** A stream over a plain folder stops while half of its reference machines are down. That is the exception to P24. Four tests and the
+simulator's operator demanded progress there, and now demand the wait and then the progress. Nothing was timed.
