@@ -152,8 +152,8 @@ def delivered(fleet, run):
 
 
 def test_only_a_restart_of_the_catalog_waits_for_dead_workers_and_only_until_they_are_forgotten(tmp_path):
-    # Two machines are too few to retire the dead ones, however long this takes.
-    with Fleet(tmp_path, 4) as fleet:
+    # Two machines are too few to retire the dead ones, however long this takes. The stream goes by those that live.
+    with Fleet(tmp_path, 4, BATON_REFERENCE_MACHINES="machine-2,machine-3") as fleet:
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
         first, second, alive, *_ = fleet.workers
