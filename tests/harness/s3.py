@@ -69,7 +69,7 @@ class S3:
 
 
 class Proxy(http.server.ThreadingHTTPServer):
-    """`fault(method, path)` says what happens to each request: None, or one of the faults in `_Relay`."""
+    """`fault(method, path)` says what happens to each request: None, a status with its code, or a fault in `_Relay`."""
 
     request_queue_size = 256
 
@@ -111,10 +111,11 @@ class _Relay(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         fault = self.server.fault(self.command, self.path)
         time.sleep(0.3 if fault == "slow" else self.server.latency_s)
-        if fault in (403, 429, 500, 503):
+        if fault in (403, 429, 500, 503) or isinstance(fault, tuple):
+            status, code = fault if isinstance(fault, tuple) else (fault, f"Refused{fault}")
             # As S3 does, it quotes the request.
-            body = f"<Error><Code>Refused{fault}</Code><Request>{self.headers}</Request></Error>".encode()
-            status, headers = fault, [("Content-Length", len(body))]
+            body = f"<Error><Code>{code}</Code><Request>{self.headers}</Request></Error>".encode()
+            headers = [("Content-Length", len(body)), ("x-amz-bucket-region", "eu-west-2")]
         elif fault and fault in PAGES:
             status, body = PAGES[fault]
             headers = [("Content-Length", len(body)), ("Last-Modified", self.date_time_string()), ("ETag", '"page"')]

@@ -16,7 +16,7 @@ use object_store::{
 };
 use reqwest::{Certificate, Client, redirect::Policy};
 
-use super::silence::Silence;
+use super::{refusal::Refusal, silence::Silence};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
@@ -84,12 +84,22 @@ impl HttpService for Service {
             attempt.hear();
             chunks.push(chunk);
         }
-        let body = Bytes::from(chunks.concat());
+        let mut body = Bytes::from(chunks.concat());
         FETCHED_BYTES.fetch_add(body.len() as u64, Relaxed);
         if asks_for_listing && status.is_success() && !is_listing(&body) {
             return Err(HttpError::new_boxed(HttpErrorKind::Request, "its answer is no listing".into()));
         }
-        let mut response = HttpResponse::new(if status.is_success() { body } else { code_of(&body) }.into());
+        if !status.is_success() {
+            let region = headers.get("x-amz-bucket-region").and_then(|it| it.to_str().ok()).map(name_at_start);
+            let refusal = Refusal { status: status.as_u16(), code: code_of(&body), region };
+            if refusal.is_worth_a_retry() {
+                return Err(HttpError::new(HttpErrorKind::Request, refusal));
+            } else if refusal.is_misdirected() {
+                return Err(HttpError::new(HttpErrorKind::InvalidRequest, refusal));
+            }
+            body = refusal.code.into();
+        }
+        let mut response = HttpResponse::new(body.into());
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }
@@ -103,10 +113,13 @@ fn is_listing(body: &[u8]) -> bool {
 }
 
 /// Only the code of an error, such as `AccessDenied`. The rest may quote the request, with its key and session token.
-fn code_of(body: &[u8]) -> Bytes {
+fn code_of(body: &[u8]) -> String {
     let text = String::from_utf8_lossy(body);
-    let after = text.split_once("<Code>").map_or("", |(_, after)| after);
-    String::from_iter(after.chars().take_while(char::is_ascii_alphanumeric).take(64)).into()
+    name_at_start(text.split_once("<Code>").map_or("", |(_, after)| after))
+}
+
+fn name_at_start(text: &str) -> String {
+    text.chars().take_while(|it| it.is_ascii_alphanumeric() || matches!(it, '.' | '-')).take(64).collect()
 }
 
 /// A URL is left out, as one that asks for credentials has a token in it.
@@ -115,6 +128,18 @@ fn failure(error: reqwest::Error) -> HttpError {
         let cause = "its address is no https:// URL; for plain HTTP set AWS_ALLOW_HTTP=true";
         return HttpError::new_boxed(HttpErrorKind::InvalidRequest, cause.into());
     }
+    if let Some(refused @ rustls::Error::InvalidCertificate(_)) = tls_error(&error) {
+        let cause = format!("{refused}; name its authority in the workers' SSL_CERT_FILE, or check their AWS_ENDPOINT");
+        return HttpError::new_boxed(HttpErrorKind::InvalidRequest, cause.into());
+    }
     // Baton only reads, so whatever went wrong, it is safe to ask again.
     HttpError::new(HttpErrorKind::Request, error.without_url())
+}
+
+fn tls_error<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a rustls::Error> {
+    // An `io::Error` does not give what it wraps as its source.
+    match error.downcast_ref::<std::io::Error>() {
+        Some(wrapper) => tls_error(wrapper.get_ref()?),
+        None => error.downcast_ref().or_else(|| tls_error(error.source()?)),
+    }
 }

@@ -5,6 +5,7 @@
 mod http;
 mod object;
 mod pending;
+mod refusal;
 mod silence;
 
 use std::{collections::BTreeMap, fmt::Display, ops::Range, sync::Arc, time::Duration};
@@ -14,13 +15,14 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{
     BackoffConfig, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder},
+    client::{HttpError, HttpErrorKind},
     path::Path,
 };
 use parking_lot::Mutex;
 
 pub use self::http::{S3Traffic, s3_traffic};
 pub(crate) use self::pending::Pending;
-use self::{object::Object, pending::wait, silence::Silence};
+use self::{object::Object, pending::wait, refusal::Refusal, silence::Silence};
 use super::{Coverage, Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
@@ -219,15 +221,31 @@ fn request_error(path: &str, error: &Error) -> InputError {
     if let Error::InvalidPath { source } = error {
         return InputError::path(path, format!("holds an object whose name cannot be read; rename it: {source}"));
     }
-    let cause = first_cause(error);
-    if status(error).is_some_and(|status| !matches!(status, 404 | 408 | 429 | 500..600)) {
-        return InputError::denied(path, cause);
+    let answer = cause_of_type::<object_store::RetryError>(error).and_then(|answer| {
+        Some(Refusal {
+            status: answer.status()?.as_u16(),
+            code: answer.body().unwrap_or_default().into(),
+            region: None,
+        })
+    });
+    match cause_of_type(error).or(answer.as_ref()) {
+        // See `is_absent`.
+        Some(Refusal { status: 404, .. }) => outage(path, first_cause(error)),
+        Some(refusal) if refusal.passes() => outage(path, refusal),
+        Some(refusal) => InputError::denied(path, format!("the object store: {refusal}; {}", refusal.advice())),
+        None if cause_of_type::<HttpError>(error).is_some_and(|it| it.kind() == HttpErrorKind::InvalidRequest) => {
+            InputError::denied(path, format!("the object store: {}", first_cause(error)))
+        }
+        None => outage(path, first_cause(error)),
     }
-    outage(path, cause)
+}
+
+fn cause_of_type<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {
+    causes(error).find_map(|cause| cause.downcast_ref())
 }
 
 fn status(error: &Error) -> Option<u16> {
-    causes(error).find_map(|error| Some(error.downcast_ref::<object_store::RetryError>()?.status()?.as_u16()))
+    Some(cause_of_type::<object_store::RetryError>(error)?.status()?.as_u16())
 }
 
 fn outage(path: &str, cause: impl Display) -> InputError {
