@@ -127,6 +127,10 @@ pub struct Config {
     /// the unfinished waves. Left out, it is 192 MiB between machines, and there are no waves over loopback
     #[arg(long, env = "BATON_WAVE_BYTES", value_name = "SIZE", value_parser = parse_size, help_heading = EXPERIMENTS)]
     wave_bytes: Option<u64>,
+    /// A run with a stream keeps its own copy of each fixed input up to this size, or of none with `0`
+    #[arg(long, env = "BATON_COPY_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
+    #[arg(default_value_t = Tuning::default().copied_input_bytes, value_parser = parse_budget)]
+    copy_bytes: u64,
     /// No split of an input is made smaller than this
     #[arg(long, env = "BATON_SPLIT_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().min_split_bytes, value_parser = parse_size)]
@@ -233,6 +237,7 @@ impl Config {
             sink_bytes_per_worker: self.sink_bytes_per_worker.max(1),
             pace_time: Duration::from_millis(self.pace_ms),
             wave_bytes: self.wave_bytes,
+            copied_input_bytes: self.copy_bytes,
             min_split_bytes: self.split_bytes,
             admission: Policy { large_slots: self.large_runs, ..defaults.admission },
             ..defaults

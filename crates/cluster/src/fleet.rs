@@ -440,6 +440,10 @@ impl LocalStores for Fleet {
         self.known()
     }
 
+    fn has_left(&self, member: &Member) -> bool {
+        Fleet::has_left(self, member)
+    }
+
     fn is_suspect(&self, member: &Member) -> bool {
         self.suspects.lock().contains(&member.name)
     }

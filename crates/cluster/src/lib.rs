@@ -21,9 +21,10 @@
 //! | `recovery`, `late_records` | bringing a restarted catalog up to date from the witnesses |
 //! | `check_in`, `old_files` | which files must stay until it has heard every member |
 //! | `handovers` | which must stay because a draining worker counts on them |
-//! | `submissions`, `pieces`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
+//! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
-//! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
+//! | `pieces` | the large submissions of disk format 8 |
+//! | `repair`, `spares`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
 
 mod attest;
 mod catch_up;
@@ -42,6 +43,7 @@ mod late_records;
 mod leftovers;
 mod message;
 mod old_files;
+mod orphans;
 pub mod partial_partitions;
 mod pieces;
 mod read_back;
@@ -75,7 +77,7 @@ pub use crate::{
     crash_log::report_crash,
     fleet::{Fleet, machines},
     message::{Health, Reply, Request},
-    pieces::piece_sizes,
+    orphans::LONGEST_SUBMISSION,
     recovery::Recovery,
     registry::{Entry, Registry},
     roll_call::RollCall,
@@ -99,6 +101,7 @@ pub struct Cluster {
     old_files: old_files::OldFiles,
     handovers: handovers::Handovers,
     tag_reads: shared_reads::SharedReads<()>,
+    orphans: orphans::Orphans,
     bootstrap_expect: Option<usize>,
 }
 
@@ -130,6 +133,7 @@ impl Cluster {
             old_files: Default::default(),
             handovers: Default::default(),
             tag_reads: shared_reads::SharedReads::new(),
+            orphans: Default::default(),
             bootstrap_expect,
         })
     }

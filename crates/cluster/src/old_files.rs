@@ -172,8 +172,8 @@ pub(crate) async fn release(cluster: &Cluster, run: &RunKey) -> Result<(), Unava
 /// Copies to a recovered run those of the files under its former name that its record names.
 async fn supply(cluster: &Cluster, from: &RunKey, record: &RunRecord) -> Result<(), Unavailable> {
     let (to, head) = (&record.run, record.saved.map(|saved| saved.head));
-    copy(cluster, from, to, |file| [Some(record.submission_file()), record.error_file, head].contains(&Some(*file)))
-        .await?;
+    let named = [Some(record.submission_file()), record.error_file, head];
+    copy(cluster, from, to, |file| file.is_irreplaceable() || named.contains(&Some(*file))).await?;
     let Some(head) = head else { return Ok(()) };
     let Ok(Ok(head)) = timeout(LOAD_TIMEOUT, cluster.store.load::<Head>(to, &[head])).await else {
         return Err(Unavailable("no copy of the recovered run's head is in reach".into()));
@@ -207,6 +207,9 @@ pub(crate) async fn copy(
 
 /// Answers a request to keep a file. A disk without the members' names takes none, as it could not tell whom to wait for.
 pub(crate) async fn put(cluster: &Cluster, request: Request) -> Reply {
+    if let Request::Put(run, ..) = &request {
+        cluster.orphans.forget(run);
+    }
     let state = &cluster.registry.witness.state;
     let note = async {
         let members = cluster.fleet.refresh().await.map_err(|error| error.to_string())?;

@@ -13,7 +13,6 @@ use std::{
 use baton_catalog::{Era, Unavailable};
 use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
-    copies::DURABLE_COPIES,
     late_records::recovered_prefix,
     record::RunRecord,
 };
@@ -21,7 +20,7 @@ use baton_store::{LocalStores, Purpose, Request};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Cluster, Entry, old_files, retirement};
+use crate::{Cluster, Entry, old_files, orphans, retirement};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
@@ -119,6 +118,7 @@ async fn look_after(
     remove(cluster, &run, &garbage).await;
     // To whoever took them over they would be new, and might be garbage.
     waiting.extend(files.extract_if(.., |file| cluster.fleet.is_draining() && is_held(file)));
+    waiting.extend(orphans::sweep(cluster, &run, &files, is_held).await);
     known.has_waiting_files = !waiting.is_empty();
     repair(cluster, &run, &files, is_held).await;
     (run, known)
@@ -169,7 +169,9 @@ async fn restore_submission(
     let Some(known) = cluster.registry.witness.recall(&run.id).await.filter(|known| known.run == *run) else {
         return Ok(());
     };
-    if !files.contains(&known.submission_file()) {
+    if files.contains(&known.large_submission_file()) {
+        return Ok(());
+    } else if !files.contains(&known.submission_file()) {
         let has_head = known.saved.is_some_and(|saved| files.contains(&saved.head));
         if has_head
             && !cluster.fleet.is_draining()
@@ -198,7 +200,7 @@ async fn find_garbage(
 ) -> (Vec<FileName>, Vec<FileName>) {
     let Some(record) = cluster.registry.witness.recall_whole(&run.id).await else { return (files, Vec::new()) };
     if record.run < *run {
-        return find_originals(cluster, run, files).await;
+        return find_originals(cluster, run, files, record.is_deleted()).await;
     }
     // Witnesses come and go with the files.
     cluster.registry.witness.keep_twice(record.clone()).await;
@@ -227,11 +229,17 @@ async fn find_garbage(
 
 /// The same, where the id's record is of an earlier generation than the files. Mostly that record is out of date. But the files
 /// may also be those of a run that has lost its id to that one, and has copies of them under a recovered id.
-async fn find_originals(cluster: &Cluster, run: &RunKey, files: Vec<FileName>) -> (Vec<FileName>, Vec<FileName>) {
+async fn find_originals(
+    cluster: &Cluster,
+    run: &RunKey,
+    files: Vec<FileName>,
+    is_id_free: bool,
+) -> (Vec<FileName>, Vec<FileName>) {
     let mut set_aside = cluster.registry.witness.recall_prefixed(&recovered_prefix(&run.id)).await;
     set_aside.retain(|record| record.run.generation >= run.generation);
-    // Only a submission's spare is written before its record.
-    let is_original = |file: &FileName| set_aside.iter().any(|it| file.epoch > 0 || it.submission_file() == *file);
+    // Only the files of epoch 0 are written before their record.
+    let has_record = |file: &FileName| file.epoch > 0 || (file.is_irreplaceable() && !is_id_free);
+    let is_original = |file: &FileName| set_aside.iter().any(|it| has_record(file) || it.submission_file() == *file);
     let is_earlier = |entry: Entry| entry.record.is_some_and(|record| record.run < *run);
     if files.iter().any(is_original) && cluster.registry.get(&run.id).await.is_ok_and(is_earlier) {
         return files.into_iter().partition(|file| !is_original(file));
@@ -251,6 +259,9 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
     let has_ended = (1..=record.displaced_epoch).contains(&file.epoch);
     let may_go_on = !has_ended && (record.wants_coordinator() || file.epoch > record.epoch);
     let may_yet_be_committed = may_go_on && head.is_none_or(|head| file.is_after(&head));
+    if file.is_irreplaceable() {
+        return true;
+    }
     *file == record.submission_file() || [head, record.error_file].contains(&Some(*file)) || may_yet_be_committed
 }
 
@@ -260,11 +271,16 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName], is_held: im
     let is_deleted = |record: RunRecord| record.run > *run || (record.run == *run && record.is_deleted());
     let is_wanted =
         cluster.registry.witness.consult(&run.id).map(|record| !record.is_some_and(is_deleted)).boxed().shared();
-    for group in files.chunk_by(|a, b| a.group == b.group) {
+    let (irreplaceable, others): (Vec<_>, Vec<_>) = files.iter().copied().partition(FileName::is_irreplaceable);
+    let groups = others.chunk_by(|a, b| a.group == b.group).chain([&irreplaceable[..]]);
+    for group in Vec::from_iter(groups.filter(|group| !group.is_empty())) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
         let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
-        if machines >= DURABLE_COPIES && purpose == Purpose::Handover && is_term_current(cluster).await {
+        if machines >= cluster.store.needed_copies(&group[0])
+            && purpose == Purpose::Handover
+            && is_term_current(cluster).await
+        {
             for file in group.iter().filter(|file| !is_held(file)) {
                 cluster.local_store.remove(run, file).await;
             }

@@ -1,18 +1,15 @@
 //! Keeps new runs out of a catalog that is filling up.
 //!
 //! At its quota etcd takes no write at all: no run can save, and none can be deleted. So only submissions are refused, and
-//! long before that. They are also nearly all that the catalog holds.
+//! long before that.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use baton_catalog::Unavailable;
-use tokio::{sync::Mutex, time::sleep};
+use tokio::sync::Mutex;
 
 use crate::{Registry, leftovers};
 
@@ -22,8 +19,6 @@ pub const DEFAULT_CATALOG_BYTES: u64 = MOST_CATALOG_BYTES;
 pub const MOST_CATALOG_BYTES: u64 = 4 << 30;
 /// An empty entry that is written after each tidying.
 const TIDIED: &str = "tidied";
-/// etcd counts its pages about this often.
-const WATCH_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) struct Room {
     registry: Arc<Registry>,
@@ -41,16 +36,6 @@ impl Room {
     /// Fails if there is no room for a new run. It then sees to it that nothing is in the way but runs that can be deleted.
     pub async fn check(self: &Arc<Self>) -> Result<(), Unavailable> {
         self.refusal(self.registry.catalog.used_bytes().await?).map_or(Ok(()), Err)
-    }
-
-    /// For a write that takes long, as any number of others may have passed the check with it.
-    pub async fn until_full(self: &Arc<Self>) -> Unavailable {
-        loop {
-            sleep(WATCH_GAP).await;
-            if let Some(refusal) = self.registry.catalog.used_bytes().await.ok().and_then(|used| self.refusal(used)) {
-                return refusal;
-            }
-        }
     }
 
     fn refusal(self: &Arc<Self>, used_bytes: u64) -> Option<Unavailable> {

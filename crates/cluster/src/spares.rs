@@ -32,7 +32,9 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         let kept = BTreeSet::from_iter(cluster.registry.witness.kept_ids().await);
         let lacks_spare = |record: &RunRecord| match record.is_deleted() {
             true => !kept.contains(&record.run.id),
-            false => held.get(&record.run).is_none_or(|files| !files.contains(&record.submission_file())),
+            false => held.get(&record.run).is_none_or(|files| {
+                !files.contains(&record.submission_file()) && !files.contains(&record.large_submission_file())
+            }),
         };
         let mut are_available = BTreeMap::new();
         for record in cluster.registry.witness.recall_all().await.into_values().filter(lacks_spare) {

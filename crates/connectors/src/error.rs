@@ -66,11 +66,11 @@ pub enum InputError {
         difference: String,
     },
     /// An object store refused. In mid-run that counts as transient: credentials expire, and are replaced.
-    #[error("cannot read `{path}`: {cause}; check the AWS_* variables of the workers")]
+    #[error("cannot read `{path}`: {cause}")]
     Denied {
         /// The object or folder.
         path: String,
-        /// The store's answer.
+        /// The store's answer, and what to do about it.
         cause: String,
     },
     /// The operating system refused, or an object store did not answer.
@@ -135,6 +135,10 @@ impl InputError {
 
     pub(crate) fn damaged(path: &str, cause: impl Display) -> Self {
         Self::Damaged { path: path.into(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn left_out(path: &str) -> Self {
+        Self::damaged(path, "it refers to bytes of a column that was left out of the run")
     }
 
     pub(crate) fn unsupported(path: &str, problem: impl Display) -> Self {

@@ -57,6 +57,7 @@ pub use snapshot::{
 pub use source::delta::DELTA_LOG_TASK;
 pub use split::{Split, split};
 pub use store::{
+    copy::{InputCopy, read_pinned},
     folder::{block_bytes, watch_mounts},
     s3::{S3Traffic, bucket_silence, s3_traffic},
 };

@@ -19,6 +19,7 @@ use crate::{
     root::inside,
     source::{self, Decoder, Source, Wanted},
     split::Piece,
+    store::copy::{self, InputCopy},
 };
 
 /// Of a bucket, pieces are opened ahead until they cover so many bytes of their files, or are so many.
@@ -34,8 +35,15 @@ pub struct Reader {
     source: Arc<dyn Source>,
     wanted: Wanted,
     current: Option<Box<dyn Decoder>>,
-    /// The next pieces, with their bytes. Each has a thread that waits for its footer and requests its first chunks.
-    opening: VecDeque<(u64, Opening)>,
+    /// The piece that was begun last, and how many of its rows have been given.
+    begun: Option<(Piece, usize)>,
+    /// How many of the next rows have been given already, before the piece was opened again in the copy.
+    repeated_rows: usize,
+    copy: Option<Arc<dyn InputCopy>>,
+    /// Whether the rest is read from the copy.
+    is_copy_used: bool,
+    /// The next pieces. Each has a thread that waits for its footer and requests its first chunks.
+    opening: VecDeque<(Piece, Opening)>,
     /// The pieces after those.
     pieces: VecDeque<Piece>,
 }
@@ -61,7 +69,17 @@ pub fn read(
         batch_rows: BATCH_ROWS,
     };
     let (source, pieces) = (source::open(root)?.into(), split.pieces.clone().into());
-    let mut reader = Reader { source, wanted, current: None, opening: VecDeque::new(), pieces };
+    let mut reader = Reader {
+        source,
+        wanted,
+        current: None,
+        begun: None,
+        repeated_rows: 0,
+        copy: None,
+        is_copy_used: false,
+        opening: VecDeque::new(),
+        pieces,
+    };
     reader.open_ahead();
     Ok(reader)
 }
@@ -70,7 +88,7 @@ impl Iterator for Reader {
     type Item = Result<RecordBatch, InputError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let next = self.advance();
+        let next = self.advance().or_else(|error| self.try_copy(error));
         if next.is_err() {
             (self.current, self.opening, self.pieces) = Default::default();
         }
@@ -79,20 +97,58 @@ impl Iterator for Reader {
 }
 
 impl Reader {
+    /// Turns to the input's `copy` if the original does not give the pinned bytes.
+    pub fn or_from(mut self, copy: Option<Arc<dyn InputCopy>>) -> Self {
+        if copy.as_ref().is_some_and(|copy| copy.is_in_use()) {
+            self.turn_to_copy();
+        }
+        Self { copy, ..self }
+    }
+
+    fn turn_to_copy(&mut self) {
+        self.opening.drain(..).rev().for_each(|(piece, _)| self.pieces.push_front(piece));
+        if let Some((piece, rows)) = self.begun.take() {
+            self.pieces.push_front(piece);
+            self.repeated_rows = rows;
+        }
+        (self.current, self.is_copy_used) = (None, true);
+    }
+
+    /// If the copy is out of reach too, the original's `error` is the one to act on.
+    fn try_copy(&mut self, error: InputError) -> Result<Option<RecordBatch>> {
+        let is_of_store = error.is_local() || matches!(error, InputError::Changed { .. } | InputError::Path { .. });
+        if self.copy.is_none() || self.is_copy_used || !is_of_store {
+            return Err(error);
+        }
+        self.turn_to_copy();
+        self.advance().map_err(|of_copy| if of_copy.is_transient() { error } else { of_copy })
+    }
+
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
         loop {
-            if let Some(decoder) = &mut self.current
+            if let (Some(decoder), Some((_, rows))) = (&mut self.current, &mut self.begun)
                 && let Some(batch) = decoder.next_batch()?
             {
-                return Ok(Some(batch));
+                let repeated = self.repeated_rows.min(batch.num_rows());
+                (*rows, self.repeated_rows) = (*rows + batch.num_rows(), self.repeated_rows - repeated);
+                match batch.num_rows() - repeated {
+                    _ if repeated == 0 => return Ok(Some(batch)),
+                    0 => continue,
+                    new => return Ok(Some(batch.slice(repeated, new))),
+                }
             }
             self.current = None;
-            if let Some((_, opening)) = self.opening.pop_front() {
+            if let Some((piece, opening)) = self.opening.pop_front() {
+                self.begun = Some((piece, 0));
                 self.open_ahead();
                 let opened = opening.recv().expect("the thread answers even after a panic");
                 self.current = Some(opened.unwrap_or_else(|panic| resume_unwind(panic))?);
             } else if let Some(piece) = self.pieces.pop_front() {
-                self.current = Some(open(&*self.source, &piece, self.wanted.clone())?);
+                let ((piece, _), wanted) = (self.begun.insert((piece, 0)), self.wanted.clone());
+                self.current = Some(match self.copy.as_ref().filter(|_| self.is_copy_used) {
+                    Some(copy) => self.source.decode_from(copy::open(copy, &piece.file)?, piece, wanted)?,
+                    None => open(&*self.source, piece, wanted)?,
+                });
             } else {
                 return Ok(None);
             }
@@ -101,11 +157,11 @@ impl Reader {
 
     fn open_ahead(&mut self) {
         while self.opening.len() < MOST_PIECES_AHEAD
-            && self.opening.iter().map(|(bytes, _)| bytes).sum::<u64>() < AHEAD_BYTES
+            && self.opening.iter().map(|(piece, _)| piece.end.saturating_sub(piece.start)).sum::<u64>() < AHEAD_BYTES
             && let Some(piece) = self.pieces.front().filter(|piece| piece.file.is_object()).cloned()
         {
             let (source, wanted, tag) = (self.source.clone(), self.wanted.clone(), crash::current_tag());
-            let (bytes, payer) = (piece.end.saturating_sub(piece.start), baton_sandbox::Payer::current());
+            let payer = baton_sandbox::Payer::current();
             let work = move || crash::attribute(tag, || payer.charge(|| open(&*source, &piece, wanted)));
             let (sender, opening) = sync_channel(0);
             let hand_over = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
@@ -113,8 +169,7 @@ impl Reader {
             if thread::Builder::new().name("baton-open".into()).spawn(hand_over).is_err() {
                 return;
             }
-            self.opening.push_back((bytes, opening));
-            self.pieces.pop_front();
+            self.opening.extend(self.pieces.pop_front().map(|piece| (piece, opening)));
         }
     }
 }

@@ -125,6 +125,7 @@ impl Coordinating<'_> {
             worker_group: self.worker_group.to_vec(),
             coordinator: self.rank,
             definition: self.submission.definition.clone(),
+            copies: self.submission.inputs.iter().map(|input| input.copy).collect(),
             demand: self.submission.demand.clone(),
             sizing,
             revision: replan::revision(&record),

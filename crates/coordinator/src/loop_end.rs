@@ -134,6 +134,13 @@ impl LoopEnd {
             let probe = unreadable::among_known_files(probe, submission, version);
             let verdict = inquire(executor.data_root(), &executor.start.worker_group, &probe, scope).await;
             unreadable::note_lack(lease, matches!(verdict, Verdict::OutOfSight)).await;
+            let is_fixed = executor.plan.graph.inputs.iter().any(|it| it.name == input && !it.is_stream);
+            if let Verdict::Certain(error) = &verdict
+                && is_fixed
+                && submission.has_stream()
+            {
+                return unreadable::await_original(lease, &input, error).await;
+            }
             let fault = match verdict {
                 Verdict::Certain(error) => Fault::of_input(&input, &error),
                 Verdict::Local | Verdict::OutOfSight => Fault::unreadable(&input, &error),

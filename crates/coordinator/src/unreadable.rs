@@ -4,11 +4,11 @@
 //! The worker's name goes into the record, as it may be the coordinator itself, and the next coordinator must know whom
 //! to leave out.
 
-use std::{ops::ControlFlow, time::Duration};
+use std::{convert::Infallible, ops::ControlFlow, time::Duration};
 
 use baton_cluster::Fleet;
-use baton_connectors::Probe;
-use baton_protocol::{Version, copies::Member, record::RunRecord};
+use baton_connectors::{InputError, Probe};
+use baton_protocol::{Version, copies::Member, pause::Condition, record::RunRecord};
 use baton_submission::Submission;
 use tokio::time::sleep;
 
@@ -36,6 +36,20 @@ pub(crate) async fn note_lack(lease: &Lease, lacks_input: bool) {
     if lease.record().retry_status.lacks_input != lacks_input {
         let _ = lease.write(|record| record.retry_status.lacks_input = lacks_input).await;
     }
+}
+
+/// Pauses a run with a stream whose fixed `input` has changed, and which has no copy of that in reach. To fail it would
+/// throw its carried tables away. The loss of the lease ends the epoch.
+pub(crate) async fn await_original(lease: &Lease, input: &str, error: &InputError) -> Infallible {
+    let error = format!("input `{input}`: {}", error.summary());
+    let advice = "The run has no copy of it in reach. Put the files back as they were, and it goes on by itself, or at once \
+                  after `baton resume`";
+    let pause = |record: &mut RunRecord| match record.missing {
+        Some(_) => record.give_up_replay(Condition::Input, &error),
+        None => record.pause_until(Condition::Input, format!("{error}. {advice}")),
+    };
+    let _ = lease.write(pause).await;
+    std::future::pending().await
 }
 
 /// Breaks if this worker coordinates no longer.

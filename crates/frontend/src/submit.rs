@@ -6,6 +6,7 @@ use baton_catalog::Unavailable;
 use baton_cluster::{Entry, run_errors};
 use baton_connectors::File;
 use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
+use baton_inputs::DataRoot;
 use baton_protocol::{
     Digest,
     orders::Quote,
@@ -68,17 +69,15 @@ impl Worker {
         }
         self.check_free(&entry, id, quote).await?;
         checked.as_mut().await;
-        let (submission, summary, sources) = checked.take_output().expect("it is done")?;
+        let (mut submission, summary, sources) = checked.take_output().expect("it is done")?;
 
-        let files: usize = submission.inputs.iter().map(|input| input.files.len()).sum();
-        let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
-        let bytes = stored::encode(&submission);
         let facts = Facts {
             name: summary.name.as_str().into(),
             owner: request.owner.as_str().into(),
             iterations: summary.iterations,
             submitted_at_ms: parts.fleet.host.now_ms(),
-            submission: Digest::of(&bytes),
+            // It covers the names of the copies, which are files of the run.
+            submission: Digest(0),
             request: request.digest(),
             destinations: deliveries::destinations(parts, summary.destinations).await?,
             sources,
@@ -94,6 +93,14 @@ impl Worker {
         if let Some(deleted) = &entry.record {
             parts.registry.prepare_successor(deleted).await.map_err(unavailable)?;
         }
+        let root = DataRoot { inputs: &parts.inputs, name: &request.data, turn: self.turn() };
+        let most_bytes = parts.coordinator.tuning.copied_input_bytes;
+        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, &record.run, most_bytes)).await??;
+
+        let files: usize = submission.inputs.iter().map(|input| input.files.len()).sum();
+        let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
+        let bytes = stored::encode(&submission);
+        record.facts.submission = Digest::of(&bytes);
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
         drop((bytes, turn));
         if let Err(refusal) = self.check_permission().await {

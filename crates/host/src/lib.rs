@@ -146,6 +146,10 @@ pub trait Runtime: Send + Sync {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         job();
     }
+    /// Whether a job may wait for a task. In the simulator they share one thread.
+    fn may_jobs_wait(&self) -> bool {
+        true
+    }
     /// Called by a long job now and then, with no lock held. Returns when it is again the job's turn.
     fn give_way(&self);
     /// Whether some job may be waiting for a thread.

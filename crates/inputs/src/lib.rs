@@ -9,10 +9,12 @@
 //! | `references`, `view` | which machines confirm, and what one of them sees |
 //! | `vote`, `tally` | asking them, and how many it takes |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
+//! | `copies` | a run's own copy of a fixed input |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
 //! | `outages` | the data that this worker cannot read just now |
 
 mod batches;
+mod copies;
 mod digests;
 mod inquiry;
 mod outages;
@@ -33,6 +35,7 @@ use baton_host::{
 use baton_protocol::{Digest, copies::Member, crashes::RunTag};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use crate::{
     pin::Pinned,
@@ -41,6 +44,7 @@ use crate::{
 
 pub use crate::{
     batches::{Arrival, Asking, pin_batches},
+    copies::{SavedCopy, make_copy},
     inquiry::{Doubt, Verdict, inquire},
     pin::{InputScope, pin_input},
 };
@@ -52,12 +56,20 @@ pub struct Inputs {
     /// The labels that the operator has named, if any.
     reference_machines: Vec<String>,
     outages: Mutex<BTreeSet<String>>,
+    /// A permit for each byte that is on its way into a copy.
+    copying: Semaphore,
 }
 
 impl Inputs {
     /// The view of a worker that has just started. With no `reference_machines`, every machine is one.
     pub fn new(host: Host, fleet: Arc<Fleet>, reference_machines: Vec<String>) -> Arc<Self> {
-        Arc::new(Self { host, fleet, reference_machines, outages: Mutex::default() })
+        Arc::new(Self {
+            host,
+            fleet,
+            reference_machines,
+            outages: Mutex::default(),
+            copying: Semaphore::new(copies::COPYING_BYTES),
+        })
     }
 
     /// Answers another worker.

@@ -308,6 +308,17 @@ impl FromStr for FileName {
 }
 
 impl FileName {
+    /// Of a file that is saved at submission and cannot be computed again: a large submission, or a part of a copied input.
+    /// It stays for as long as its run, on [more machines](crate::copies::irreplaceable_copies) than other files.
+    pub fn irreplaceable(digest: Digest) -> Self {
+        Self { group: 0, epoch: 0, version: 1, digest }
+    }
+
+    /// See [`Self::irreplaceable`].
+    pub fn is_irreplaceable(&self) -> bool {
+        *self == Self::irreplaceable(self.digest)
+    }
+
     /// Whether a head that is committed after `head` might be the first to name this file.
     pub fn is_after(&self, head: &FileName) -> bool {
         (self.epoch, self.version) > (head.epoch, head.version)

@@ -16,6 +16,16 @@ pub const DURABLE_COPIES: usize = 2;
 /// It is sent to this many, so that one slow machine delays nothing and one lost machine leaves it durable.
 pub const WANTED_COPIES: usize = 3;
 
+/// How many of a cluster's `machines` may stay dead after a power cut.
+pub fn spare_machines(machines: usize) -> usize {
+    if machines <= 3 { 0 } else { (machines / 20).max(1) }
+}
+
+/// A file that cannot be computed again is durable once this many of a cluster's `machines` have fsynced it.
+pub fn irreplaceable_copies(machines: usize) -> usize {
+    spare_machines(machines) + DURABLE_COPIES
+}
+
 /// A worker, as it is listed in the catalog. Being listed does not mean being alive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -69,9 +79,10 @@ pub fn replicas<'a>(members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'
     order
 }
 
-/// The progress of one file toward [`WANTED_COPIES`].
+/// The progress of one file toward the copies that it needs, and one more.
 #[derive(Debug)]
 pub struct Copies<'a> {
+    needed: usize,
     untried: Vec<&'a Member>,
     /// Asked, and expected to answer soon.
     asked: Vec<&'a Member>,
@@ -81,12 +92,17 @@ pub struct Copies<'a> {
 impl<'a> Copies<'a> {
     /// Will try `replicas`, in order.
     pub fn new(replicas: Vec<&'a Member>) -> Self {
-        Self { untried: replicas, asked: Vec::new(), fsynced: BTreeSet::new() }
+        Self::needing(replicas, DURABLE_COPIES)
+    }
+
+    /// The same, for a file that is durable on so many machines.
+    pub fn needing(replicas: Vec<&'a Member>, needed: usize) -> Self {
+        Self { needed, untried: replicas, asked: Vec::new(), fsynced: BTreeSet::new() }
     }
 
     /// Another member to ask, if more copies are wanted than are made or being made.
     pub fn poll(&mut self) -> Option<&'a Member> {
-        if self.fsynced.len() + self.asked.len() >= WANTED_COPIES {
+        if self.fsynced.len() + self.asked.len() > self.needed {
             return None;
         }
         let is_new_machine = |member: &&Member| {
@@ -116,7 +132,7 @@ impl<'a> Copies<'a> {
 
     /// Whether a checkpoint may name the file.
     pub fn is_durable(&self) -> bool {
-        self.machines() >= DURABLE_COPIES
+        self.machines() >= self.needed
     }
 }
 

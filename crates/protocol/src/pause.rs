@@ -26,8 +26,8 @@ pub enum Condition {
         /// The version that reads it.
         version: Version,
     },
-    /// An input that no worker sees, and that a replay needs. Only another epoch can tell whether it
-    /// is back, so that is tried ever more rarely.
+    /// An input that a replay needs and no worker sees, or a fixed one that has changed under a run with a stream. Only
+    /// another epoch can tell whether it is back, so that is tried ever more rarely.
     Input,
     /// A user. Its evaluation has crashed or has taken too long.
     Halted,

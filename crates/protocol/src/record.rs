@@ -251,6 +251,11 @@ impl RunRecord {
         FileName { group: 0, epoch: 0, version: 0, digest: self.facts.submission }
     }
 
+    /// Its name instead, if it is too large for the catalog.
+    pub fn large_submission_file(&self) -> FileName {
+        FileName::irreplaceable(self.facts.submission)
+    }
+
     /// Whether this is a tombstone.
     pub fn is_deleted(&self) -> bool {
         self.deleted_at_ms.is_some()

@@ -10,7 +10,7 @@ use std::{
 
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
-    copies::{DURABLE_COPIES, Member, WANTED_COPIES, replicas},
+    copies::{Member, replicas},
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -48,7 +48,8 @@ impl Purpose {
 }
 
 impl Store {
-    /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives how many
+    /// Sees to it that the first machines in reach have these files, which this worker has. They are of one group, and
+    /// [need](Store::needed_copies) the same number of copies. Gives how many
     /// machines have said that they have them all, not counting members that drain. `is_wanted` is awaited only if a
     /// file is lacking, and says whether to send it.
     pub async fn repair(
@@ -58,11 +59,11 @@ impl Store {
         purpose: Purpose,
         is_wanted: impl Future<Output = bool> + Clone,
     ) -> usize {
-        let members = self.local_stores.members();
+        let (members, needed) = (self.local_stores.members(), self.needed_copies(&names[0]));
         let (mut machines, mut complete, mut awaited) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for member in replicas(&members, run, names[0].group) {
-            let taken = if complete.len() < DURABLE_COPIES { machines.len() } else { machines.union(&awaited).count() };
-            if taken >= WANTED_COPIES || member.draining {
+            let taken = if complete.len() < needed { machines.len() } else { machines.union(&awaited).count() };
+            if taken > needed || member.draining {
                 break;
             } else if machines.contains(&member.machine) || self.local_stores.is_suspect(member) {
                 continue;

@@ -1,12 +1,12 @@
 //! Writing a file to several machines.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_host::Host;
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
-    copies::{Copies, DURABLE_COPIES, Member, replicas},
+    copies::{Copies, DURABLE_COPIES, Member, irreplaceable_copies, replicas},
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
@@ -37,6 +37,10 @@ const NAMED_FAILURES: usize = 3;
 pub trait LocalStores: Send + Sync {
     /// The members, as far as they are known.
     fn members(&self) -> Arc<[Member]>;
+    /// Whether `member` no longer counts toward the cluster's size.
+    fn has_left(&self, member: &Member) -> bool {
+        member.gone
+    }
     /// Whether the last call to `member` failed.
     fn is_suspect(&self, member: &Member) -> bool;
     /// Asks a member's local store. One that is dead or silent gives [`Reply::Failed`].
@@ -45,8 +49,9 @@ pub trait LocalStores: Send + Sync {
 
 /// Too few machines could keep a file.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("a checkpoint needs {DURABLE_COPIES} machines, and only {machines} could keep it{detail}")]
+#[error("a checkpoint needs {needed} machines, and only {machines} could keep it{detail}")]
 pub struct NotDurable {
+    needed: usize,
     machines: usize,
     detail: String,
 }
@@ -84,6 +89,16 @@ impl Store {
         }
     }
 
+    /// On how many machines the file is durable.
+    pub fn needed_copies(&self, name: &FileName) -> usize {
+        if !name.is_irreplaceable() {
+            return DURABLE_COPIES;
+        }
+        let members = self.local_stores.members();
+        let staying = members.iter().filter(|member| !member.draining && !self.local_stores.has_left(member));
+        irreplaceable_copies(BTreeSet::from_iter(staying.map(|member| &member.machine)).len())
+    }
+
     /// Returns once the file is durable. The spare copy is finished in the background.
     pub async fn put(&self, run: &RunKey, name: FileName, contents: Bytes) -> Result<(), NotDurable> {
         self.put_reporting(run, name, contents, |_| {}).await
@@ -103,7 +118,9 @@ impl Store {
             match reports.recv().await {
                 Some(Report::Overdue(shortfall)) => if_overdue(shortfall),
                 Some(Report::Done(outcome)) => return outcome,
-                None => return Err(NotDurable { machines: 0, detail: String::new() }),
+                None => {
+                    return Err(NotDurable { needed: self.needed_copies(&name), machines: 0, detail: String::new() });
+                }
             }
         }
     }
@@ -121,7 +138,7 @@ impl Store {
             sleep(time_limit).await;
             match self.local_store.handle(Request::Put(run.clone(), name, contents.clone())).await {
                 Reply::Fsynced(_) => Ok(()),
-                _ => Err(NotDurable { machines: 0, detail: String::new() }),
+                _ => Err(NotDurable { needed: self.needed_copies(&name), machines: 0, detail: String::new() }),
             }
         };
         select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
@@ -130,7 +147,8 @@ impl Store {
     async fn spread(self, run: RunKey, name: FileName, contents: Bytes, report: mpsc::UnboundedSender<Report>) {
         let _turn = self.turn_to_send(contents.len()).await;
         let members = self.local_stores.members();
-        let mut copies = Copies::new(self.likely_replicas(&members, &run, name.group));
+        let needed = self.needed_copies(&name);
+        let mut copies = Copies::needing(self.likely_replicas(&members, &run, name.group), needed);
         let mut asked = FuturesUnordered::new();
         let (mut failures, overdue_at) = (Vec::new(), Instant::now() + OVERDUE_AFTER);
         while !copies.is_durable() && !report.is_closed() {
@@ -150,11 +168,11 @@ impl Store {
                 Err(_) => copies.give_up_waiting(),
             }
             if !copies.is_durable() && !failures.is_empty() && Instant::now() >= overdue_at {
-                let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures.clone()) };
+                let shortfall = NotDurable { needed, machines: copies.machines(), detail: describe(failures.clone()) };
                 let _ = report.send(Report::Overdue(shortfall));
             }
         }
-        let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures) };
+        let shortfall = NotDurable { needed, machines: copies.machines(), detail: describe(failures) };
         let _ = report.send(Report::Done(if copies.is_durable() { Ok(()) } else { Err(shortfall) }));
         let _ = timeout(SPARE_COPY_TIME, asked.count()).await;
     }

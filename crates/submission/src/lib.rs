@@ -7,12 +7,14 @@
 //! | --- | --- |
 //! | `submission` | a checked workflow with its pinned inputs |
 //! | `cache` | the submissions that this worker has used lately |
+//! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand` | how many workers and how much memory a run is taken to need |
 //! | `tuning` | the sizes that change how a run goes, and never what it gives |
 
 mod cache;
+mod copies;
 pub mod demand;
 mod dry_run;
 mod outline;

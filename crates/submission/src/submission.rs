@@ -61,6 +61,9 @@ pub struct PinnedInput {
     /// Each with its digest.
     #[serde(with = "baton_connectors::by_column")]
     pub files: Vec<File>,
+    /// The name of the run's own copy of them, if it has one.
+    #[serde(default)]
+    pub copy: Option<Digest>,
 }
 
 /// A workflow that has passed its checks, with its inputs pinned. It is stored for as long as its run exists.
@@ -119,6 +122,7 @@ impl Definition {
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
             scope: InputScope { path: input.spec.path.clone(), omitted: Vec::new(), is_provisional: false },
             files: std::mem::take(&mut snapshot.files),
+            copy: None,
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
         Ok((Self { workflow: workflow.into(), data: data.into(), params, edition: EDITION, inputs }, pinned))

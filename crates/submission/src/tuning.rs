@@ -53,6 +53,8 @@ pub struct Tuning {
     /// A version of a sink up to this size is sorted by the coordinator, and saved with the state. A larger one is cut
     /// into ranges, with a worker for each so many bytes, and those write their own files.
     pub sink_bytes_per_worker: u64,
+    /// A run with a stream keeps its own copy of each fixed input up to this size.
+    pub copied_input_bytes: u64,
     /// A checkpoint's files are cut to about this size, so that none holds up a socket or a disk for long.
     pub file_bytes: usize,
     /// However small a worker's budget, its operators may hold this much before a run is paused.
@@ -83,6 +85,7 @@ impl Default for Tuning {
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
             sink_bytes_per_worker: 4 << 20,
+            copied_input_bytes: 1 << 30,
             file_bytes: 8 << 20,
             least_operator_bytes: 512 << 20,
             admission: Policy::default(),

@@ -1,9 +1,7 @@
 //! The form in which a submission stores its pinned files, for `#[serde(with)]`.
 //!
-//! The catalog stores equal parts of submissions once. In the order of a file's blocks, the digests of two runs over
-//! different columns have no long stretch in common, as each run leaves out other blocks. So they are stored by column. First
-//! come the files without their digests, which all runs have in common. Then, for each group of blocks that hold the same
-//! columns, come its digests from all files. A run has pinned all of such a group or next to none of it.
+//! First come the files without their digests. Then, for each group of blocks that hold the same columns, come its digests from
+//! all files. A run has pinned all of such a group or next to none of it.
 //!
 //! This is only an order. However the blocks are grouped, the files that are read back are those that were written.
 

@@ -15,7 +15,7 @@ use crate::{
     ColumnMapping, File, InputError, InputSpec, TableVersion, confine,
     error::Result,
     split::Piece,
-    store::{Store, folder, s3},
+    store::{OpenFile, Store, folder, s3},
 };
 
 /// Gives `None` for a data root of another kind.
@@ -41,6 +41,11 @@ pub(crate) trait Source: Send + Sync {
 
     /// The rows of a piece.
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
+
+    /// The same, from a `file` that has been opened elsewhere. A source without files has no use for that.
+    fn decode_from(&self, _file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+        self.decode(piece, wanted)
+    }
 
     /// Where its bytes are kept, if it has any.
     fn store(&self) -> Option<&dyn Store>;

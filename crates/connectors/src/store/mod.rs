@@ -1,5 +1,6 @@
 //! The places where files are kept. A store knows names and bytes, and nothing of formats or rows.
 
+pub(crate) mod copy;
 pub(crate) mod folder;
 mod open_file;
 pub(crate) mod s3;

@@ -61,7 +61,7 @@ use std::{
 
 use baton_cluster::Fleet;
 use baton_host::{Host, Shared, crash::attribute_future};
-use baton_inputs::DataRoot;
+use baton_inputs::{DataRoot, SavedCopy};
 use baton_net::Link;
 use baton_operators::{KeyCache, Program};
 use baton_plan::{EvalError, Plan, StageId};
@@ -115,6 +115,8 @@ pub struct Executor {
     /// The plan that this worker has made from that.
     pub plan: Arc<Plan>,
     program: Arc<Program>,
+    /// By input.
+    copies: Vec<Option<Arc<SavedCopy>>>,
     rules: Arc<baton_columns::RuleCache>,
     keys: Arc<KeyCache>,
     sent_columns: SentColumns,
@@ -208,6 +210,7 @@ impl Executor {
 
         let topology = Topology::new(plan.clone(), rank, &start);
         let may_use_cache = baton_connectors::is_allowed(&start.definition.data);
+        let saved_copy = |name| SavedCopy::new(host.clone(), executors.store.clone(), start.run.clone(), name);
         let executor = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
@@ -236,6 +239,7 @@ impl Executor {
             account,
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
             ahead: ReadAhead::default(),
+            copies: start.copies.iter().map(|name| name.map(saved_copy)).collect(),
             saving: tokio::sync::Mutex::default(),
             over: CancellationToken::new(),
             executors: executors.clone(),

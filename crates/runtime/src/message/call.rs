@@ -187,6 +187,8 @@ pub struct Start {
     pub coordinator: Rank,
     /// The workflow and its inputs.
     pub definition: Definition,
+    /// For each input, the name of the run's own copy of it.
+    pub copies: Vec<Option<baton_protocol::Digest>>,
     /// What the run was admitted with.
     pub demand: Demand,
     /// What the planner is told of the workers.

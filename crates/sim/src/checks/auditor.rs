@@ -193,6 +193,12 @@ impl Auditor {
             epochs.insert(record.run.clone(), record.epoch);
             named.insert(path_of(&record.run, &record.submission_file()));
             durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
+            let on_disks =
+                BTreeSet::from_iter(drives.iter().flat_map(|it| it.files().keys()).flat_map(|it| parse_path(it)));
+            for (run, file) in on_disks.iter().filter(|(run, file)| *run == record.run && file.is_irreplaceable()) {
+                durable::check_copies(&drives, run, file, Destroyed::DoesNotCount)?;
+                named.insert(path_of(run, file));
+            }
             if let Some(file) = record.error_file {
                 // An error's full message is not computed again if no disk took it, or a fault destroyed it.
                 let path = path_of(&record.run, &file);

@@ -80,6 +80,10 @@ impl Runtime for Process {
         });
     }
 
+    fn may_jobs_wait(&self) -> bool {
+        false
+    }
+
     // A job takes no simulated time.
     fn give_way(&self) {}
 

@@ -90,7 +90,11 @@ impl<S: Store> Source for Files<S> {
     }
 
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        assembled::decode(OpenFile::open(&self.0, &piece.file)?, piece, wanted)
+        self.decode_from(OpenFile::open(&self.0, &piece.file)?, piece, wanted)
+    }
+
+    fn decode_from(&self, file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+        assembled::decode(file, piece, wanted)
     }
 
     fn store(&self) -> Option<&dyn Store> {

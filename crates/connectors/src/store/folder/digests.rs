@@ -20,7 +20,7 @@ use crate::{
     store::{Coverage, TAIL_BYTES},
 };
 
-/// A reader reads whole blocks, so small ones waste less. But the digests are part of the submission, in the catalog.
+/// A reader reads whole blocks, so small ones waste less. But the digests are part of the submission.
 const BLOCK_BYTES: Range<u64> = 64 << 10..4 << 20;
 /// Blocks grow so that an input has no more than these: 4 MiB of digests.
 const MOST_BLOCKS: u64 = 1 << 18;

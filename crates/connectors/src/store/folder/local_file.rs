@@ -88,9 +88,7 @@ impl LocalFile {
         let Some(digests) = &self.digests else { return Ok((start, bytes)) };
         let mut blocks = (start..).step_by(size as usize).zip(bytes.chunks(size as usize));
         match blocks.find(|(offset, block)| !digests.has_block(*offset, block)) {
-            Some((offset, _)) if digests.omits_block(offset) => {
-                Err(InputError::damaged(&self.path, "it refers to bytes of a column that was left out of the run"))
-            }
+            Some((offset, _)) if digests.omits_block(offset) => Err(InputError::left_out(&self.path)),
             Some((offset, _)) => Err(self.differs(offset)),
             None => Ok((start, bytes)),
         }

@@ -1,0 +1,60 @@
+//! A run with a stream may last for months, so it gets its own copy of each small fixed input.
+
+use baton_cluster::LONGEST_SUBMISSION;
+use baton_connectors::InputError;
+use baton_inputs::{DataRoot, make_copy};
+use baton_protocol::{checkpoint::RunKey, view::Refusal};
+use baton_store::Store;
+use tokio::time::timeout;
+
+use crate::{PinnedInput, Submission};
+
+impl PinnedInput {
+    /// Whether it has a batch for each version.
+    pub fn is_stream(&self) -> bool {
+        self.scope.path.contains("{iteration}")
+    }
+}
+
+impl Submission {
+    /// Whether any of its inputs is a stream.
+    pub fn has_stream(&self) -> bool {
+        self.inputs.iter().any(PinnedInput::is_stream)
+    }
+
+    /// If it has a stream, gives the `run` a durable copy of each fixed input whose files have at most `most_bytes`.
+    pub async fn copy_small_inputs(
+        &mut self,
+        root: DataRoot<'_>,
+        store: &Store,
+        run: &RunKey,
+        most_bytes: u64,
+    ) -> Result<(), Refusal> {
+        let has_files = baton_connectors::is_bucket(root.name) || baton_connectors::is_folder(root.name) == Ok(true);
+        if !self.has_stream() || !has_files {
+            return Ok(());
+        }
+        let copying = async {
+            for input in &mut self.inputs {
+                let bytes = input.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+                if !input.is_stream() && (1..=most_bytes).contains(&bytes) {
+                    let copy = make_copy(root, store, run, &input.files).await;
+                    input.copy = Some(copy.map_err(|error| refusal(&input.scope.path, &error))?);
+                }
+            }
+            Ok(())
+        };
+        let too_slow = |_| Refusal::Unavailable("the run's own copies of its inputs have taken too long".into());
+        timeout(LONGEST_SUBMISSION, copying).await.map_err(too_slow)?
+    }
+}
+
+fn refusal(path: &str, error: &InputError) -> Refusal {
+    let say = |cause: &dyn std::fmt::Display| format!("the run's own copy of `{path}` cannot be made: {cause}");
+    match error {
+        InputError::Io { cause, transient: true, .. } => Refusal::Unavailable(say(cause)),
+        // The client's next attempt pins what is there by then.
+        InputError::Changed { .. } | InputError::Missing { .. } => Refusal::Unavailable(say(error)),
+        _ => Refusal::Invalid(say(error)),
+    }
+}
