@@ -13,6 +13,7 @@ import pytest
 
 import oracle
 from faults.fleet import Fleet, kill, start
+from faults.test_inputs import NO_COPIES, wait_for_change
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.postgres import make_certificate
 from harness.s3 import KEY, PAGES, S3, SECRET, TOKEN, Proxy
@@ -32,7 +33,7 @@ def proxy(s3):
 
 @pytest.fixture
 def cluster(proxy, tmp_path):
-    with Cluster(tmp_path / "cluster", 3, BATON_LOG="debug", **proxy.environment) as cluster:
+    with Cluster(tmp_path / "cluster", 3, BATON_LOG="debug", **NO_COPIES, **proxy.environment) as cluster:
         yield cluster
     for file in filter(lambda file: file.is_file(), cluster.folder.rglob("*")):
         assert not any(secret.encode() in file.read_bytes() for secret in (KEY, SECRET, TOKEN)), file
@@ -240,7 +241,7 @@ def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp
 
 
 @pytest.mark.parametrize("change", ["overwritten", "overwritten_and_unchecked", "deleted"])
-def test_without_versions_a_change_is_an_error(change, s3, proxy, cluster, tmp_path):
+def test_without_versions_a_change_stops_the_run(change, s3, proxy, cluster, tmp_path):
     run = StalledRun(s3, proxy, cluster, tmp_path, 403)
     place = {"Bucket": run.bucket, "Key": "data/sales/part-000.parquet"}
     if change == "deleted":
@@ -249,8 +250,11 @@ def test_without_versions_a_change_is_an_error(change, s3, proxy, cluster, tmp_p
         s3.client.put_object(**place, Body=other_sales(run.data))
     proxy.fault = lambda *_: "ignore_conditions" if change.endswith("unchecked") else None
     how = "it is no longer in the bucket" if change == "deleted" else "it has been written again"
-    assert f"`sales/part-000.parquet` has changed since it became part of the run: {how}" in run.results(False).output
-    assert cluster.status(run.id)["phase"] == "failed"
+    status = wait_for_change(cluster, run.id, "sales/part-000.parquet")
+    assert f"has changed since it became part of the run: {how}" in status["reason"] and status["saved_version"] == 0
+    s3.upload(run.data, run.bucket, "data")
+    run.results()
+    oracle.compare(run.want, tmp_path / "got")
 
 
 def test_every_object_is_pinned_though_the_first_is_older_than_the_versioning(s3, proxy, tmp_path):
@@ -267,7 +271,7 @@ def test_every_object_is_pinned_though_the_first_is_older_than_the_versioning(s3
     put("claims/000.csv")
     s3.client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     put(*(f"claims/{number:03}.csv" for number in range(1, 130)), "days/1/a.csv", "days/1/_SUCCESS")
-    with Fleet(tmp_path, 2, members=1, BATON_CACHE_DISK="0", **proxy.environment) as fleet:
+    with Fleet(tmp_path, 2, members=1, BATON_CACHE_DISK="0", **NO_COPIES, **proxy.environment) as fleet:
         run = fleet.submit(workflow, f"s3://{bucket}/data")
         fleet.wait_for_version(run, 1)
         kill(fleet.workers)

@@ -1,4 +1,4 @@
-"""Inputs that change fail a run, and inputs that one machine cannot see do not.
+"""Inputs that change stop a run, and inputs that one machine cannot see do not.
 
 To give each worker a view of its own without privileges, the data root is `/proc/self/cwd/mount`. Each worker runs in a
 folder of its own, where `mount` is a symbolic link that the test can point elsewhere.
@@ -39,6 +39,8 @@ sinks: {total: {from: total}, earlier: {from: earlier}}
 AMOUNTS = "id,amount\n" + "".join(f"{row},100\n" for row in range(5000))
 DAYS = "SELECT 1 + i % 8 AS batch, i AS cents FROM range(240) t(i)"
 CASE = Case("inputs", WORKFLOW, {"days/{iteration}/": DAYS} | {f"amounts/{n}.csv": {"text": AMOUNTS} for n in range(3)})
+# The fixed inputs here stand for those that are too large to be copied. `test_copied_inputs.py` has the others.
+NO_COPIES = {"BATON_COPY_BYTES": "0"}
 
 
 def rewrite(file, old=b"\n7,100\n", new=b"\n7,900\n", keep_time=True):
@@ -58,8 +60,19 @@ def mount(worker, folder):
     (worker.cwd / "next").rename(worker.cwd / "mount")
 
 
+def wait_for_change(fleet, run, file):
+    """A run with a stream is paused for a fixed input that has changed, and is not failed."""
+
+    def is_verdict(status):
+        return status["phase"] == "failed" or (status["phase"] == "paused" and "has changed" in status["reason"])
+
+    status = fleet.wait_for_status(run, "a verdict", is_verdict)
+    assert status["phase"] == "paused" and f"`{file}` has changed" in status["reason"]
+    return status
+
+
 def mounted_fleet(tmp_path, workers):
-    fleet = Fleet(tmp_path, workers, members=1)
+    fleet = Fleet(tmp_path, workers, members=1, **NO_COPIES)
     for worker in fleet.workers:
         mount(worker, tmp_path / "run/data")
     (tmp_path / "empty").mkdir()
@@ -134,7 +147,7 @@ def test_a_run_waits_and_says_why_while_no_machine_has_its_mount(tmp_path):
 
 
 def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_path):
-    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0", **NO_COPIES) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE)
         run.advance(3)
         kill(fleet.workers)
@@ -147,7 +160,7 @@ def test_a_run_waits_too_if_the_missing_mount_is_a_folder_in_its_data_root(tmp_p
 
 
 def test_a_run_waits_too_if_the_mount_point_has_a_stray_file(tmp_path):
-    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0", **NO_COPIES) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE)
         run.advance(3)
         kill(fleet.workers)
@@ -180,12 +193,15 @@ def test_the_removal_of_an_inputs_only_file_is_an_error_if_its_folder_is_surely_
     (data / "days/1/0.csv").write_text("width\n200000\n")
     (data / "days/1/_SUCCESS").touch()
     pq.write_table(pa.table({"id": range(200_000)}), data / "ids.parquet")
-    with Fleet(tmp_path, 2, members=1, threads=1, BATON_CACHE_DISK="0") as fleet:
+    with Fleet(tmp_path, 2, members=1, threads=1, BATON_CACHE_DISK="0", **NO_COPIES) as fleet:
         run = fleet.submit(workflow, data)
         kill(fleet.workers)
         (data / removed).unlink()
         start(fleet.workers)
-        assert f"`{removed}` has changed" in fleet.wait_for_phase(run, "failed")["reason"]
+        if removed == "ids.parquet":
+            wait_for_change(fleet, run, removed)
+        else:
+            assert f"`{removed}` has changed" in fleet.wait_for_phase(run, "failed")["reason"]
 
 
 def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
@@ -205,10 +221,10 @@ def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
 
 
 @pytest.mark.parametrize("how", ["swapped_folder", "fast_clock", "kept_time", "removed"])
-def test_an_input_that_changes_before_the_recovery_is_an_error(how, cache, tmp_path):
+def test_an_input_that_changes_before_the_recovery_pauses_a_stream_until_it_is_back(how, cache, tmp_path):
     _, other = CASE.write(tmp_path / "other")
     rewrite(other / "amounts/1.csv", keep_time=False)
-    fleet = Fleet(tmp_path, 3, members=1)
+    fleet = Fleet(tmp_path, 3, members=1, **NO_COPIES)
     for worker in fleet.workers:
         worker.variables = on_host(cache, "first", 120 * (how == "fast_clock"))
     with fleet:
@@ -227,12 +243,28 @@ def test_an_input_that_changes_before_the_recovery_is_an_error(how, cache, tmp_p
             worker.variables = on_host(cache, "first" if how == "kept_time" else "second")
             worker.start()
         run.feed(run.last)
-        status = fleet.wait_for_phase(run.id, "failed")
-        assert "`amounts/1.csv` has changed" in status["reason"] and status["saved_version"] == 3
+        assert wait_for_change(fleet, run.id, "amounts/1.csv")["saved_version"] == 3
+        (run.data / "amounts/1.csv").write_text(AMOUNTS)
+        run.finish()
 
 
-def test_a_changed_input_is_an_error_after_most_machines_have_been_drained(tmp_path):
-    with Fleet(tmp_path, 5, members=1, BATON_CACHE_DISK="0") as fleet:
+@pytest.mark.parametrize("how", ["kept_time", "removed"])
+def test_an_input_that_changes_before_the_recovery_fails_a_run_without_a_stream(how, tmp_path):
+    workflow, data = CASE.write(tmp_path / "run")
+    workflow.write_text(
+        "inputs: {amounts: amounts/}\nloop: {iterations: 100000000}\nsinks: {total: {from: total}}\n"
+        "steps: {total: SELECT sum(amount) AS total FROM amounts WHERE id % 7 = $iteration % 7}\n"
+    )
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0") as fleet:
+        fleet.wait_for_version(run := fleet.submit(workflow, data), 1)
+        kill(fleet.workers)
+        (rewrite if how == "kept_time" else os.unlink)(data / "amounts/1.csv")
+        start(fleet.workers[1:])
+        assert "`amounts/1.csv` has changed" in fleet.wait_for_phase(run, "failed")["reason"]
+
+
+def test_a_changed_input_is_found_out_after_most_machines_have_been_drained(tmp_path):
+    with Fleet(tmp_path, 5, members=1, BATON_CACHE_DISK="0", **NO_COPIES) as fleet:
         staying = fleet.workers[:2]
         for worker in fleet.workers[2:]:
             fleet.command("drain", worker.name)
@@ -243,7 +275,7 @@ def test_a_changed_input_is_an_error_after_most_machines_have_been_drained(tmp_p
         rewrite(run.data / "amounts/1.csv")
         start(staying)
         run.feed(run.last)
-        assert "`amounts/1.csv` has changed" in fleet.wait_for_phase(run.id, "failed")["reason"]
+        wait_for_change(fleet, run.id, "amounts/1.csv")
 
 
 def test_a_failure_does_not_decide_which_contents_of_a_replaced_batch_are_read(tmp_path):

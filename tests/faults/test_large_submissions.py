@@ -5,19 +5,18 @@ import errno
 import itertools
 import os
 import random
-import subprocess
-from functools import partial
 
 import pyarrow
 import pyarrow.parquet
-import pytest
 
 from harness import wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, preloaded, start
+from .fleet import Fleet, kill, start
+from .test_copied_inputs import irreplaceable_files
 from .test_large_fleet import call_etcd, write_entries
 from .test_mounts import flag_of, make_spoilable, spoil
+from .test_pauses import lose_saved_files
 
 WORKFLOW = """
 # {comment}
@@ -31,7 +30,6 @@ FILES = 9600
 
 def make_input(data, files=FILES):
     """Long names stand in for the digests of a large input. They take 2.4 MB in the catalog."""
-    # The same names each time, so that the cuts between the pieces do not fall by chance.
     folder, names = data / "claims", random.Random(data.name)
     folder.mkdir(parents=True)
     pyarrow.parquet.write_table(pyarrow.table({"id": [1]}), data / "one.parquet")
@@ -62,29 +60,40 @@ def entries(fleet, folder):
     return {base64.b64decode(it["key"])[len(prefix) :].decode(): it["mod_revision"] for it in answer.get("kvs", [])}
 
 
-def test_runs_over_the_same_files_share_their_room_in_the_catalog(tmp_path):
-    with Fleet(tmp_path, 2, members=1) as fleet:
-        data = make_input(tmp_path / "data")
-        runs = [finish_a_run(fleet, data, 0)]
-        of_one = catalog_bytes(fleet)
-        runs += [finish_a_run(fleet, data, number) for number in (1, 2, 3)]
-        assert of_one > 2 << 20 and catalog_bytes(fleet) < 3 * of_one
+def holders(fleet, run):
+    return [worker for worker in fleet.workers if irreplaceable_files(worker, run)]
 
-        # The last run is computed again from what the catalog alone has.
-        for run in runs[:-1]:
-            fleet.command("delete", run)
-        kill(fleet.workers)
-        for worker in fleet.workers:
+
+def is_read(fleet, run, out):
+    return fleet.command("results", run, "--out", out, check=False).returncode == 0
+
+
+def test_runs_keep_kilobytes_in_the_catalog_whatever_their_files(tmp_path):
+    with Fleet(tmp_path, 2, members=1) as fleet:
+        runs = [finish_a_run(fleet, make_input(tmp_path / f"data-{number}"), 0) for number in range(2)]
+        assert catalog_bytes(fleet) < 32 << 10
+        assert sum(file.stat().st_size for file in irreplaceable_files(fleet.workers[0], runs[0])) > 2 << 20
+        fleet.command("delete", runs[0])
+        wait_for("its submission to go", lambda: not holders(fleet, runs[0]))
+        assert holders(fleet, runs[1]) == fleet.workers
+
+
+def test_a_large_submission_is_on_a_spare_machine_more_and_any_one_copy_restores_the_run(tmp_path):
+    with Fleet(tmp_path, 5, members=1) as fleet:
+        (workflow := tmp_path / "run.yaml").write_text(WORKFLOW.format(comment=""))
+        run = fleet.submit(workflow, make_input(tmp_path / "data", files=400))
+        assert len(holders(fleet, run)) >= 3
+        fleet.wait_for_phase(run, "finished")
+        lose_saved_files(fleet)
+        for worker in holders(fleet, run)[1:]:
             worker.wipe()
         start(fleet.workers)
-        out = tmp_path / "out"
-        wait_for("its rows", lambda: fleet.command("results", runs[-1], "--out", out, check=False).returncode == 0)
-        fleet.command("delete", runs[-1])
-        assert catalog_bytes(fleet) < of_one / 10
+        wait_for("its rows", lambda: is_read(fleet, run, tmp_path / "out"))
+        assert pyarrow.parquet.read_table(tmp_path / "out/sinks/out")["n"].to_pylist() == [400]
+        wait_for("the repair", lambda: len(holders(fleet, run)) >= 4)
 
 
 def test_digests_are_stored_by_column_and_still_pin_the_file(tmp_path):
-    """Only in that order can runs over other columns share their room."""
     (data := tmp_path / "data" / "claims").mkdir(parents=True)
     # 32 row groups, in which each column has four blocks of 64 KiB. At least two of those are its own.
     table = pyarrow.table({name: pyarrow.array(range(1 << 20)) for name in ("id", "unread")})
@@ -102,65 +111,6 @@ def test_digests_are_stored_by_column_and_still_pin_the_file(tmp_path):
         start(fleet.workers)
         out = tmp_path / "out"
         wait_for("its rows", lambda: fleet.command("results", run, "--out", out, check=False).returncode == 0)
-
-
-def test_a_submission_that_was_put_back_only_in_part_is_completed(tmp_path):
-    with Fleet(tmp_path, 2, members=1) as fleet:
-        finish_a_run(fleet, make_input(tmp_path / "data"), 0)
-        kill(fleet.workers)
-        # What a worker leaves in an emptied catalog if it dies after it has written the list of pieces.
-        for family in (b"value", b"revision"):
-            ends = {"key": b"baton/%s/pieces/" % family, "range_end": b"baton/%s/pieces0" % family}
-            request = {name: base64.b64encode(end).decode() for name, end in ends.items()}
-            assert int(call_etcd(fleet, "deleterange", request)["deleted"]) > 1
-        start(fleet.workers)
-        wait_for("the pieces", lambda: catalog_bytes(fleet) > 2 << 20)
-
-
-def test_pieces_that_a_frozen_worker_is_about_to_remove_are_renewed_though_none_is_missing(tmp_path):
-    with Fleet(tmp_path, 2, members=1) as fleet:
-        finish_a_run(fleet, make_input(tmp_path / "data"), 0)
-        kill(fleet.workers)
-        # One worker has found no list of them. Another has then put the list back, and has died before it renewed them.
-        doomed = dict(list(entries(fleet, b"pieces").items())[:9])
-        notice = bytes([len(doomed)]) + b"".join(int(name, 16).to_bytes(16, "little") for name in doomed)
-        write_entries(fleet, {f"piece-removals/{1:032x}": notice})
-        start(fleet.workers)
-        wait_for("new revisions", lambda: not doomed.items() & entries(fleet, b"pieces").items())
-
-
-def test_a_worker_that_was_frozen_while_the_catalog_went_back_removes_no_piece_of_a_later_run(cache, tmp_path):
-    with Fleet(tmp_path, 4, members=1) as fleet:
-        first = finish_a_run(fleet, data := make_input(tmp_path / "data"), 0)
-        (digest,), (member,), remover = entries(fleet, b"piece-lists"), fleet.members, fleet.workers[-1]
-        kill([member, remover])
-        member.back_up()
-        # It posts its notice, reads the pieces and then the lists, and is frozen before its first removal.
-        steps = f"piece-removals/{digest} pieces/ piece-lists/ pieces/ "
-        remover.variables = preloaded(cache, "freeze_at") | {"FREEZE_AT": steps}
-        start([member, remover])
-        wait_for("the recovery", lambda: len(fleet.ask_each("status")) == 4)
-        # Unlike a command, this waits for the frozen worker's own answer.
-        request = ["curl", "--silent", "--noproxy", "*", "-X", "DELETE", f"http://{remover.address}/v1/runs/{first}"]
-        deletion = subprocess.Popen(request)
-        is_frozen = partial(os.waitid, os.P_PID, remover.process.pid, os.WSTOPPED | os.WNOHANG)
-        # A busy host may make it refuse.
-        wait_for("it to freeze", lambda: is_frozen() or deletion.poll() is not None)
-        member.kill()
-        member.restore()
-        member.start()
-        wait_for("the next recovery", lambda: fleet.command("status", check=False).returncode == 0)
-        second = finish_a_run(fleet, data, 1)
-        remover.wake()
-        deletion.wait()
-
-        kill(fleet.workers)
-        for worker in fleet.workers:
-            worker.wipe()
-        remover.variables = {}
-        start(fleet.workers)
-        out = tmp_path / "out"
-        wait_for("its rows", lambda: fleet.command("results", second, "--out", out, check=False).returncode == 0)
 
 
 def test_a_submission_is_put_back_once_its_spare_copy_can_be_read_again(cache, tmp_path):
@@ -186,19 +136,6 @@ def test_a_submission_is_put_back_once_its_spare_copy_can_be_read_again(cache, t
         wait_for("the first", lambda: first in entries(fleet, b"submissions"))
 
 
-class KeepsGrowing(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=KeepsGrowing, reason="O3, a known issue")
-def test_an_ended_run_over_other_files_keeps_little_in_the_catalog(tmp_path):
-    with Fleet(tmp_path, 2, members=1) as fleet:
-        for number in range(2):
-            finish_a_run(fleet, make_input(tmp_path / f"data-{number}"), 0)
-        if (size := catalog_bytes(fleet)) > 4 << 20:
-            raise KeepsGrowing(size)
-
-
 def submit_unless_full(fleet, data, run):
     """Whether it was accepted, and whether it was refused for lack of room."""
     workflow = data / "run.yaml"
@@ -212,11 +149,10 @@ def is_accepted(fleet, data, run):
 
 
 def fill_up(fleet, tmp_path):
-    """Submits runs over other files until one is refused. Gives all their ids, and the last one's data."""
-    runs = []
-    for number in range(4):
+    """Submits runs that are just small enough for the catalog, until one is refused. Gives their ids and data."""
+    runs, data = [], make_input(tmp_path / "data", files=120)
+    for number in range(120):
         runs.append(f"large-{number}")
-        data = make_input(tmp_path / f"data-{number}")
         if not is_accepted(fleet, data, runs[-1]):
             return runs, data
     raise AssertionError(f"the catalog has taken {catalog_bytes(fleet)} bytes")
@@ -236,10 +172,10 @@ def test_a_catalog_that_is_filling_up_refuses_new_runs_while_others_save_and_del
 
 def test_what_no_run_names_does_not_keep_the_catalog_full(tmp_path):
     with Fleet(tmp_path, 2, members=1, BATON_CATALOG_BYTES="4MiB") as fleet:
-        kept = finish_a_run(fleet, data := make_input(tmp_path / "data"), 0)
+        kept = finish_a_run(fleet, data := make_input(tmp_path / "data", files=120), 0)
         before, numbers = catalog_bytes(fleet), itertools.count()
         # What workers leave that die in the middle of a submission, or of a delete.
-        for number, family in enumerate(["submissions", "pieces", "readings"] * 4):
+        for number, family in enumerate(["submissions", "pieces", "readings"] * 7):
             write_entries(fleet, {f"{family}/{number:032x}": "x" * 300_000})
         wait_for("a refusal", lambda: submit_unless_full(fleet, data, f"early-{next(numbers)}")[1])
         wait_for("room", lambda: submit_unless_full(fleet, data, "next")[0])
