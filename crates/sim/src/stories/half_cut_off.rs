@@ -1,4 +1,5 @@
-//! Half of a wide run's workers are cut off from the other half, and the run goes on with one side.
+//! Half of a wide run's workers are cut off from the other half. Neither can confirm a batch, so the run waits. Then
+//! one machine changes sides, and the run goes on with the larger.
 //!
 //! The client that chooses among workers speaks HTTP and is not simulated. This checks what it relies on: some worker
 //! says that it coordinates the run, and each that says that it works on the run serves it promptly, from its first
@@ -6,7 +7,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::view::{Read, Role};
+use baton_protocol::view::{Phase, Read, Role};
 use futures::{FutureExt, future::join_all};
 use tokio::time::{sleep, timeout};
 
@@ -18,7 +19,7 @@ use crate::{
     run::Run,
     scenario::in_time,
     workflows,
-    world::NodeId,
+    world::{MachineId, NodeId},
 };
 
 const RULE: &str = "a follower is served by the workers of a run that saves";
@@ -41,9 +42,16 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the first versions", advance(2, 4)).await;
 
     let mut near = cluster.machines();
-    let far = Vec::from_iter((0..MACHINES / 2).map(|_| near.swap_remove(chance.below(near.len()))));
-    world.wires.lock().cuts.extend(near.iter().flat_map(|&a| far.iter().flat_map(move |&b| [(a, b), (b, a)])));
-    in_time(&cluster, "versions during the cut", advance(5, 8)).await;
+    let mut far = Vec::from_iter((0..MACHINES / 2).map(|_| near.swap_remove(chance.below(near.len()))));
+    let cut = |near: &[MachineId], far: &[MachineId]| {
+        world.wires.lock().cuts = near.iter().flat_map(|&a| far.iter().flat_map(move |&b| [(a, b), (b, a)])).collect();
+    };
+    cut(&near, &far);
+    stream.deliver(5).expect("/tmp can be written");
+    in_time(&cluster, "the pause", check_pause(&cluster, &run)).await;
+    near.extend(far.pop());
+    cut(&near, &far);
+    in_time(&cluster, "versions during the cut", advance(6, 8)).await;
 
     let status = run.status().await;
     let roles = join_all(cluster.nodes().into_iter().map(|node| check_worker(&cluster, node))).await;
@@ -55,6 +63,20 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     world.mended();
     in_time(&cluster, "the last versions", advance(9, DAYS)).await;
     in_time(&cluster, "the output", run.follow()).await;
+}
+
+async fn check_pause(cluster: &Cluster, run: &Run) {
+    loop {
+        let status = run.status().await;
+        if status.saved_version > 4 {
+            cluster.world.violate("half of the machines confirm no batch", format!("{status:?}"));
+        }
+        let says_why = status.reason.is_some_and(|it| it.contains("13 of 24") && it.contains("No answer from"));
+        if status.phase == Phase::Paused && says_why {
+            return;
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
 }
 
 async fn check_worker(cluster: &Cluster, node: NodeId) -> Role {
