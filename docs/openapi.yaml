@@ -173,6 +173,36 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/show:
+    get:
+      operationId: show
+      summary: What the run was given, which is all that its output depends on.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Provenance"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/files:
+    get:
+      operationId: files
+      summary: Up to 1,000 files of the run's inputs, as they were fixed.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: offset, in: query, schema: {type: integer, default: 0}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/FileList"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/csv:
+    get:
+      operationId: csv
+      summary: One saved version of a table, as `baton table --format csv` writes it. Over 16 MiB it is refused.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: table, in: query, schema: {type: string}, description: "`sinks/NAME` or `state/NAME`. Left out, the first sink."}
+        - {name: version, in: query, schema: {type: integer}, description: "Left out, the newest that is saved."}
+      responses:
+        "200": {description: Done., content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/runs/{id}/tables:
     get:
       operationId: tables
@@ -341,6 +371,8 @@ components:
         coordinator: {type: [string, "null"], description: The worker that coordinates the run and holds its Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}
+        began_at_ms: {type: [integer, "null"], description: When it first left the queue.}
+        ended_at_ms: {type: [integer, "null"], description: "When it finished, failed or was cancelled."}
         orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         unconfirmed: {type: boolean, description: "The catalog had no quorum, so this is only the newest that workers have seen."}
@@ -354,6 +386,52 @@ components:
         version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
         rows_not_taken: {type: [integer, "null"], description: How many rows a trigger has dropped or put elsewhere. Null if the database has not said.}
+    Provenance:
+      type: object
+      required: [id, uid, owner, submitted_at_ms, workflow, params, data, inputs, parent, amendments]
+      properties:
+        id: {type: string}
+        uid: {type: string}
+        owner: {type: string}
+        submitted_at_ms: {type: integer}
+        workflow: {type: string, description: The text of the workflow file.}
+        params: {type: object, description: "Every parameter, with the value that the run uses."}
+        data: {type: string, description: The data root.}
+        inputs: {type: array, items: {$ref: "#/components/schemas/FixedInput"}}
+        parent: {type: [object, "null"], description: "Null, as no run is a fork yet."}
+        amendments: {type: array, description: "Empty, as no run can be amended yet."}
+    FixedInput:
+      type: object
+      description: Of a stream, its first batch.
+      required: [name, path, version, columns, unread_columns, rows, bytes, digest, file_count, files]
+      properties:
+        name: {type: string}
+        path: {type: string}
+        version: {type: [integer, "null"], description: Of a Delta table.}
+        columns: {type: array, items: {type: array, items: {type: string}}, description: Each one's name and Arrow type.}
+        unread_columns: {type: array, items: {type: string}, description: The digests of large Parquet files leave these out.}
+        rows: {type: integer}
+        bytes: {type: integer}
+        digest: {type: string, description: "Of all its files, and of a Delta table's id and version."}
+        file_count: {type: integer}
+        files: {type: array, items: {$ref: "#/components/schemas/FixedFile"}, description: "The first ones: at most 1,000 in all inputs."}
+    FixedFile:
+      type: object
+      required: [input, path, bytes, digest, etag, version_id]
+      properties:
+        input: {type: string}
+        path: {type: string}
+        bytes: {type: integer}
+        digest: {type: string, description: "Of its path and size, and outside a Delta table of its contents or ETag."}
+        etag: {type: [string, "null"], description: In S3.}
+        version_id: {type: [string, "null"], description: In a bucket that keeps versions.}
+    FileList:
+      type: object
+      required: [uid, total, files]
+      properties:
+        uid: {type: string}
+        total: {type: integer}
+        files: {type: array, items: {$ref: "#/components/schemas/FixedFile"}}
     WorkerAddress:
       type: object
       required: [host, address]

@@ -343,6 +343,23 @@ def test_a_plot_has_every_line_or_says_which_it_lacks(page, cluster, tmp_path):
     expect(card(page, "rules")).to_contain_text("990 rows, of which the first 500 are shown")
 
 
+def test_a_run_shows_what_it_was_given_and_how_long_it_took(page, cluster, tmp_path):
+    (tmp_path / "t.csv").write_text("id\n1\n2\n")
+    text = f"# {MARKUP}\nparams: {{least: {BIG}, note: plain}}\ninputs: {{t: t.csv}}\nloop: {{iterations: 1}}\n"
+    (tmp_path / "given.yaml").write_text(text)
+    run = cluster.submit(tmp_path / "given.yaml", tmp_path, "--set", f"note={MARKUP}")
+    cluster.wait_for_phase(run, "finished")
+    status = cluster.status(run)
+    page.goto(address(cluster))
+    shown = page.locator("tr", has_text=run).get_by_title("began").inner_text()
+    assert abs(1000 * float(shown.split()[-2]) - (status["ended_at_ms"] - status["began_at_ms"]) % 60_000) < 1000
+    page.get_by_role("link", name=run).click()
+    page.get_by_role("link", name="Workflow", exact=True).click()
+    assert page.locator("pre").text_content() == text
+    assert cells(card(page, "Parameters").locator("tbody tr")) == [["least", str(BIG)], ["note", MARKUP]]
+    assert cells(card(page, "Inputs").locator("tbody tr"))[0][:5] == ["t", "t.csv", "1", "7 B", "2"]
+
+
 def test_every_tab_copes_with_workflows_of_other_shapes(page, cluster, tmp_path):
     for case in load_cases("loop", "failing")[::6]:
         look_at_every_tab(page, cluster, case, tmp_path / case.name)

@@ -80,8 +80,10 @@ def test_every_answer_is_as_described(secured, claims):
     submission = {"id": "a", "workflow": (ROOT / "examples/calibrate.yaml").read_text(), "data": str(claims)}
     ask("submit", submission)
     secured.wait_for_phase("a", "finished")
-    for name in ("status", "explain", "role"):
+    for name in ("status", "explain", "role", "show"):
         ask(name, id="a")
+    assert ask("files", id="a", offset=1)["files"]
+    ask("csv", id="a", table="sinks/review_queue", version=1)
     assert ask("state", id="a", from_=1, wait_ms=10)["versions"]
     ask("page", id="a", from_=1, wait_ms=10, sinks="true")
     ask("rows", id="a", uid=secured.status("a")["uid"], sink=0, offset=1, rows=2, file="2-1-100-0")

@@ -50,6 +50,17 @@ def test_a_run_gives_the_rows_that_the_command_writes(form, cluster, tmp_path, c
     assert run.state("knob").to_arrow().to_pylist() == want["state/knob"].to_pylist()[-1:]
 
 
+def test_a_run_tells_what_it_was_given_and_when_it_ran(cluster, tmp_path):
+    (tmp_path / "t.csv").write_text("note\n=1+1\n")
+    given = {"params": {"n": -1}, "inputs": {"t": "t.csv"}, "steps": {"one": "SELECT $n AS n, note FROM t"}}
+    run = baton.Cluster(cluster.file).submit(COUNT | given, tmp_path)
+    status, shown = run.wait(progress=False), run.show()
+    assert status.began_at_ms <= status.ended_at_ms
+    assert (yaml.safe_load(shown.workflow), shown.params, shown.inputs[0].rows) == (COUNT | given, {"n": -1}, 1)
+    assert [(file.input, file.path, file.bytes) for file in run.files()] == [("t", "t.csv", 10)]
+    assert run.csv("sinks/out", "newest") == "_version,n,note\n3,-1,'=1+1\n"
+
+
 def test_values_and_columns_survive(cluster, tmp_path):
     odd = "SELECT * FROM (VALUES (9007199254740993, '🦀: #\"\n', [1, 2]), (NULL, NULL, NULL)) t(id, text, list)"
     steps = {"odd": odd, "none": "SELECT * FROM odd WHERE false"}

@@ -238,6 +238,10 @@ def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp
     proxy.fault = lambda *_: None
     run.results()
     oracle.compare(run.want, tmp_path / "got")
+    inputs = json.loads((tmp_path / "got/.baton/show.json").read_text())["inputs"]
+    shown = next(file for it in inputs for file in it["files"] if file["path"] == "sales/part-000.parquet")
+    kept = s3.client.get_object(Bucket=run.bucket, Key=f"data/{shown['path']}", VersionId=shown["version_id"])
+    assert (kept["ETag"], kept["Body"].read()) == (shown["etag"], (run.data / shown["path"]).read_bytes())
 
 
 @pytest.mark.parametrize("change", ["overwritten", "overwritten_and_unchecked", "deleted"])

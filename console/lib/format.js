@@ -20,6 +20,12 @@ export class LongNumber extends Number {
   }
 }
 
+export function elapsed(seconds) {
+  const minutes = Math.floor(seconds / 60);
+  if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return minutes ? `${minutes} min ${Math.floor(seconds % 60)} s` : `${seconds.toFixed(1)} s`;
+}
+
 export function bytes(number) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
   return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;

@@ -1,7 +1,8 @@
 // What several views are made of.
 
+import { hasEnded } from "./api.js";
 import { h } from "./dom.js";
-import { isNumber, text } from "./format.js";
+import { elapsed, isNumber, text } from "./format.js";
 import { Place } from "./place.js";
 
 export const card = (title, tools, ...body) =>
@@ -12,6 +13,14 @@ export const empty = (...words) => h("p.empty.quiet", words);
 /** Whatever has the class `now` is hidden while the page is stale. */
 export const phase = ({ phase, unconfirmed }) =>
   h("span.pill.now", { class: !unconfirmed && phase }, unconfirmed ? `${phase}, unconfirmed` : phase);
+
+/** From its beginning to its end, or else to now by the browser's clock. */
+export function duration(status) {
+  const [began, ended] = [status.began_at_ms, hasEnded(status) ? status.ended_at_ms : Date.now()];
+  if (began === null || ended === null) return null;
+  const title = `began ${new Date(began).toLocaleString()}`;
+  return h("span", { class: !hasEnded(status) && "now", title }, elapsed(Math.max(0, ended - began) / 1e3));
+}
 
 /** A finished run may have stopped early, by `until`. */
 export function progress({ phase, saved_version, iterations }) {

@@ -3,7 +3,7 @@
 import { get, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count } from "../lib/format.js";
-import { card, empty, phase, progress, table } from "../lib/parts.js";
+import { card, duration, empty, phase, progress, table } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 
 const RUNS_GAP_MS = 1000;
@@ -38,6 +38,7 @@ function listRuns(runs) {
     ["Saved versions", progress],
     ["Workers", (run) => run.workers.length, "number"],
     ["Submitted", (run) => new Date(run.submitted_at_ms).toLocaleString()],
+    ["Duration", duration, "number"],
     ["Reason", (run) => run.reason?.split("\n")[0], "quiet prose"],
   ];
   const more = runs.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";

@@ -3,12 +3,13 @@
 import { get, hasEnded, poll, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count } from "../lib/format.js";
-import { empty, phase, progress } from "../lib/parts.js";
+import { duration, empty, phase, progress } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 import { graph } from "./graph.js";
 import { queue } from "./queue.js";
 import { rules } from "./rules.js";
 import { state } from "./state.js";
+import { workflow } from "./workflow.js";
 
 const STATUS_GAP_MS = 500;
 /** It can then only be deleted, and its id be given to another run. */
@@ -18,6 +19,7 @@ const TABS = new Map([
   ["state", { title: "State", view: state, needsSaved: true }],
   ["rules", { title: "Rules", view: rules, needsSaved: true }],
   ["queue", { title: "Review queue", view: queue, needsSaved: true }],
+  ["workflow", { title: "Workflow", view: workflow }],
 ]);
 
 /** Of the run that was shown last. */
@@ -66,6 +68,7 @@ function heading(status, place) {
       h(
         "dl.facts",
         fact("Saved versions", progress(status)),
+        duration(status) && fact("Duration", duration(status)),
         fact("Owner", status.owner),
         fact("Runs on", count(status.workers.length, "worker")),
         status.coordinator && fact("Coordinator", status.coordinator),

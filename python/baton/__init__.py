@@ -11,6 +11,7 @@ authenticates exactly as that does.
 
 from ._cluster import Cluster, generate, local
 from ._errors import BatonError, Diagnostic, RunError, WorkflowError
+from ._provenance import Input, InputFile, Provenance
 from ._rows import Rows
 from ._run import Run
 from ._status import Delivery, Phase, Status
@@ -20,7 +21,10 @@ __all__ = [
     "Cluster",
     "Delivery",
     "Diagnostic",
+    "Input",
+    "InputFile",
     "Phase",
+    "Provenance",
     "Rows",
     "Run",
     "RunError",

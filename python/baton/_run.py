@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from ._command import Caller
 from ._errors import BatonError, RunError
+from ._provenance import InputFile, Provenance
 from ._rows import Rows
 from ._status import Status
 
@@ -24,6 +25,18 @@ class Run:
 
     def status(self) -> Status:
         return self._parse(self._caller.answer("status", "--", self.id))
+
+    def show(self) -> Provenance:
+        """Its workflow, its parameters, and its inputs as they were fixed."""
+        answer = self._caller.answer("show", "--", self.id)
+        self._check(answer["uid"])
+        return Provenance.parse(answer)
+
+    def files(self) -> list[InputFile]:
+        """Every file of its inputs, as it was fixed."""
+        files = [InputFile.parse(answer) for answer in self._caller.answers("show", "--files", "--", self.id)]
+        self.status()  # It fails if the id has become another run's.
+        return files
 
     def follow(self) -> Iterator[Status]:
         """Each new status, until the run has ended and its rows are in any PostgreSQL tables that it names.
@@ -72,6 +85,12 @@ class Run:
         """A state table in every version that is saved so far."""
         return self._read(f"state/{table}", None)
 
+    def csv(self, table: str, version: int | Literal["newest"] | None = None) -> str:
+        """`sinks/NAME` or `state/NAME` for a spreadsheet, in which a text that looks like a formula stays a text."""
+        text = self._table(table, version, "csv").decode()
+        self.status()  # It fails if the id has become another run's.
+        return text
+
     def pause(self) -> Status:
         """Stops the run at its saved version."""
         return self._parse(self._order("pause"))
@@ -90,13 +109,15 @@ class Run:
     def _order(self, verb: str, *options: str) -> dict[str, Any]:
         return self._caller.answer(verb, *options, f"--uid={self._uid}", "--", self.id)
 
-    def _read(self, table: str, version: int | Literal["newest"] | None) -> Rows:
+    def _table(self, table: str, version: int | Literal["newest"] | None, form: str) -> bytes:
         if version == "newest":
             version = max(1, self.status().saved_version)
         bounds = [] if version is None else [f"--from={version}", f"--to={version}"]
-        with self._caller.output("table", *bounds, "--", self.id, table) as output:
-            stream = output.read()
-        rows = pa.ipc.open_stream(stream).read_all()
+        with self._caller.output("table", f"--format={form}", *bounds, "--", self.id, table) as output:
+            return output.read()
+
+    def _read(self, table: str, version: int | Literal["newest"] | None) -> Rows:
+        rows = pa.ipc.open_stream(self._table(table, version, "arrow")).read_all()
         self._check(rows.schema.metadata[b"baton.uid"].decode())
         return Rows(rows.replace_schema_metadata())
 

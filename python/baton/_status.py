@@ -38,6 +38,9 @@ class Status:
     deliveries: tuple[Delivery, ...]
     unconfirmed: bool
     """The catalog is out of reach, so the run may have come further than this."""
+    began_at_ms: int | None = None
+    """When it first left the queue, in milliseconds since 1970."""
+    ended_at_ms: int | None = None
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

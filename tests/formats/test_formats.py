@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+import yaml
 
 import oracle
 from faults.network import Namespaces
@@ -78,6 +79,15 @@ def assert_tokens_hold(host):
             assert not refusal or (done.returncode == 1 and refusal in done.stderr), done.output
 
 
+def assert_shown(host):
+    for run in listed(host):
+        facts, shown = host.facts["runs"][run], json.loads(host.command("show", run, "--json").stdout)
+        workflow = (host.folder / f"workflows/{facts['workflow']}.yaml").read_text()
+        assert (shown["workflow"], shown["params"], shown["data"]) == (workflow, {}, facts["root"])
+        assert {it["name"]: it["path"] for it in shown["inputs"]} == yaml.safe_load(workflow).get("inputs", {})
+        assert all(it["files"] for it in shown["inputs"])
+
+
 def assert_no_second_runs(host):
     for run, facts in host.facts["runs"].items():
         assert host.submit(HOME / f"workflows/{facts['workflow']}.yaml", facts["root"], "--id", run) == run
@@ -117,6 +127,7 @@ def test_an_upgrade_keeps_everything(host):
     assert_as_frozen(host)
     assert "flagged" in host.command("explain", "finished").stdout
     assert "cents > 900" in host.command("why", "finished", "review_queue", 27).stdout
+    assert_shown(host)
     assert_no_second_runs(host)
     assert_runs_go_on(host)
     host.down()

@@ -38,6 +38,7 @@ const FILES: &[(&str, &str)] = &embed![
     "views/run.js",
     "views/state.js",
     "views/why.js",
+    "views/workflow.js",
 ];
 
 /// The page at `/`, and its other files under `/console/`.

@@ -6,6 +6,7 @@
 mod answer;
 mod audit;
 mod console;
+pub mod csv;
 mod describe;
 mod guard;
 mod in_progress;

@@ -42,6 +42,7 @@ const REFUSED: u8 = 0;
 pub(crate) enum View {
     State(Box<Page>),
     Released(review::Excerpt),
+    Sheet(review::Sheet),
     Why(Box<review::Search>),
     /// A step towards that.
     Matches(review::Filter),
@@ -51,7 +52,7 @@ pub(crate) async fn render(worker: &Worker, view: View) -> Result<Response, Refu
     Ok(([(header::CONTENT_TYPE, "application/json")], compute(worker, view).await?).into_response())
 }
 
-/// The JSON of a view; but [`View::Matches`] is only for this program, and is in its binary form.
+/// The JSON of a view; but a [`View::Sheet`] is CSV, and [`View::Matches`] is only for this program, and is in its binary form.
 pub(crate) async fn compute(worker: &Worker, view: View) -> Result<Vec<u8>, Refusal> {
     let turn = worker.while_wanted(SANDBOXES.acquire()).await?;
     let call = move || {
@@ -78,6 +79,7 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
     let answer = match codec::decode(&Bytes::from(request)).expect("this same program has encoded it") {
         View::State(page) => page_json(&page).map(String::into_bytes),
         View::Released(excerpt) => excerpt.show().map(|shown| to_json(&shown)),
+        View::Sheet(sheet) => sheet.write().map(String::into_bytes),
         View::Why(search) => search.run().map(|why| to_json(&why)),
         View::Matches(filter) => filter.run().map(|matches| codec::encode(&matches).into()),
     };

@@ -22,6 +22,7 @@ use baton_protocol::{
     codec,
     explanation::Explanation,
     orders::{CommandId, Quote},
+    provenance::{FileList, Provenance},
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use baton_security::now_ms;
@@ -76,6 +77,8 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/runs/{id}", get(status).delete(delete))
         .route("/v1/runs/{id}/state", get(state))
         .route("/v1/runs/{id}/explain", get(explain))
+        .route("/v1/runs/{id}/show", get(show))
+        .route("/v1/runs/{id}/files", get(files))
         .route("/v1/runs/{id}/role", get(role).layer(without_catalog.clone()))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/rows", get(rows))
@@ -141,6 +144,24 @@ impl OrderQuery {
 
 async fn explain(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<Explanation>> {
     Ok(Json(worker.explain(&id).await?))
+}
+
+async fn show(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<Provenance>> {
+    Ok(Json(worker.provenance(&id).await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct FilesQuery {
+    offset: usize,
+}
+
+async fn files(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<FilesQuery>, QueryRejection>,
+) -> Answer<Json<FileList>> {
+    Ok(Json(worker.input_files(&id, query?.offset).await?))
 }
 
 async fn control(

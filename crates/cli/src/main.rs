@@ -24,8 +24,8 @@ use baton_host::STACK_BYTES;
 use baton_protocol::view::Control;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    check, control, demo, describe, digest, explain, generate, results, run, state, status, submit, table, trust, up,
-    why,
+    check, control, demo, describe, digest, explain, generate, provenance, results, run, state, status, submit, table,
+    trust, up, why,
 };
 use show::Format;
 
@@ -59,11 +59,13 @@ enum Command {
     Submit(submit::Args),
     /// Show one run, or all runs and workers
     Status(status::Args),
+    /// Show what a run was given: its workflow, its parameters, and its inputs as they were fixed
+    Show(provenance::Args),
     /// Show a run's saved loop state
     State(state::Args),
     /// Write what a run has released
     Results(results::Args),
-    /// Write a sink or a state table to stdout, as an Arrow stream
+    /// Write a sink or a state table to stdout, as an Arrow stream or as CSV
     Table(table::Args),
     /// Show the versions in which a row is in a sink, and the thresholds and rules that were in force
     Why(why::Args),
@@ -141,6 +143,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Run(args) => block_on(run::run(args, format)),
         Command::Submit(args) => block_on(submit::submit(args, format)),
         Command::Status(args) => block_on(status::status(args, format)),
+        Command::Show(args) => block_on(provenance::show(args, format)),
         Command::State(args) => block_on(state::state(args, format)),
         Command::Results(args) => block_on(results::results(args, format)),
         Command::Table(args) => block_on(table::table(args)),

@@ -6,6 +6,7 @@ use baton_protocol::{
     Version,
     explanation::Explanation,
     orders::CommandId,
+    provenance::{FileList, Provenance},
     review::Why,
     view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Access, Error, Identity,
+    Access, Error, Identity, Until,
     clocks::doubt_clock,
     hedge::Hedged,
     nodes::Nodes,
@@ -89,6 +90,19 @@ impl Client {
     /// A run's plan, with what each part of it has done.
     pub async fn explain(&self, id: &str) -> Result<Explanation, Error> {
         self.call(Request::new(Method::GET, &["v1", "runs", id, "explain"])).await
+    }
+
+    /// What a run was given. `until` says how long an outage is waited out.
+    pub async fn provenance(&self, id: &str, until: Until) -> Result<Provenance, Error> {
+        let request = &Request::new(Method::GET, &["v1", "runs", id, "show"]);
+        self.persist_until(until, |failures| self.attempt_with_catalog(id, request, failures)).await
+    }
+
+    /// Some of the files of a run's inputs, after the first `offset`.
+    pub async fn input_files(&self, id: &str, offset: usize) -> Result<FileList, Error> {
+        let mut request = Request::new(Method::GET, &["v1", "runs", id, "files"]);
+        request.query = vec![("offset", offset.to_string())];
+        self.call(request).await
     }
 
     /// Where a key appears in a sink, in some of the saved versions from `from` on.
@@ -290,6 +304,19 @@ impl Client {
         }
     }
 
+    /// The same, but a reader that follows a run to its end never gives up.
+    pub(crate) async fn persist_until<T, F>(&self, until: Until, attempt: impl Fn(u32) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        loop {
+            match self.persist(&attempt).await {
+                Err(error) if error.is_outage() && until == Until::End => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         self.persist(|failures| self.attempt_json(&request, failures)).await
     }
@@ -335,18 +362,24 @@ impl Client {
             let mut order = request();
             order.query.extend(quote(command, orders).into_iter().chain([("uid", run.uid.clone())]));
             let order = &order;
-            let attempt = |failures| async move {
-                // Whatever the answer is, it finds a node that reaches the catalog.
-                if failures > 0 {
-                    self.attempt_status(&run.id, failures).await.err().filter(Error::is_outage).map_or(Ok(()), Err)?;
-                }
-                self.attempt_json(order, failures).await
-            };
-            match self.persist(attempt).await {
+            match self.persist(|failures| self.attempt_with_catalog(&run.id, order, failures)).await {
                 Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
                 outcome => return outcome,
             }
         }
+    }
+
+    async fn attempt_with_catalog<T: DeserializeOwned>(
+        &self,
+        id: &str,
+        request: &Request,
+        failures: u32,
+    ) -> Result<T, Error> {
+        // Whatever the answer is, it finds a node that reaches the catalog.
+        if failures > 0 {
+            self.attempt_status(id, failures).await.err().filter(Error::is_outage).map_or(Ok(()), Err)?;
+        }
+        self.attempt_json(request, failures).await
     }
 
     async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use baton_protocol::{
     checkpoint::SinkBatch,
+    provenance::Provenance,
     view::{Page, RunStatus},
 };
 use futures::StreamExt;
 use tokio::{
     runtime::Handle,
-    sync::mpsc,
-    task::{JoinHandle, spawn_blocking},
+    sync::{mpsc, oneshot},
+    task::{JoinError, JoinHandle, spawn_blocking},
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -43,8 +44,9 @@ impl Client {
     ) -> Result<Download, Error> {
         let mut versions = self.versions(id, output.next_version(), true, until);
         let (pages, queue) = mpsc::channel(QUEUED_PAGES);
-        let mut writer = tokio::spawn(write(self.clone(), until, output, queue));
-        let (mut status, mut needs_workers) = (None, false);
+        let (sender, provenance) = oneshot::channel();
+        let mut writer = tokio::spawn(write(self.clone(), until, output, queue, provenance));
+        let (mut status, mut needs_workers, mut sender, mut asking) = (None, false, Some(sender), None);
         let fetched = loop {
             let event = tokio::select! {
                 biased;
@@ -56,11 +58,23 @@ impl Client {
             if let Event::Page(page) = event {
                 status = Some(page.status.clone());
                 needs_workers |= batches(&page).any(|batch| batch.file().is_some());
+                if let Some(sender) = sender.take_if(|_| !page.status.unconfirmed) {
+                    asking = Some(AbortOnDropHandle::new(tokio::spawn(ask_provenance(
+                        self.clone(),
+                        id.into(),
+                        until,
+                        sender,
+                    ))));
+                }
                 // If the writer has failed, the next turn notices.
                 let _ = pages.send(*page).await;
             }
         };
         drop(pages);
+        let fetched = match (fetched, asking) {
+            (Ok(()), Some(asking)) => join(asking).await,
+            (fetched, _) => fetched,
+        };
         if needs_workers {
             // The writer fetches the rows of large sinks itself, and the caller may be about to stop the workers.
             writer = tokio::spawn(std::future::ready(join(writer).await));
@@ -82,7 +96,20 @@ impl Download {
     }
 }
 
-async fn join<T>(task: JoinHandle<T>) -> T {
+/// It is asked for beside the pages, so that no row waits for it.
+async fn ask_provenance(
+    client: Client,
+    id: String,
+    until: Until,
+    mut writer: oneshot::Sender<Provenance>,
+) -> Result<(), Error> {
+    tokio::select! {
+        provenance = client.provenance(&id, until) => provenance.map(|it| drop(writer.send(it))),
+        () = writer.closed() => Ok(()),
+    }
+}
+
+async fn join<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
     task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
@@ -91,6 +118,7 @@ async fn write(
     until: Until,
     mut output: Output,
     mut queue: mpsc::Receiver<Page>,
+    mut provenance: oneshot::Receiver<Provenance>,
 ) -> Result<u64, Error> {
     let mut rows = 0;
     let mut due = Instant::now();
@@ -98,18 +126,21 @@ async fn write(
         if pages.iter().any(|page| !page.versions.is_empty()) {
             due = Instant::now() + FILE_EVERY;
         }
-        let (client, runtime) = (client.clone(), Handle::current());
+        let (client, runtime, provenance) = (client.clone(), Handle::current(), provenance.try_recv().ok());
         let write = move || {
             let fetch = |sink, batches: &[(&Page, &SinkBatch)]| {
                 fetched(&runtime, client.sink_rows(sink, batches.iter().copied(), until))
             };
-            output.write(&pages, &fetch).map(|rows| (output, rows))
+            let rows = output.write(&pages, &fetch)?;
+            provenance.iter().try_for_each(|it| output.keep(it)).map(|()| (output, rows))
         };
         let written;
         (output, written) = join(spawn_blocking(write)).await?;
         rows += written;
     }
-    join(spawn_blocking(|| output.finish())).await?;
+    let provenance = if provenance.is_terminated() { None } else { provenance.await.ok() };
+    join(spawn_blocking(move || provenance.iter().try_for_each(|it| output.keep(it)).and_then(|()| output.finish())))
+        .await?;
     Ok(rows)
 }
 

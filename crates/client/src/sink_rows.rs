@@ -79,12 +79,7 @@ impl Client {
             }
             outcome.map(|(_, rows)| rows.into())
         };
-        loop {
-            match self.persist(attempt).await {
-                Err(error) if error.is_outage() && until == Until::End => {}
-                outcome => return outcome,
-            }
-        }
+        self.persist_until(until, attempt).await
     }
 }
 

@@ -273,6 +273,7 @@ impl Registry {
         if record.orders != entry.orders() {
             record.ordered_in = entry.term;
         }
+        record.date_changes(entry.live(), self.host.now_ms());
         self.put_back(entry, record).await
     }
 

@@ -82,6 +82,12 @@ impl File {
         matches!(self.revision, Revision::Object { .. } | Revision::Logged { is_object: true, .. })
     }
 
+    /// If it was listed in a bucket: its ETag, and its version if the bucket keeps them.
+    pub fn object_revision(&self) -> Option<(&str, Option<&str>)> {
+        let Revision::Object { tag, version } = &self.revision else { return None };
+        Some((tag, version.as_deref()))
+    }
+
     /// Whether it has only been listed, and cannot be read before it has been through [`crate::digest`].
     pub fn needs_digest(&self) -> bool {
         matches!(self.revision, Revision::Listed(_))

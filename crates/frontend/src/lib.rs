@@ -9,6 +9,7 @@
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
 //! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
+//! | `provenance` | a run's workflow, parameters and pinned files |
 //! | `request`, `room`, `stalls` | the threads and the memory that one request may take |
 //! | `deliveries`, `sink_writers` | how far sinks have been delivered to a database; having it asked anew |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
@@ -19,6 +20,7 @@ mod explain;
 mod metrics;
 mod outline;
 mod pages;
+mod provenance;
 mod request;
 mod revocations;
 mod room;

@@ -157,6 +157,8 @@ mod tests {
             must_not_fetch: false,
             tracks_errors: false,
             replans,
+            began_at_ms: Some(MOST),
+            ended_at_ms: Some(MOST),
             deleted_at_ms: Some(MOST),
         };
         let bytes = serde_json::to_vec(&record).unwrap().len();

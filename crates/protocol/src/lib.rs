@@ -35,6 +35,7 @@ pub mod origin;
 pub mod params;
 pub mod partial_partitions;
 pub mod pause;
+pub mod provenance;
 pub mod quorum;
 pub mod quota;
 pub mod ranges;

@@ -130,6 +130,12 @@ pub struct RunRecord {
     pub tracks_errors: bool,
     /// How it has been planned again, from counted rows.
     pub replans: Replans,
+    /// When its first epoch began, in milliseconds since 1970.
+    #[serde(default)]
+    pub began_at_ms: Option<u64>,
+    /// When it finished, failed or was cancelled.
+    #[serde(default)]
+    pub ended_at_ms: Option<u64>,
     /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
     /// were away that the files may go. It stays for good, as a disk of any age may come back with the live record.
     pub deleted_at_ms: Option<u64>,
@@ -232,6 +238,8 @@ impl RunRecord {
             must_not_fetch: false,
             tracks_errors: false,
             replans: Replans::default(),
+            began_at_ms: None,
+            ended_at_ms: None,
             deleted_at_ms: None,
         }
     }
@@ -362,6 +370,17 @@ impl RunRecord {
         Ok(())
     }
 
+    /// Notes the time if the run has begun or ended since it was as `before`. Clocks differ, so the times are kept in order.
+    pub fn date_changes(&mut self, before: Option<&Self>, now_ms: u64) {
+        let now_ms = now_ms.max(self.began_at_ms.unwrap_or(self.facts.submitted_at_ms));
+        if self.attempts() > 0 && before.is_none_or(|before| before.attempts() == 0) {
+            self.began_at_ms.get_or_insert(now_ms);
+        }
+        if self.phase.has_ended() && before.is_none_or(|before| !before.phase.has_ended()) {
+            self.ended_at_ms.get_or_insert(now_ms);
+        }
+    }
+
     /// Deletes the run, whatever its phase.
     pub fn delete(&mut self, now_ms: u64) {
         self.deleted_at_ms = Some(now_ms);
@@ -420,6 +439,8 @@ impl RunRecord {
             coordinator: self.coordinator.as_ref().map(|coordinator| coordinator.name.clone()),
             workers: self.workers.clone(),
             submitted_at_ms: self.facts.submitted_at_ms,
+            began_at_ms: self.began_at_ms,
+            ended_at_ms: self.ended_at_ms,
             orders: self.orders,
             deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
             unconfirmed: false,

@@ -130,6 +130,10 @@ pub struct RunStatus {
     pub workers: Vec<String>,
     /// When it was accepted, in milliseconds since 1970.
     pub submitted_at_ms: u64,
+    /// When it first left the queue.
+    pub began_at_ms: Option<u64>,
+    /// When it finished, failed or was cancelled.
+    pub ended_at_ms: Option<u64>,
     /// How many submissions, pauses, resumes, cancels and deletes this id has had. An order that quotes this number is
     /// carried out only while it holds, so a copy that was held up in a frozen node cannot undo a later order.
     pub orders: u64,
@@ -147,6 +151,7 @@ impl RunStatus {
         }
         if self.phase.has_ended() && !watermark.has_ended {
             (self.phase, self.reason) = (Phase::Paused, Some(watermark.reason("the end of the run")));
+            self.ended_at_ms = None;
         }
         // Its own reason would be about a later version than the one at which it seems to stand.
         if self.phase == Phase::Running && watermark.version < self.saved_version {
@@ -273,6 +278,19 @@ pub struct EmptyTables {
     pub state: Vec<NamedTable>,
     /// The sinks.
     pub sinks: Vec<NamedTable>,
+}
+
+impl EmptyTables {
+    /// The table `sinks/NAME` or `state/NAME`, with its position among those of its kind.
+    pub fn find(&self, wanted: &str) -> Result<(usize, &NamedTable), Refusal> {
+        let all = [("sinks", &self.sinks), ("state", &self.state)].into_iter().flat_map(|(kind, tables)| {
+            tables.iter().enumerate().map(move |found| (format!("{kind}/{}", found.1.name), found))
+        });
+        all.clone().find_map(|(name, found)| (name == wanted).then_some(found)).ok_or_else(|| {
+            let names = Vec::from_iter(all.map(|(name, _)| name)).join(", ");
+            Refusal::NotFound(format!("the run has no table {wanted}; it has {names}"))
+        })
+    }
 }
 
 /// One saved version.

@@ -155,6 +155,14 @@ impl Definition {
         self.workflow.len()
     }
 
+    /// Only for a workflow that was accepted. If this release can no longer parse it, the inputs are numbered.
+    pub fn input_names(&self) -> Vec<String> {
+        match Workflow::parse(&self.workflow) {
+            Ok(workflow) => workflow.inputs().iter().map(|input| input.name.clone()).collect(),
+            Err(_) => (1..=self.inputs.len()).map(|number| number.to_string()).collect(),
+        }
+    }
+
     /// In all inputs; of a stream, in its first batch.
     pub fn rows(&self) -> u64 {
         self.inputs.iter().map(|input| input.rows).sum()

@@ -7,6 +7,7 @@ mod in_force;
 mod key;
 mod literal;
 mod rows;
+mod sheet;
 mod why;
 
 use arrow::error::ArrowError;
@@ -26,8 +27,11 @@ use baton_protocol::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::why::why;
-pub(crate) use self::why::{Filter, Search};
+pub(crate) use self::{
+    sheet::Sheet,
+    why::{Filter, Search},
+};
+use self::{sheet::sheet, why::why};
 use crate::{
     answer::Answer,
     render::{GATHERED_BYTES, View, render},
@@ -42,6 +46,7 @@ const MAX_EXCERPT_BYTES: usize = 32 << 20;
 pub fn routes() -> Router {
     Router::new()
         .route("/v1/runs/{id}/tables", get(tables))
+        .route("/v1/runs/{id}/csv", get(sheet))
         .route("/v1/runs/{id}/sinks/{sink}", get(released))
         .route("/v1/runs/{id}/sinks/{sink}/why", get(why))
 }

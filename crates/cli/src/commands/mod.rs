@@ -7,6 +7,7 @@ pub mod describe;
 pub mod digest;
 pub mod explain;
 pub mod generate;
+pub mod provenance;
 pub mod results;
 pub mod run;
 pub mod state;

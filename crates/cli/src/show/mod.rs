@@ -16,7 +16,7 @@ pub use explanation::explanation;
 pub use progress::Progress;
 use serde_json::json;
 pub use table::{rows, table};
-pub use terminal::{Lines, note, print, print_json};
+pub use terminal::{Lines, note, print, print_json, print_records};
 pub use why::{key, why};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,4 +64,10 @@ pub fn delivery(delivery: &Delivery) -> String {
 pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
     let number = number.try_into().unwrap_or(u64::MAX);
     format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+/// Such as `2024-02-29T12:00:00Z`, from milliseconds since 1970.
+pub fn moment(ms: u64) -> String {
+    let time = arrow::temporal_conversions::timestamp_s_to_datetime((ms / 1000) as i64);
+    time.map_or_else(|| format!("{ms} ms"), |time| time.format("%FT%TZ").to_string())
 }

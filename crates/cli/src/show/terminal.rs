@@ -3,7 +3,7 @@
 
 use std::{
     fmt::Display,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
 };
 
 use baton_protocol::text::{cut, escape};
@@ -56,6 +56,15 @@ pub fn print(text: impl Into<Lines>) {
 /// One line of JSON on stdout. It is never cut, and its escapes leave its value as it is.
 pub fn print_json(json: impl Display) {
     write_to_stdout(&format!("{}\n", escape(&json.to_string())));
+}
+
+/// Records of a file on stdout. Only for a terminal are they escaped.
+pub fn print_records(records: impl IntoIterator<Item = String>) {
+    if io::stdout().is_terminal() {
+        print(Lines::from_iter(records));
+    } else {
+        write_to_stdout(&String::from_iter(records.into_iter().map(|record| record + "\n")));
+    }
 }
 
 /// Text on stderr, above the progress bar if there is one.

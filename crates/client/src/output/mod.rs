@@ -4,6 +4,7 @@
 //! sinks/<sink>/000000000001-000000000007.parquet    versions 1 to 7; each file begins where the one before ended
 //! state/<table>/...
 //! .baton/run.json        whose output this is
+//! .baton/show.json       what that run was given, as `baton show --json` prints it
 //! .baton/progress.json   how far past their last files the tables are known to have no rows
 //! .baton/lock, .baton/tmp/
 //! ```
@@ -28,6 +29,7 @@ use std::{
 use baton_protocol::{
     Version,
     checkpoint::SinkBatch,
+    provenance::Provenance,
     view::{EmptyTables, Page},
 };
 use bytes::Bytes;
@@ -42,6 +44,7 @@ const KINDS: [&str; 2] = ["sinks", "state"];
 const OWN: &str = ".baton";
 const OWNER: &str = "run.json";
 const PROGRESS: &str = "progress.json";
+const PROVENANCE: &str = "show.json";
 const DRAFTS: &str = "tmp";
 
 /// Gets the rows of some batches of the sink at this position. Each batch comes with the page that has listed it.
@@ -140,6 +143,14 @@ impl Output {
         Ok(rows)
     }
 
+    /// Keeps what the run was given. A page must have been written first.
+    pub(crate) fn keep(&self, provenance: &Provenance) -> Result<(), Error> {
+        if self.owner.as_ref().is_none_or(|owner| owner.uid != provenance.uid) {
+            return Err(taken(self.root.path(), &format!("the output of another run named {}", provenance.id)));
+        }
+        self.write_note(PROVENANCE, provenance)
+    }
+
     /// Gives an empty file to each table that has none.
     pub(crate) fn finish(mut self) -> Result<(), Error> {
         if let Some(columns) = &self.columns {
@@ -157,6 +168,7 @@ impl Output {
                 return Err(taken(self.root.path(), &format!("the output of another run named {}", owner.id)));
             }
             None => {
+                self.own.remove(PROVENANCE)?;
                 for (kind, name) in self.replaced.iter().flat_map(Owner::tables) {
                     table::remove(&self.root.folder(kind)?, name)?;
                 }

@@ -65,6 +65,8 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         coordinator: None,
         workers: vec![],
         submitted_at_ms: 0,
+        began_at_ms: None,
+        ended_at_ms: None,
         orders: 1,
         deliveries: vec![],
         unconfirmed: false,

@@ -1,0 +1,40 @@
+//! A table as CSV, for a spreadsheet.
+
+use arrow::{array::RecordBatch, datatypes::Schema, error::ArrowError};
+use baton_protocol::Version;
+use baton_types::{Style, formatter};
+
+/// The first record, with `_version` in front. Like the others, it lacks its line break.
+pub fn header(columns: &Schema) -> String {
+    columns.fields().iter().fold("_version".into(), |record, field| record + "," + &text_cell(field.name()))
+}
+
+/// A record for each row. A NULL is an empty cell, and an empty text is `""`.
+pub fn records(version: Version, rows: &RecordBatch) -> Result<impl Iterator<Item = String>, ArrowError> {
+    let column = |column| Ok((formatter(column, Style::Iso)?, column.logical_nulls(), column.data_type().is_numeric()));
+    let columns = rows.columns().iter().map(AsRef::as_ref).map(column).collect::<Result<Vec<_>, ArrowError>>()?;
+    Ok((0..rows.num_rows()).map(move |row| {
+        let mut record = version.to_string();
+        for (values, nulls, is_numeric) in &columns {
+            record.push(',');
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                let value = values.value(row).to_string();
+                // A spreadsheet takes `-inf` for a formula too.
+                let is_number = *is_numeric && value.ends_with(|last: char| last.is_ascii_digit());
+                record += &if is_number { value } else { text_cell(&value) };
+            }
+        }
+        record
+    }))
+}
+
+/// Quotes do not keep a spreadsheet from running a formula. An apostrophe in front of it does.
+fn text_cell(text: &str) -> String {
+    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+    let guard = if is_formula || text.starts_with(['\t', '\r', '\n']) { "'" } else { "" };
+    if text.is_empty() || text.contains([',', ';', '"', '\t', '\r', '\n']) {
+        format!("\"{guard}{}\"", text.replace('"', "\"\""))
+    } else {
+        format!("{guard}{text}")
+    }
+}

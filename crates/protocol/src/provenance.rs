@@ -1,0 +1,106 @@
+//! What a run was given: all that its output depends on. `baton show` prints it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Version, params::Params};
+
+/// A [`Provenance`] or a [`FileList`] has no more files than this.
+pub const MAX_LISTED_FILES: usize = 1000;
+
+/// See the module.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The run's id.
+    pub id: String,
+    /// Tells it from a deleted run that had the same id.
+    pub uid: String,
+    /// Who submitted it.
+    pub owner: String,
+    /// When, in milliseconds since 1970.
+    pub submitted_at_ms: u64,
+    /// The text of the workflow file.
+    pub workflow: String,
+    /// Every parameter, with the value that the run uses.
+    pub params: Params,
+    /// The data root.
+    pub data: String,
+    /// In the workflow's order.
+    pub inputs: Vec<FixedInput>,
+    /// The run that it is a fork of.
+    pub parent: Option<Parent>,
+    /// The changes to its state that it was given while it ran.
+    pub amendments: Vec<Amendment>,
+}
+
+/// An input as it was pinned at submission. Of a stream, that is its first batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FixedInput {
+    /// Its name in the workflow.
+    pub name: String,
+    /// As the workflow gives it.
+    pub path: String,
+    /// The version that is read, if it is a Delta table.
+    pub version: Option<u64>,
+    /// Each with its Arrow type.
+    pub columns: Vec<(String, String)>,
+    /// The columns that the workflow cannot read, and that the digests of large files therefore leave out.
+    pub unread_columns: Vec<String>,
+    /// How many rows it has.
+    pub rows: u64,
+    /// The size of all its files.
+    pub bytes: u64,
+    /// Of all its files, and of a Delta table's id and version.
+    pub digest: String,
+    /// How many files it has.
+    pub file_count: usize,
+    /// The first of them, by path.
+    pub files: Vec<FixedFile>,
+}
+
+/// A file as it was pinned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FixedFile {
+    /// The input's name.
+    pub input: String,
+    /// In the data root.
+    pub path: String,
+    /// Its size.
+    pub bytes: u64,
+    /// Of its path and size, and of its contents or ETag.
+    pub digest: String,
+    /// Its ETag, if it was listed in S3.
+    pub etag: Option<String>,
+    /// Its version, if its bucket keeps them.
+    pub version_id: Option<String>,
+}
+
+/// A stretch of the files of all of a run's inputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileList {
+    /// See [`Provenance::uid`].
+    pub uid: String,
+    /// How many there are in all.
+    pub total: usize,
+    /// By input, and then by path.
+    pub files: Vec<FixedFile>,
+}
+
+/// Where a fork began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parent {
+    /// That run's id.
+    pub run: String,
+    /// The last iteration that the two share.
+    pub version: Version,
+}
+
+/// New rows for a state table of a live run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Amendment {
+    /// The version that has them.
+    pub version: Version,
+    /// The state table.
+    pub table: String,
+    /// Who gave them.
+    pub by: String,
+}
