@@ -29,7 +29,8 @@ A workflow declares no key for a sink or a state table, and I did not want to as
   not stored, so older runs get them too. The engine's own casts compare the values.
 - My first rule was to show every state row that can affect the row. For calibrate that is all of them, because a claim is listed only
   if its provider has three flags, in any regions. So other rows that went through the *same* join do not count. Any other total over
-  the state, a second join, or a `UNION` branch without the join gives the whole table.
+  the state, a second join, or a `UNION` branch without the join gives the whole table. That exception was too wide at first: the
+  independent check found that `lead(cutoff)` judges a row by its neighbour's cutoff. It now ends where a total reads the state's values.
 - Rules cannot be evaluated again: the columns that they name are not in the sink. Taking any list of integers for the
   rules that hit goes wrong with two rule sets, or with a list that a carried table brings from an older version. So
   `plan/src/lineage.rs` follows `rules_hit` through the graph, and without it no rule is marked.

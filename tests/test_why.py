@@ -160,6 +160,13 @@ JOINS = {
         "SELECT c.* FROM c JOIN (SELECT region, min(cutoff) OVER () AS low FROM thresholds) t USING (region)",
         ALL,
     ),
+    "and then a window": (f"SELECT c.*, min(cutoff + 1) OVER () AS low FROM c JOIN {OWN}", ALL),
+    "and then a total": (
+        f"SELECT * FROM (WITH j AS (SELECT c.*, cutoff FROM c JOIN {OWN}) "
+        "SELECT * FROM j, (SELECT min(cutoff) AS low FROM j) m) t",
+        ALL,
+    ),
+    "and then a rank": (f"SELECT c.*, rank() OVER (ORDER BY score) AS place FROM c JOIN {OWN}", [900]),
     "in one branch": (f"SELECT c.* FROM c JOIN {OWN} WHERE score > cutoff UNION ALL SELECT * FROM c", ALL),
     "and grouped": (f"SELECT claim_id, provider_region, count(*) AS n FROM c JOIN {PROVIDERS} GROUP BY 1, 2", [137]),
     "never": ("SELECT * FROM c", ALL),

@@ -1,4 +1,4 @@
-//! Where a sink's rows come from: the results of `rules_hit`, and the carried tables.
+//! Where a sink's rows come from: the state's columns, the results of `rules_hit`, and the carried tables.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +18,36 @@ impl Graph {
             }
         }
         names.into_iter().collect()
+    }
+
+    /// By node and column: whether it is computed from a column of a state table.
+    pub(crate) fn columns_from_state(&self) -> Vec<Vec<bool>> {
+        let mut nodes: Vec<Vec<bool>> = Vec::new();
+        for (id, node) in self.nodes.iter().enumerate() {
+            let inputs = node.relation.inputs();
+            let read = Vec::from_iter(inputs.iter().flat_map(|input| nodes[*input].iter().copied()));
+            let of = |expr: &Expr| expr.any(&|part| part.as_column().is_some_and(|column| read[column]));
+            let mut columns = match &node.relation {
+                Relation::State(_) => vec![true; self.width(id)],
+                Relation::Project(_, exprs) => exprs.iter().map(of).collect(),
+                Relation::Aggregate(_, groups) => {
+                    let calls = groups.calls.iter().map(|call| call.arguments.iter().any(of));
+                    groups.keys.iter().map(of).chain(calls).collect()
+                }
+                Relation::Window(_, window) => {
+                    let calls = window.calls.iter().map(|call| call.function.arguments().into_iter().any(of));
+                    read.iter().copied().chain(calls).collect()
+                }
+                Relation::Union(_) => {
+                    (0..self.width(id)).map(|at| inputs.iter().any(|input| nodes[*input][at])).collect()
+                }
+                Relation::Join(left, _, join) if !join.kind.gives_right_columns() => nodes[*left].clone(),
+                _ => read.clone(),
+            };
+            columns.resize(self.width(id), false);
+            nodes.push(columns);
+        }
+        nodes
     }
 
     /// By node and column: the rule set whose `rules_hit` it holds in every row, unchanged and of the version at hand.

@@ -55,12 +55,12 @@ type Equality = [Compared; 2];
 impl Graph {
     /// The links of a node with each state table. Where there is none, any of the table's rows may have had a say.
     pub fn state_links(&self, node: NodeId) -> Vec<Vec<StateLink>> {
-        let mut nodes = Vec::new();
+        let (mut nodes, from_state) = (Vec::new(), self.columns_from_state());
         for id in 0..=node {
-            nodes.push(self.reaches(id, &nodes));
+            nodes.push(self.reaches(id, &nodes, &from_state[id]));
         }
         // A row that is ranked among others was still judged by its own threshold, if they were by theirs in the same
-        // join. A total over the state that came about in another way is a threshold of its own.
+        // join. Any other total over the state is a threshold of its own.
         let is_peers = |reach: &Reach, id: &NodeId| {
             reach.chosen_by.contains(id) && !matches!(self.nodes[*id].relation, Relation::State(_))
         };
@@ -71,7 +71,8 @@ impl Graph {
         (0..self.state.len()).map(|table| links(table).into_iter().flatten().collect()).collect()
     }
 
-    fn reaches(&self, id: NodeId, nodes: &[Reaches]) -> Reaches {
+    /// `from_state` says which of the node's own columns are computed from the state's.
+    fn reaches(&self, id: NodeId, nodes: &[Reaches], from_state: &[bool]) -> Reaches {
         let each = |input: &NodeId, change: &dyn Fn(&mut Reach)| {
             let mut reaches = nodes[*input].clone();
             reaches.values_mut().for_each(change);
@@ -92,10 +93,12 @@ impl Graph {
             Relation::Unnest(input, lists) => each(input, &|reach| {
                 reach.links.iter_mut().for_each(|links| links.retain(|link| !lists.contains(&link.row.column)));
             }),
-            Relation::Top(input, _) => each(input, &|reach| reach.group(&[])),
-            Relation::Window(input, window) => each(input, &|reach| reach.group(&window.partition_by)),
+            Relation::Top(input, _) => each(input, &|reach| reach.group(id, &[], &[])),
+            Relation::Window(input, window) => {
+                each(input, &|reach| reach.group(id, &window.partition_by, &from_state[self.width(*input)..]))
+            }
             Relation::Aggregate(input, groups) => each(input, &|reach| {
-                reach.group(&groups.keys);
+                reach.group(id, &groups.keys, &from_state[groups.keys.len()..]);
                 reach.links = reach.projected(&groups.keys).filter(|links| !links.is_empty());
                 if reach.links.is_none() {
                     reach.chosen_by.clear();
@@ -158,9 +161,11 @@ impl Reach {
         Some(kept)
     }
 
-    fn group(&mut self, keys: &[Expr]) {
+    fn group(&mut self, node: NodeId, keys: &[Expr], results_from_state: &[bool]) {
         if self.projected(keys).is_some_and(|links| links.is_empty()) {
             self.chosen_for_others_by.extend(&self.chosen_by);
+            // It hands one row the state's values of others, and so chooses state rows as a join does.
+            self.chosen_for_others_by.extend(results_from_state.contains(&true).then_some(node));
         }
     }
 
