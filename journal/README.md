@@ -120,6 +120,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [python-client](python-client.md): The Python client runs the command.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
+- [showing-a-run](showing-a-run.md): `show` reads only the stored submission; when a run began and ended; CSV for spreadsheets.
 
 ## Checking it
 
