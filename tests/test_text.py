@@ -112,6 +112,13 @@ ERRORS = {
 }
 
 
+def test_only_the_submitter_sees_the_value_that_puts_a_type_in_doubt(fleet, tmp_path):
+    files = {"claims.csv": f"id,note\n1,980\n2,12400\n3,{CANARY}\n"}
+    workflow = write(tmp_path, files=files, **query("SELECT max(note) FROM claims"))
+    assert CANARY in fleet.command("submit", workflow, "--data", tmp_path, check=False).stderr
+    fleet.wait_for_phase(fleet.submit(write(tmp_path, files=files), tmp_path), "finished")
+
+
 @pytest.mark.parametrize("name", ERRORS)
 def test_only_a_reader_of_the_run_sees_the_value_in_its_error(name, fleet, tmp_path):
     sections, summary = ERRORS[name]

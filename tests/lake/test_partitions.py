@@ -58,7 +58,7 @@ def test_a_partition_column_has_the_declared_type(folder_lake, tmp_path):
     assert "its partition has `10`" in folder_lake.refusal({"path": "t/", "columns": {"code": "DATE"}})
 
 
-@pytest.mark.parametrize("kind", ["parquet"])
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
 def test_a_column_that_was_added_is_null_in_older_files_and_does_not_stop_a_stream(kind, lake, tmp_path):
     for day, query in {1: "SELECT 1 AS id", 2: "SELECT 'web' AS channel, 2 AS id"}.items():
         (folder := tmp_path / f"made/day={day}").mkdir(parents=True)

@@ -3,13 +3,13 @@
 use std::{convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use baton_types::map_leaves;
+use baton_types::{CsvOptions, Doubt, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ColumnMapping, File, InputError, InputSpec, block_bytes,
     error::Result,
-    file::fingerprint,
+    file::{Layout, fingerprint},
     format, is_bucket, parallel,
     root::inside,
     source::{self, Fingerprints, Survey},
@@ -23,7 +23,8 @@ pub(crate) const ITERATION: &str = "{iteration}";
 const MOST_PREVIEWED_FILES: usize = 256;
 const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 
-/// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, so it has no value of a row.
+/// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, so it has no value of a row,
+/// but for those that its doubts quote until the workflow has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Its manifest: its files, by name.
@@ -42,6 +43,12 @@ pub struct Snapshot {
     /// For each column, a digest of its own bytes. It is the same whichever other columns are pinned. The list is empty
     /// if the format does not store columns apart.
     pub column_fingerprints: Vec<u128>,
+    /// The columns whose inferred types may not be those that are meant.
+    #[serde(default)]
+    pub doubts: Vec<Doubt>,
+    /// Unset if it was pinned in disk format 8. See [`InputSpec::is_literal`].
+    #[serde(default)]
+    pub knows_writers: bool,
     #[serde(with = "as_flatbuffer")]
     schema: SchemaRef,
     /// How its columns are found in its files.
@@ -185,8 +192,13 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints, mapping, table } =
-        source::open(root)?.survey(spec, &mut files)?;
+    let mut survey = source::open(root)?.survey(spec, &mut files)?;
+    let has_texts = |file: &File| matches!(file.layout, Layout::Records { .. }) || !file.part.partition.is_empty();
+    if spec.csv != CsvOptions::default() && !spec.path.contains(ITERATION) && !files.iter().any(has_texts) {
+        return Err(InputError::path(&spec.path, "has no CSV file; remove `csv`"));
+    }
+    format::declare(&mut survey, spec)?;
+    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints, doubts, mapping, table } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -200,7 +212,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
     };
     let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
     let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout, &file.part)));
-    let InputSpec { path, version, columns, csv } = spec;
+    let InputSpec { path, version, columns, csv, is_literal: _ } = spec;
     let fingerprint = fingerprint((
         root,
         path.contains(ITERATION).then_some(path),
@@ -220,6 +232,8 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         sorted_columns,
         fingerprint,
         column_fingerprints,
+        doubts,
+        knows_writers: true,
         schema,
         mapping: mapping.into(),
         table,

@@ -31,7 +31,7 @@ pub struct InputScope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Pinned {
-    Input(Snapshot),
+    Input(Box<Snapshot>),
     /// `None` if it is not complete yet.
     Batch(Option<Vec<File>>),
 }
@@ -56,7 +56,7 @@ pub async fn pin_input(
     }
     let (pinned, is_provisional) = confirm_and_pin(root, &mut source, own).await?;
     let Pinned::Input(snapshot) = pinned else { return Err(InputError::unsettled(&spec.path, SENSELESS)) };
-    Ok((snapshot, InputScope { path: source.spec.path, omitted: source.omitted, is_provisional }))
+    Ok((*snapshot, InputScope { path: source.spec.path, omitted: source.omitted, is_provisional }))
 }
 
 /// Also gives whether the pin is [provisional](InputScope::is_provisional).
@@ -132,6 +132,6 @@ async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Resu
     let spec = source.spec.clone();
     match root.with(move |root| baton_connectors::survey(root, &spec, files)).await {
         Err(InputError::Changed { path, .. }) => Err(InputError::unsettled(&path, CHANGED)),
-        surveyed => surveyed.map(Pinned::Input),
+        surveyed => surveyed.map(|snapshot| Pinned::Input(snapshot.into())),
     }
 }

@@ -176,7 +176,9 @@ impl<'a> Printer<'a> {
                 lists.iter().for_each(|list| output.columns[*list] = output.make(("item", input.columns[*list])));
                 output
             }
-            Operator::Top(Top { order_by, skip, limit }) => select(hash((input.order(order_by), skip, limit))),
+            Operator::Top(Top { order_by, written_keys: _, skip, limit }) => {
+                select(hash((input.order(order_by), skip, limit)))
+            }
             Operator::Send(edge) => {
                 let Edge { route, from: _, to: _ } = &self.plan.edges[*edge];
                 match route {

@@ -300,6 +300,8 @@ pub enum WindowFunction {
 pub struct Top {
     /// The order. It leaves no tie between rows that a reader could tell apart.
     pub order_by: Vec<SortKey>,
+    /// How many of those keys a query has written. The others only break ties.
+    pub written_keys: usize,
     /// `OFFSET`.
     pub skip: usize,
     /// `LIMIT`.

@@ -8,6 +8,7 @@
 mod algebra;
 mod compile;
 mod dialects;
+mod doubts;
 mod edition;
 mod file;
 mod kernels;
@@ -84,6 +85,8 @@ pub struct InputFacts {
     pub fingerprint: u128,
     /// For each column, tells its contents from any others, as far as `fingerprint` does not. It may be empty.
     pub column_fingerprints: Vec<u128>,
+    /// The columns whose inferred types may not be those that are meant.
+    pub doubts: Vec<baton_types::Doubt>,
 }
 
 impl Workflow {

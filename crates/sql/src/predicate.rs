@@ -15,6 +15,7 @@ use datafusion_sql::sqlparser::{
 
 use crate::{
     algebra::{Column, expr::cast},
+    doubts::Tracker,
     lower,
     query::{Binder, folded, parse_condition, path_of, quoted, separate_path, with_fields, with_stack_for},
     sql_error::SqlError,
@@ -105,8 +106,9 @@ fn predicate(text: &str, scope: &[ScopeColumn], params: &Params) -> Result<Expr,
     let field = |column: &Column| Field::new(&*column.name, scope[column.id].data_type.clone(), true);
     let fields: Vec<_> = columns.iter().map(field).collect();
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
-    let condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
+    let mut condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
     condition.check_size()?;
+    Tracker::check_predicate(&mut condition, scope)?;
     match &condition.data_type {
         DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
         other => {

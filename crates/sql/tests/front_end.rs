@@ -19,6 +19,7 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
             variety: vec![],
             ranges: vec![],
             sorted_columns: vec![],
+            doubts: vec![],
             column_fingerprints: vec![],
             fingerprint: 0
         };
@@ -145,6 +146,7 @@ fn a_chain_of_unions_is_one_node() {
 fn predicates_name_the_columns_of_their_scope() {
     let column = |table: &str, name: &str| ScopeColumn {
         stands_for: None,
+        doubt: None,
         table: Some(table.into()),
         name: name.into(),
         data_type: DataType::Int64,

@@ -226,11 +226,12 @@ impl Plans {
     }
 }
 
-/// Compiling does not go by the ranges, which are others after the dry run than before it. For a dry run they follow
-/// from the inputs' fingerprints, which cover the footers.
+/// A graph does not depend on the ranges or on what doubts quote, which are others after the dry run than before it.
+/// For a dry run they follow from the inputs' fingerprints, which cover the footers.
 fn as_compiled(definition: &Definition) -> Definition {
     let mut definition = without_column_fingerprints(definition);
     definition.inputs.iter_mut().for_each(|input| input.ranges.clear());
+    definition.drop_quotes();
     definition
 }
 

@@ -32,7 +32,7 @@ pub fn check(workflow: &str, data: &str, settings: &Params) -> Result<Arc<Graph>
     let (params, paths) = (needs.params(settings)?, needs.paths);
     let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.spec)).collect();
     let (mut definition, _) = Definition::new(workflow, data, params, &paths, pins)?;
-    definition.keep_needed_ranges(&dry_run::check(definition.clone(), || ())?);
+    definition.drop_values(&dry_run::check(definition.clone(), || ())?);
     definition.compile().map_err(Refusal::Diagnostics)
 }
 
@@ -128,9 +128,14 @@ impl Definition {
         Ok((Self { workflow: workflow.into(), data: data.into(), params, edition: EDITION, inputs }, pinned))
     }
 
-    /// The rest must not reach the catalog.
-    fn keep_needed_ranges(&mut self, summary: &Summary) {
+    /// No value of a row may reach the catalog, and only those ranges that plans need.
+    fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
+        self.drop_quotes();
+    }
+
+    pub(crate) fn drop_quotes(&mut self) {
+        self.inputs.iter_mut().flat_map(|input| &mut input.doubts).for_each(|doubt| doubt.quoted = None);
     }
 
     /// The key of whatever is made from it.
@@ -174,8 +179,11 @@ impl Definition {
             (Workflow::parse(&self.workflow)?.with_params(&self.params), Vec::from_iter(self.inputs.iter().map(facts)));
         let compile =
             || workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint());
-        let graph = as_in_edition(self.edition, compile)
+        let mut graph = as_in_edition(self.edition, compile)
             .map_err(|cause| vec![Diagnostic { line: 1, column: 1, cause, hint: "submit it again".into() }])??;
+        for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
+            Arc::make_mut(&mut input.spec).is_literal = !pinned.knows_writers;
+        }
         Ok(Arc::new(Graph {
             predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() }, self.edition)),
             ..graph
@@ -190,6 +198,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         variety: input.variety.clone(),
         ranges: input.ranges.clone(),
         sorted_columns: input.sorted_columns.clone(),
+        doubts: input.doubts.clone(),
         fingerprint: input.fingerprint,
         column_fingerprints: input.column_fingerprints.clone(),
     }
@@ -220,7 +229,7 @@ impl Submission {
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         pinning::pin_the_rest(root, &paths, &mut definition, &mut inputs, &scopes, &summary).await?;
-        definition.keep_needed_ranges(&summary);
+        definition.drop_values(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning);

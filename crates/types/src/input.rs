@@ -14,6 +14,9 @@ pub struct InputSpec {
     pub columns: Vec<DeclaredColumn>,
     /// How its CSV files are written.
     pub csv: CsvOptions,
+    /// For a run that was stored in disk format 8, whose saved versions must stay reproducible. It takes files literally:
+    /// commas divide fields, spaces after them count, a row of commas is a row, and no date is in a legacy calendar.
+    pub is_literal: bool,
 }
 
 /// An entry of an input's `columns`.

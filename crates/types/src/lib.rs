@@ -6,6 +6,7 @@
 //! are read, in `baton-connectors`, and a database's where it is written, in `baton-delivery`.
 
 mod decimals;
+mod doubt;
 mod file;
 mod input;
 mod interval_texts;
@@ -20,6 +21,7 @@ mod zone;
 mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
+pub use doubt::{Comparison, Doubt, Suspicion};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use input::{CsvOptions, DeclaredColumn, InputSpec};
 pub use interval_texts::{is_text_to_interval, texts_to_intervals};

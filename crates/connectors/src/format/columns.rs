@@ -16,17 +16,6 @@ use crate::{ColumnMapping, InputError, error::Result, source::Wanted};
 /// In one file, counting the fields of structs.
 pub(super) const MAX_COLUMNS: usize = 10_000;
 
-/// For each of an input's columns, its position among those that the file at `path` has. Both must have the same.
-pub(super) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {
-    let mut by_name = by_name(path, found)?;
-    let find = |name| by_name.remove(name).ok_or_else(|| InputError::columns(path, format!("it lacks `{name}`")));
-    let positions = wanted.iter().map(find).collect::<Result<_>>()?;
-    match by_name.values().min() {
-        Some(&extra) => Err(InputError::columns(path, format!("it also has `{}`", found[extra]))),
-        None => Ok(positions),
-    }
-}
-
 /// For each of an input's columns, its position among those `found` in the file at `path`. Only an optional column may
 /// be absent. The file may have further ones, as a stream's later batch does once a column has been added.
 pub(super) fn locate(path: &str, wanted: &Wanted, found: &[&str]) -> Result<Vec<Option<usize>>> {

@@ -3,6 +3,7 @@
 
 mod columns;
 mod csv;
+pub(crate) mod declared;
 pub(crate) mod parquet;
 pub(crate) mod sandboxed;
 mod survey;
@@ -13,7 +14,8 @@ pub use self::sandboxed::DECODE_TASK;
 pub(crate) use self::survey::Opener;
 pub(crate) use self::{
     columns::{batch, check_spelling},
-    csv::values::{parse_text, type_of_texts},
+    csv::{parse_text, survey_texts},
+    declared::declare,
 };
 use self::{sandboxed::Sandboxed, survey::survey_each};
 use crate::{

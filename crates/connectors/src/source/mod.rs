@@ -64,6 +64,8 @@ pub(crate) struct Survey {
     pub sorted_columns: Vec<usize>,
     /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.
     pub fingerprints: Option<Fingerprints>,
+    /// See [`crate::Snapshot::doubts`].
+    pub doubts: Vec<baton_types::Doubt>,
     pub mapping: ColumnMapping,
     pub table: Option<TableVersion>,
 }
@@ -71,8 +73,8 @@ pub(crate) struct Survey {
 impl Survey {
     /// Of an input of which nothing else is known.
     pub fn new(schema: Schema, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, fingerprints, mapping, table) = Default::default();
-        Self { schema, rows, variety, ranges, sorted_columns, fingerprints, mapping, table }
+        let (variety, ranges, sorted_columns, fingerprints, doubts, mapping, table) = Default::default();
+        Self { schema, rows, variety, ranges, sorted_columns, fingerprints, doubts, mapping, table }
     }
 }
 

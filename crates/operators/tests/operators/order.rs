@@ -25,7 +25,8 @@ fn top_gives_a_stretch_of_the_order() {
         let mut want = table.rows.clone();
         want.sort_by(|a, b| model::compare_by(&order_by, a, b));
         let want: Vec<Row> = want.into_iter().skip(skip).take(limit.unwrap_or(usize::MAX)).collect();
-        let got = Chain::new(vec![Operator::Top(Top { order_by, skip, limit })]).agreed_rows(random, &table);
+        let got =
+            Chain::new(vec![Operator::Top(Top { order_by, written_keys: 0, skip, limit })]).agreed_rows(random, &table);
         assert_same_order(&got.unwrap(), &want);
     });
 }
@@ -95,7 +96,7 @@ fn many_rows_that_tie_with_the_bar_are_told_apart_by_the_next_column() {
         let order_by = table.any_order(random, 0..3);
         let mut want = table.rows.clone();
         want.sort_by(|a, b| model::compare_by(&order_by, a, b));
-        let top = Top { order_by, skip: 0, limit: Some(30) };
+        let top = Top { order_by, written_keys: 0, skip: 0, limit: Some(30) };
         assert_same_order(&Chain::new(vec![Operator::Top(top)]).agreed_rows(random, &table).unwrap(), &want[..30]);
     });
 }

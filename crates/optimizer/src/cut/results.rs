@@ -99,7 +99,7 @@ impl Cutter<'_> {
             SortKey { value, descending: false, nulls_first: false }
         };
         let order_by = all.iter().map(key).collect();
-        let sorted = self.pass(&flow, Operator::Top(Top { order_by, skip: 0, limit: None }), owner);
+        let sorted = self.pass(&flow, Operator::Top(Top { order_by, written_keys: 0, skip: 0, limit: None }), owner);
         self.draft.deliver(&sorted, &Move::Stay, table, owner);
     }
 

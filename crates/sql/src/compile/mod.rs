@@ -4,6 +4,7 @@
 
 mod access;
 mod assemble;
+mod doubts;
 mod tables;
 
 use std::{collections::HashMap, rc::Rc};
@@ -31,7 +32,10 @@ pub fn compile(
     progress: &dyn Fn(&Location),
 ) -> Result<Graph, Vec<Diagnostic>> {
     let mut compiler = Compiler::new(sections, facts, progress);
-    let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
+    let mut graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
+    if let Some(graph) = graph.as_mut().filter(|_| compiler.diagnostics.is_empty()) {
+        compiler.check_doubts(graph);
+    }
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
     diagnostics.dedup();
@@ -125,7 +129,9 @@ impl<'a> Compiler<'a> {
     }
 
     fn report(&mut self, sql: &Text, origin: &str, sql_errors: impl IntoIterator<Item = SqlError>) {
-        self.diagnostics.extend(sql_errors.into_iter().map(|sql_error| sql.locate(origin, sql_error)));
+        for sql_error in sql_errors {
+            self.diagnostics.push(sql.locate(origin, self.with_likely_cause(sql, sql_error)));
+        }
     }
 
     fn find_varying_steps(&mut self) {

@@ -36,7 +36,7 @@ impl Lowering<'_> {
         };
         let rel = self.join_on(first.rel, second.rel, kind, join.filter.as_ref(), &both)?;
         let scope = if matches!(kind, JoinKind::Semi | JoinKind::Anti) { first.scope } else { both };
-        Ok(Lowered { rel, scope: Scope { schema: join.schema.clone(), ..scope }, order: vec![] })
+        Ok(Lowered { rel, scope: Scope { schema: join.schema.clone(), ..scope }, order: vec![], written_keys: 0 })
     }
 
     fn join_on(

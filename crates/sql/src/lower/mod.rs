@@ -101,6 +101,8 @@ struct Lowered {
     scope: Scope,
     /// The query's `ORDER BY`, made total. It has no effect unless a `LIMIT` follows.
     order: Vec<SortKey>,
+    /// See [`baton_plan::Top::written_keys`].
+    written_keys: usize,
 }
 
 impl Lowered {
@@ -112,12 +114,17 @@ impl Lowered {
             _ => column.expr(),
         };
         let from = Rc::new(schema.columns().into_iter().zip(schema.fields().iter().zip(&columns).map(value)).collect());
-        Self { rel, scope: Scope { schema, columns, from }, order: vec![] }
+        Self { rel, scope: Scope { schema, columns, from }, order: vec![], written_keys: 0 }
     }
 
     /// A later clause of the same query.
     fn then(self, rel: Rel, schema: &DFSchemaRef, columns: Vec<Column>) -> Self {
-        Self { rel, scope: Scope { schema: schema.clone(), columns, from: self.scope.from }, order: self.order }
+        Self {
+            rel,
+            scope: Scope { schema: schema.clone(), columns, from: self.scope.from },
+            order: self.order,
+            written_keys: self.written_keys,
+        }
     }
 }
 

@@ -55,7 +55,7 @@ impl Lowering<'_> {
                 let input = self.relation(&sort.input)?;
                 let mut site = self.site(&input);
                 let order = total_order(site.sort_keys(&sort.expr)?, &input.scope.columns);
-                Ok(Lowered { rel: site.rel, order, scope: input.scope })
+                Ok(Lowered { rel: site.rel, order, written_keys: sort.expr.len(), scope: input.scope })
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let input = self.relation(input)?;
@@ -131,10 +131,10 @@ impl Lowering<'_> {
         let partition_by = site.exprs(&distinct.on_expr)?.into_iter().map(stored).map(comparable).collect();
         let keys = site.sort_keys(distinct.sort_expr.as_deref().unwrap_or_default())?;
         let (rel, columns) = site.compute(&distinct.select_expr, &distinct.schema)?;
-        let order = total_order(keys, &columns);
+        let (written_keys, order) = (keys.len(), total_order(keys, &columns));
         let (numbered, number) = rel.numbered(partition_by, order.clone());
         let first = numbered.filter(vec![test(number.expr(), Operator::LtEq, integer(1))]);
-        Ok(Lowered { order, ..input.then(first, &distinct.schema, columns) })
+        Ok(Lowered { order, written_keys, ..input.then(first, &distinct.schema, columns) })
     }
 
     fn limit(&mut self, limit: &df::Limit) -> Result<Lowered> {
@@ -148,9 +148,10 @@ impl Lowering<'_> {
         let mut rows = |clause: &Option<Box<df::Expr>>| clause.as_ref().map(|rows| site.expr(rows)).transpose();
         let (skip, fetch) = (rows(&limit.skip)?, rows(&limit.fetch)?);
         let rel = match (row_count(skip.as_ref())?, row_count(fetch.as_ref())?) {
-            (Some(skip), Some(limit)) => {
-                Rel::new(Op::Top(site.rel, Top { order_by: order, skip: skip.unwrap_or(0), limit }))
-            }
+            (Some(skip), Some(limit)) => Rel::new(Op::Top(
+                site.rel,
+                Top { order_by: order, written_keys: input.written_keys, skip: skip.unwrap_or(0), limit },
+            )),
             _ => {
                 let (numbered, number) = site.rel.numbered(vec![], order);
                 let skip = coalesce(skip.unwrap_or(integer(0)), integer(0));

@@ -62,6 +62,7 @@ impl Query {
                 variety: vec![],
                 ranges: vec![],
                 sorted_columns: vec![],
+                doubts: vec![],
                 column_fingerprints: vec![],
                 fingerprint: 0,
             }])

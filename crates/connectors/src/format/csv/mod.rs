@@ -1,14 +1,27 @@
-//! CSV files: a header row, commas, and double quotes, inside which a line may break. An empty field is NULL.
+//! CSV files: a header row, delimiters, and double quotes, inside which a line may break. An empty field is NULL.
+//!
+//! A file's `text` is cut into `records`, of which a `sheet` keeps the header and the rows. Its `notation` gives each
+//! field the plain form that `values` can parse. A `survey` gathers `evidence` of each column's type.
 
+mod column;
+mod dates;
+mod evidence;
+mod looks;
 mod narrow;
+mod notation;
+mod numbers;
 mod quoting;
 mod records;
 mod rows;
+mod sheet;
+mod sniff;
 mod survey;
-pub(super) mod values;
+mod text;
+mod values;
 
 use std::sync::Arc;
 
+pub(crate) use self::column::{parse_text, parse_texts, survey_texts};
 use super::{Format, Opener};
 use crate::{
     File, InputSpec,
@@ -27,16 +40,15 @@ impl Format for Csv {
     }
 
     fn extensions(&self) -> &'static [&'static str] {
-        &[".csv"]
+        &[".csv", ".tsv"]
     }
 
     fn layout(&self) -> Layout {
         Layout::Records { cuts: Vec::new() }
     }
 
-    fn survey(&self, opener: &Opener, _: &InputSpec, files: &mut [File]) -> Result<Survey> {
-        let (schema, rows) = survey::survey(opener, files)?;
-        Ok(Survey::new(schema, rows))
+    fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
+        survey::survey(opener, spec, files)
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

@@ -1,4 +1,4 @@
-//! Reads a text as a type that only Parquet files give a column, for the CSV batches of a stream that began with those.
+//! Reads a text as a type that is never inferred: a declared one, or that of a stream which began with Parquet files.
 
 use std::sync::Arc;
 
@@ -8,7 +8,10 @@ use arrow::{
     datatypes::{DataType, TimeUnit},
 };
 
-use super::values::{Timestamp, decimal, float, magnitude};
+use super::{
+    dates::time_of_day,
+    values::{Timestamp, decimal, float, magnitude},
+};
 
 /// The value as a whole number of the type's units, if the type holds it exactly.
 pub(super) fn units(text: &str, data_type: &DataType) -> Option<i128> {
@@ -23,6 +26,10 @@ pub(super) fn units(text: &str, data_type: &DataType) -> Option<i128> {
             let each = if *unit == TimeUnit::Second { 1_000_000 } else { 1000 };
             (microseconds % each == 0).then(|| (microseconds / each).into())
         }
+        DataType::Time64(TimeUnit::Microsecond) => {
+            let nanoseconds = (time_of_day(text)? - chrono::NaiveTime::MIN).num_nanoseconds()?;
+            (nanoseconds % 1000 == 0).then(|| (nanoseconds / 1000).into())
+        }
         _ => None,
     }
 }
@@ -31,7 +38,9 @@ pub(super) fn units(text: &str, data_type: &DataType) -> Option<i128> {
 pub(super) fn array(units: Vec<Option<i128>>, data_type: &DataType) -> ArrayRef {
     let wide: ArrayRef = match data_type {
         DataType::Decimal128(..) => Arc::new(Decimal128Array::from(units).with_data_type(data_type.clone())),
-        DataType::Timestamp(..) => Arc::new(Int64Array::from_iter(units.iter().map(|it| it.map(|it| it as i64)))),
+        DataType::Timestamp(..) | DataType::Time64(_) => {
+            Arc::new(Int64Array::from_iter(units.iter().map(|it| it.map(|it| it as i64))))
+        }
         _ if data_type.is_integer() => {
             Arc::new(Decimal128Array::from(units).with_data_type(DataType::Decimal128(38, 0)))
         }

@@ -2,14 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 
-use super::{
-    records::{MAX_RECORD_BYTES, Records},
-    values::Builder,
-};
+use super::{column::Column, sheet::Sheet};
 use crate::{
-    InputError,
     error::Result,
     format::columns,
     source::{Decoder, Wanted},
@@ -22,58 +18,48 @@ const BATCH_BYTES: u64 = 8 << 20;
 
 /// The rows of one piece.
 pub(super) struct Rows {
-    path: String,
-    records: Records,
+    sheet: Sheet,
     end: u64,
     wanted: Wanted,
-    /// For each field of a record, its position in the input's schema, if it is wanted.
-    columns: Vec<Option<usize>>,
+    /// For each wanted column, its position among a record's fields, if the file has it.
+    fields: Vec<Option<usize>>,
+    /// For each field of a record, its values so far, if it is wanted.
+    columns: Vec<Option<Column>>,
 }
 
 impl Rows {
     pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
-        let path = file.path.clone();
-        let (header, mut records) = Records::open(file, MAX_RECORD_BYTES)?;
-        records.skip_to(piece.start);
-        let found: Vec<&str> = header.iter().map(String::as_str).collect();
-        let positions = columns::positions(&path, &columns::names(&wanted.schema), &found)?;
-        let mut columns = vec![None; header.len()];
-        wanted.columns.iter().for_each(|&column| columns[positions[column]] = Some(column));
-        Ok(Self { path, records, end: piece.end, wanted, columns })
-    }
-
-    fn misfit(&self, column: usize, text: &str) -> InputError {
-        let (field, start) = (self.wanted.schema.field(column), self.records.start());
-        let (name, data_type) = (field.name(), field.data_type());
-        InputError::columns(
-            &self.path,
-            format!("`{name}` is {data_type}, but the row at byte {start} has `{text:.60}`"),
-        )
+        let mut sheet = Sheet::open(file, &wanted.spec)?;
+        sheet.records.text.skip_to(piece.start);
+        let positions = columns::locate(&piece.file.path, &wanted, &sheet.names())?;
+        let fields = Vec::from_iter(wanted.columns.iter().map(|&column| Some(sheet.columns[positions[column]?].1)));
+        let mut columns = sheet.by_field(|_| None);
+        for (&column, field) in wanted.columns.iter().zip(&fields) {
+            let (Some(field), column) = (*field, wanted.schema.field(column)) else { continue };
+            let is_declared = wanted.spec.declared(column.name()).is_some();
+            columns[field] = Some(Column::new(column.name(), column.data_type(), is_declared));
+        }
+        // A text may be longer than its file.
+        let end = if piece.end < piece.file.bytes { piece.end } else { u64::MAX };
+        Ok(Self { sheet, end, wanted, fields, columns })
     }
 }
 
 impl Decoder for Rows {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let schema = &self.wanted.schema;
-        let builder = |column: usize| (column, Builder::new(schema.field(column).data_type()));
-        let mut builders: Vec<_> = self.columns.iter().map(|column| column.map(builder)).collect();
-        let (first, mut rows) = (self.records.offset(), 0);
-        while rows < self.wanted.batch_rows
-            && self.records.offset() - first < BATCH_BYTES
-            && self.records.advance(self.end)?
-        {
-            for (builder, text) in builders.iter_mut().zip(self.records.fields()?) {
-                if let Some((column, builder)) = builder {
-                    builder.push(text).ok_or_else(|| self.misfit(*column, text))?;
-                }
+        let Self { sheet, wanted: Wanted { schema, columns: wanted, batch_rows, .. }, .. } = self;
+        let (first, mut rows) = (sheet.records.text.offset(), 0);
+        while rows < *batch_rows && sheet.records.text.offset() - first < BATCH_BYTES && sheet.advance(self.end)? {
+            for (column, field) in self.columns.iter_mut().zip(sheet.records.fields()?.chain(std::iter::repeat(""))) {
+                column.as_mut().map_or(Ok(()), |column| column.read(field, sheet))?;
             }
             rows += 1;
         }
-        let mut arrays = vec![None; schema.fields().len()];
-        for (column, builder) in builders.into_iter().flatten() {
-            arrays[column] = Some(builder.finish());
-        }
-        let arrays = self.wanted.columns.iter().filter_map(|&column| arrays[column].clone()).collect();
-        Ok((rows > 0).then(|| columns::batch(schema, &self.wanted.columns, arrays, rows)))
+        let read = Vec::from_iter(self.columns.iter_mut().map(|column| column.as_mut().map(Column::take)));
+        let arrays = wanted.iter().zip(&self.fields).map(|(&column, field)| {
+            let absent = || new_null_array(schema.field(column).data_type(), rows);
+            field.and_then(|field| read[field].clone()).unwrap_or_else(absent)
+        });
+        Ok((rows > 0).then(|| columns::batch(schema, wanted, arrays.collect(), rows)))
     }
 }

@@ -7,17 +7,17 @@
 
 use std::ops::Range;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
+use baton_types::{Comparison, Doubt, Suspicion};
 
-use super::{
-    records::{MAX_RECORD_BYTES, Records},
-    values::Candidates,
-};
+use super::{column::Column, evidence::Evidence, looks::is_total, records::MAX_RECORD_BYTES, sheet::Sheet};
 use crate::{
-    File,
+    BATCH_ROWS, File, InputSpec,
     error::Result,
     file::Layout,
-    format::{Opener, columns},
+    format::{Opener, columns::Union},
+    snapshot::ITERATION,
+    source::Survey,
 };
 
 const BLOCK_BYTES: u64 = 1 << 20;
@@ -25,15 +25,17 @@ const BLOCK_BYTES: u64 = 1 << 20;
 const REMOTE_BLOCK_BYTES: u64 = 16 << 20;
 /// Bounds the size of a snapshot, which every worker is sent.
 const MAX_BLOCKS_PER_FILE: u64 = 1024;
+/// Bounds the evidence that is in memory at once.
+const BLOCKS_AT_ONCE: usize = 256;
 
 /// What the records that begin in a block are like.
-struct Survey {
+struct Block {
     /// Empty, except in a file's first block.
     header: Vec<String>,
     /// From the start of the first to the end of the last.
     bytes: Range<u64>,
     rows: u64,
-    types: Vec<Candidates>,
+    columns: Vec<Evidence>,
 }
 
 enum Start {
@@ -41,70 +43,107 @@ enum Start {
     FirstLineFrom(u64),
 }
 
-/// Completes the `files`, and gives their common columns and their rows.
-pub(super) fn survey(opener: &Opener, files: &mut [File]) -> Result<(Schema, u64)> {
-    let blocks: Vec<(usize, Range<u64>)> = files
-        .iter()
-        .enumerate()
-        .flat_map(|(index, file)| blocks(opener, file).map(move |block| (index, block)))
-        .collect();
-    let guesses = opener.map(&blocks, 2, |(index, block)| {
-        let start = if block.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(block.start) };
-        scan(opener, &files[*index], start, block.end)
-    });
-    let (mut names, mut types, mut rows, mut reached) = (Vec::new(), Vec::new(), 0, 0);
-    let mut positions = Vec::new();
-    for ((index, block), guess) in blocks.into_iter().zip(guesses) {
-        let file = &mut files[index];
-        let survey = match guess {
-            guess if block.start == 0 => guess?,
-            Ok(guess) if guess.bytes.start == reached => guess,
-            _ => scan(opener, file, Start::Known(reached), block.end)?,
-        };
-        if names.is_empty() {
-            (names, types) = (survey.header.clone(), survey.types.clone());
+/// Completes the `files`, and gives their columns and their rows.
+pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
+    let of_file = |(index, file)| blocks(opener, spec, file).into_iter().map(move |block| (index, block));
+    let blocks: Vec<(usize, Range<u64>)> = files.iter().enumerate().flat_map(of_file).collect();
+    let (mut union, mut columns) = (Union::default(), Vec::<(String, Evidence)>::new());
+    let (mut positions, mut rows, mut reached) = (Vec::new(), 0, 0);
+    for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+        let guesses = opener.map(blocks, 2, |(index, range)| {
+            let start = if range.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(range.start) };
+            scan(opener, spec, files, *index, start, range.end)
+        });
+        for ((index, range), guess) in blocks.iter().zip(guesses) {
+            let mut block = match guess {
+                guess if range.start == 0 => guess?,
+                Ok(guess) if guess.bytes.start == reached => guess,
+                _ => scan(opener, spec, files, *index, Start::Known(reached), range.end)?,
+            };
+            let file = &mut files[*index];
+            if range.start == 0 {
+                positions = union.add(&file.path, &Vec::from_iter(block.header.iter().map(String::as_str)))?;
+                let new = positions[columns.len()..].iter().flatten();
+                columns.extend(new.map(|&position| (block.header[position].clone(), Evidence::default())));
+            }
+            for ((_, known), position) in columns.iter_mut().zip(&positions) {
+                known.merge(position.map(|position| std::mem::take(&mut block.columns[position])).unwrap_or_default());
+            }
+            if let (Layout::Records { cuts }, true) = (&mut file.layout, range.start > 0 && block.rows > 0) {
+                cuts.push(block.bytes.start);
+            }
+            (rows, reached) = (rows + block.rows, block.bytes.end);
         }
-        if block.start == 0 {
-            let [wanted, found] =
-                [&names, &survey.header].map(|names| names.iter().map(String::as_str).collect::<Vec<_>>());
-            positions = columns::positions(&file.path, &wanted, &found)?;
-        }
-        for (known, &position) in types.iter_mut().zip(&positions) {
-            known.intersect(survey.types[position]);
-        }
-        if let (Layout::Records { cuts }, true) = (&mut file.layout, block.start > 0 && survey.rows > 0) {
-            cuts.push(survey.bytes.start);
-        }
-        (rows, reached) = (rows + survey.rows, survey.bytes.end);
     }
-    let fields = names.iter().zip(types).map(|(name, candidates)| Field::new(name, candidates.data_type(), true));
-    Ok((Schema::new(fields.collect::<Vec<_>>()), rows))
+    columns.retain(|(name, evidence)| !name.is_empty() || !evidence.data_type().is_null());
+    let fields = columns.iter().map(|(name, evidence)| Field::new(name, evidence.data_type(), true));
+    let mut survey = Survey::new(Schema::new(Vec::from_iter(fields)), rows);
+    survey.mapping = union.into_mapping();
+    for (position, (name, evidence)) in columns.iter().enumerate() {
+        let doubt = evidence.doubt(name, |file| files[file].path.clone(), spec.path.contains(ITERATION));
+        survey.doubts.extend(doubt.map(|doubt| match evidence.lone_text() {
+            Some(label) if position == 0 && is_total(label) => Doubt {
+                suspicion: Suspicion::Totals,
+                refused: doubt.refused.or(Some(Comparison::Order)),
+                quoted: Some((label.into(), String::new())),
+                ..doubt
+            },
+            _ => doubt,
+        }));
+    }
+    Ok(survey)
 }
 
-fn blocks(opener: &Opener, file: &File) -> impl Iterator<Item = Range<u64>> {
+/// The last has no end, as a text may be longer than its file.
+fn blocks(opener: &Opener, spec: &InputSpec, file: &File) -> Vec<Range<u64>> {
     let least = if opener.is_remote() { REMOTE_BLOCK_BYTES } else { BLOCK_BYTES };
-    let size = least.max(file.bytes.div_ceil(MAX_BLOCKS_PER_FILE));
-    (0..file.bytes.div_ceil(size).max(1)).map(move |block| block * size..(block + 1) * size)
+    let most_blocks = if spec.csv.encoding.is_some() { 1 } else { MAX_BLOCKS_PER_FILE };
+    let starts = (0..file.bytes.max(1)).step_by(least.max(file.bytes.div_ceil(most_blocks)) as usize);
+    starts.clone().zip(starts.skip(1).chain([u64::MAX])).map(|(start, end)| start..end).collect()
 }
 
-fn scan(opener: &Opener, file: &File, start: Start, end: u64) -> Result<Survey> {
+fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: Start, end: u64) -> Result<Block> {
+    let mut sheet = Sheet::open(opener.open(&files[index])?, spec)?;
     let is_first = matches!(start, Start::Known(0));
-    let most_record_bytes = match start {
-        Start::Known(_) => MAX_RECORD_BYTES,
-        Start::FirstLineFrom(offset) => MAX_RECORD_BYTES.min(end - offset),
-    };
-    let (header, mut records) = Records::open(opener.open(file)?, most_record_bytes)?;
+    let header = sheet.columns.iter().filter(|_| is_first).map(|(name, _)| name.clone()).collect();
     match start {
-        Start::Known(offset) => records.skip_to(offset),
+        Start::Known(offset) => sheet.records.text.skip_to(offset),
         Start::FirstLineFrom(offset) => {
-            records.skip_to(offset - 1);
-            records.skip_line(end)?;
+            sheet.records.most_record_bytes = MAX_RECORD_BYTES.min(end - offset);
+            sheet.records.text.skip_to(offset - 1);
+            sheet.records.text.skip_line(end)?;
         }
     }
-    let (first, mut rows, mut types) = (records.offset(), 0, vec![Candidates::ANY; header.len()]);
-    while records.advance(end)? {
-        types.iter_mut().zip(records.fields()?).for_each(|(candidates, field)| candidates.observe(field));
+    let mut uses = sheet.by_field(|column| match spec.declared(column) {
+        None => Some(Use::Infer(Evidence::default())),
+        Some(DataType::Utf8) => None,
+        Some(declared) => Some(Use::Check(Box::new(Column::new(column, declared, true)))),
+    });
+    let (first, mut rows) = (sheet.records.text.offset(), 0);
+    while sheet.advance(end)? {
+        for (at, (field, purpose)) in sheet.records.fields()?.zip(&mut uses).enumerate() {
+            match purpose {
+                Some(Use::Infer(seen)) => seen.observe(field, &sheet.notation, index, || sheet.records.is_quoted(at)),
+                Some(Use::Check(column)) => {
+                    column.read(field, &sheet)?;
+                    (rows % BATCH_ROWS as u64 == 0).then(|| column.take());
+                }
+                None => {}
+            }
+        }
         rows += 1;
     }
-    Ok(Survey { header: if is_first { header } else { Vec::new() }, bytes: first..records.offset(), rows, types })
+    let evidence = |(_, field): &(String, usize)| match uses[*field].take() {
+        Some(Use::Infer(seen)) => seen,
+        _ => Evidence::default(),
+    };
+    let columns = sheet.columns.iter().map(evidence).collect();
+    Ok(Block { header, bytes: first..sheet.records.text.offset(), rows, columns })
+}
+
+/// What is done with the values in one field of each record.
+enum Use {
+    Infer(Evidence),
+    /// Those of a declared type are read and dropped, so that one that does not fit is found before the run begins.
+    Check(Box<Column>),
 }

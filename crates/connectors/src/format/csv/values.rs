@@ -27,6 +27,7 @@ const DECIMAL: u16 = 1 << 2;
 /// A whole number of any length. Such a column is text rather than `DOUBLE`, in which two ids could become one.
 const DIGITS: u16 = 1 << 3;
 const FLOAT: u16 = 1 << 4;
+const NUMBERS: u16 = INTEGER | DECIMAL | FLOAT;
 const DATE: u16 = 1 << 5;
 /// A timestamp fits one or both of these units, and it either has an offset from UTC or has none.
 const MICROSECONDS: u16 = 1 << 6;
@@ -36,14 +37,37 @@ const WITHOUT_OFFSET: u16 = 1 << 9;
 
 const DECIMAL_DIGITS: u8 = 38;
 
-impl Candidates {
-    /// Before the first value.
-    pub const ANY: Self = Self(u16::MAX);
+/// Before the first value.
+impl Default for Candidates {
+    fn default() -> Self {
+        Self(u16::MAX)
+    }
+}
 
-    pub fn observe(&mut self, field: &str) {
-        if self.0 != 0 && !field.is_empty() {
-            self.0 &= fitting(field.trim_ascii());
-        }
+impl Candidates {
+    /// Those of one value in its plain form.
+    pub fn of(text: &str) -> Self {
+        Self(fitting(text))
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn has_number(self) -> bool {
+        self.0 & NUMBERS != 0
+    }
+
+    pub fn has_time(self) -> bool {
+        self.0 & (WITH_OFFSET | WITHOUT_OFFSET) != 0
+    }
+
+    pub fn without_numbers(self) -> Self {
+        Self(self.0 & !NUMBERS)
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 
     pub fn intersect(&mut self, other: Self) {
@@ -55,11 +79,12 @@ impl Candidates {
         match self.0 {
             u16::MAX => DataType::Null,
             set if set & BOOLEAN != 0 => DataType::Boolean,
+            // Only a `date_format` such as `%Y%m%d` makes a number fit it.
+            set if set & DATE != 0 => DataType::Date32,
             set if set & INTEGER != 0 => DataType::Int64,
             set if set & DECIMAL != 0 => DataType::Decimal128(DECIMAL_DIGITS, 0),
             set if set & DIGITS != 0 => DataType::Utf8,
             set if set & FLOAT != 0 => DataType::Float64,
-            set if set & DATE != 0 => DataType::Date32,
             set if set & (MICROSECONDS | NANOSECONDS) != 0 && set & (WITH_OFFSET | WITHOUT_OFFSET) != 0 => {
                 let unit = if set & MICROSECONDS != 0 { TimeUnit::Microsecond } else { TimeUnit::Nanosecond };
                 DataType::Timestamp(unit, (set & WITH_OFFSET != 0).then(|| "UTC".into()))
@@ -172,7 +197,7 @@ pub(super) enum Builder {
     },
     Text(StringViewBuilder),
     ShortFloat(Float32Builder),
-    /// Any other type, in a stream that began with Parquet files. See [`narrow::units`].
+    /// Any other type. See [`narrow::units`].
     Other {
         data_type: DataType,
         units: Vec<Option<i128>>,
@@ -203,10 +228,10 @@ impl Builder {
         }
     }
 
-    /// Adds a value, or gives `None` if the field does not hold one of this type.
+    /// Adds a value in its plain form, or gives `None` if the field does not hold one of this type.
     pub fn push(&mut self, field: &str) -> Option<()> {
         fn value<T>(field: &str, parse: impl Fn(&str) -> Option<T>) -> Option<Option<T>> {
-            if field.is_empty() { Some(None) } else { parse(field.trim_ascii()).map(Some) }
+            if field.is_empty() { Some(None) } else { parse(field).map(Some) }
         }
         match self {
             Self::Boolean(builder) => builder.append_option(value(field, boolean)?),
@@ -241,17 +266,4 @@ impl Builder {
             Self::Other { data_type, units } => narrow::array(units, &data_type),
         }
     }
-}
-
-/// The type of a column with these fields.
-pub(crate) fn type_of_texts<'a>(texts: impl Iterator<Item = &'a str>) -> DataType {
-    let mut candidates = Candidates::ANY;
-    texts.for_each(|text| candidates.observe(text));
-    candidates.data_type()
-}
-
-/// One field as a value of this type, if it is one.
-pub(crate) fn parse_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
-    let mut builder = Builder::new(data_type);
-    builder.push(text).map(|()| builder.finish())
 }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
+    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
+    ParquetStatisticsPolicy,
 };
 
 use super::{
     bounds::{Unfit, check_schema, first_chunk_types},
+    calendar::LegacyCalendar,
     nesting,
     types::{self, Columns},
 };
@@ -23,6 +25,7 @@ pub(crate) struct Footer {
     pub schema: Schema,
     /// With the types that the Parquet library is asked for.
     pub decoded: Schema,
+    pub(super) calendar: Option<LegacyCalendar>,
     pub rows: u64,
     /// Its offset in the file.
     pub start: u64,
@@ -66,7 +69,7 @@ impl Footer {
                 return Err(damaged(&cause));
             }
             let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
-            let rewritten = types::without_lossy_types(declared.file_metadata().schema_descr());
+            let rewritten = types::without_lossy_types(declared.file_metadata());
             let rewritten = rewritten.map_err(|error| damaged(&error))?;
             let counted = nesting::columns_needing_statistics(declared.file_metadata());
             let needs_more = keeps_none && !counted.is_empty();
@@ -74,11 +77,11 @@ impl Footer {
                 true => options.with_column_stats_policy(ParquetStatisticsPolicy::skip_except(&counted)),
                 false => options,
             };
-            let metadata = Arc::new(match rewritten {
+            let metadata = match rewritten {
                 Some(rewritten) => decode(&options.with_schema(Arc::new(rewritten)))?,
                 None if needs_more => decode(&options)?,
                 None => declared,
-            });
+            };
             let whole = metadata.file_metadata();
             let mut groups = metadata.row_groups().iter();
             let rows = groups.try_fold(0_u64, |sum, group| {
@@ -86,9 +89,12 @@ impl Footer {
                 let fits = group.columns().iter().all(|chunk| chunk.num_values() >= group.num_rows());
                 sum.checked_add(group.num_rows().try_into().ok().filter(|_| fits)?)
             });
-            let rows = rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into());
+            let rows =
+                rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into() || has_all_groups(&metadata, rows, start));
             let rows = rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?;
-            Ok(Self { rows, schema, decoded, metadata, start })
+            let calendar = LegacyCalendar::of(whole);
+            let metadata = Arc::new(with_total(metadata, rows as i64));
+            Ok(Self { calendar, rows, schema, decoded, metadata, start })
         })
     }
 
@@ -97,6 +103,36 @@ impl Footer {
         let largest = self.metadata.row_groups().iter().map(|group| group.num_rows() as u64).max().unwrap_or(0).max(1);
         ((self.rows + largest / 2) / largest).max(1)
     }
+}
+
+/// Whether the row groups can be believed against the footer's total, which some writers leave at zero or copy from
+/// another file. A greater total may also mean that a row group has been lost, and then its bytes are left over.
+fn has_all_groups(footer: &ParquetMetaData, rows: u64, footer_start: u64) -> bool {
+    let (mut is_confirmed, mut bytes) = (i64::try_from(rows).is_ok(), b"PAR1".len() as i128);
+    for group in footer.row_groups() {
+        is_confirmed &= !group.columns().is_empty();
+        for chunk in group.columns() {
+            is_confirmed &= chunk.column_descr().max_rep_level() > 0 || chunk.num_values() == group.num_rows();
+            let indexes = [chunk.column_index_length(), chunk.offset_index_length(), chunk.bloom_filter_length()];
+            bytes += i128::from(chunk.compressed_size()) + indexes.into_iter().flatten().map(i128::from).sum::<i128>();
+        }
+    }
+    let file = footer.file_metadata();
+    let has_flat_column = file.schema_descr().columns().iter().any(|column| column.max_rep_level() == 0);
+    let is_whole = i128::from(file.num_rows()) < rows.into() || bytes == i128::from(footer_start);
+    is_confirmed && is_whole && (has_flat_column || file.num_rows() == 0)
+}
+
+/// The library decodes no more rows at a time than the total.
+fn with_total(footer: ParquetMetaData, rows: i64) -> ParquetMetaData {
+    let file = footer.file_metadata();
+    if file.num_rows() == rows {
+        return footer;
+    }
+    let (writer, notes) = (file.created_by().map(Into::into), file.key_value_metadata().cloned());
+    let file =
+        FileMetaData::new(file.version(), rows, writer, notes, file.schema_descr_ptr(), file.column_orders().cloned());
+    ParquetMetaData::new(file, footer.row_groups().to_vec())
 }
 
 /// No checksum covers a footer, so only what it says twice can show that it is damaged.

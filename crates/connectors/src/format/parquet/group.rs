@@ -94,7 +94,8 @@ impl Reading {
                 dictionaries.extend(ranges.last().filter(|_| data_type != DataType::Utf8View).cloned());
                 fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(data_type));
             }
-            if may_be_flat && decoded == footer.schema.field(position).data_type() {
+            let is_rebased = footer.calendar.is_some() && decoded == &DataType::Date32;
+            if may_be_flat && !is_rebased && decoded == footer.schema.field(position).data_type() {
                 columns[place].1 = flat::suits(chunk, fields[position].data_type()).then_some(leaf);
             }
         }

@@ -1,8 +1,10 @@
 //! Parquet files.
 
 mod bounds;
+mod calendar;
 mod chunks;
 mod column_bytes;
+mod fastparquet;
 mod fetch;
 mod flat;
 mod footer;
@@ -19,7 +21,7 @@ mod variety;
 use std::{ops::Range, sync::Arc};
 
 pub(crate) use self::{footer::Footer, rows::Rows, variety::with_guesses};
-use super::{Format, Opener, guarded, sandboxed, survey::FileSurvey, survey_each};
+use super::{Format, Opener, declared::as_declared, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{
     File, InputSpec,
     error::Result,
@@ -44,14 +46,15 @@ impl Format for Parquet {
         Layout::RowGroups { count: None, block_columns: Vec::new() }
     }
 
-    fn survey(&self, opener: &Opener, _: &InputSpec, files: &mut [File]) -> Result<Survey> {
+    fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
         let survey = survey_each(opener, files, 32, |file| {
             let footer = Footer::read(&*opener.open(file)?)?;
             let block_columns =
                 guarded(&file.path, || Ok(column_bytes::block_columns(&footer, file))).unwrap_or_default();
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns };
             let fingerprints = guarded(&file.path, || Ok(column_bytes::fingerprints(&footer, file))).ok();
-            Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout, fingerprints })
+            let schema = as_declared(&file.path, &footer.schema, spec)?.into();
+            Ok(FileSurvey { schema, rows: footer.rows, layout, fingerprints })
         })?;
         Ok(variety::with_guesses(survey, opener, files))
     }

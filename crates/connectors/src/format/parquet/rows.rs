@@ -2,9 +2,14 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::{
+    array::{ArrayRef, RecordBatch, new_null_array},
+    datatypes::DataType,
+    error::ArrowError,
+};
 
 use super::{
+    fastparquet,
     footer::Footer,
     group::{Decoded, Group, Reading, Span},
     values::convert,
@@ -14,7 +19,7 @@ use crate::{
     format::{
         Sandboxed,
         columns::{self, check_type},
-        guarded,
+        declared, guarded,
     },
     source::{Decoder, Wanted},
     split::{Piece, scale},
@@ -36,6 +41,8 @@ pub(crate) struct Rows {
     decoded: Vec<usize>,
     /// For each wanted column, its place in `decoded`, if the file has it.
     order: Vec<Option<usize>>,
+    /// Whether a column is declared to have another type than in the file. Our own decoder's integers would not tell theirs.
+    is_retyped: bool,
     spans: VecDeque<Span>,
     /// The spans that come before those, each with its reading unless it is for a sandbox.
     next: VecDeque<(Span, Option<Reading>)>,
@@ -65,11 +72,13 @@ impl Rows {
         Ok(Self { spans: [span].into(), ..Self::without_spans(file, footer, wanted)? })
     }
 
-    fn without_spans(file: Arc<OpenFile>, footer: Footer, wanted: Wanted) -> Result<Self> {
+    fn without_spans(file: Arc<OpenFile>, mut footer: Footer, wanted: Wanted) -> Result<Self> {
+        footer.calendar.take_if(|_| wanted.spec.is_literal);
         let positions = columns::locate(&file.path, &wanted, &columns::names(&footer.schema))?;
+        let declared = declared::as_declared(&file.path, &footer.schema, &wanted.spec)?;
         for (field, position) in wanted.schema.fields().iter().zip(&positions) {
             let Some(position) = *position else { continue };
-            check_type(&file.path, field, footer.schema.field(position).data_type())?;
+            check_type(&file.path, field, declared.field(position).data_type())?;
         }
         let mut decoded: Vec<usize> = wanted.columns.iter().filter_map(|&column| positions[column]).collect();
         decoded.sort_unstable();
@@ -77,6 +86,7 @@ impl Rows {
         let order = wanted.columns.iter().map(|&column| decoded.binary_search(&positions[column]?).ok()).collect();
         Ok(Self {
             first_row: 0,
+            is_retyped: decoded.iter().any(|&at| declared.field(at) != footer.schema.field(at)),
             file,
             footer,
             wanted,
@@ -107,19 +117,24 @@ impl Rows {
                     };
                     let Wanted { schema, columns, .. } = &self.wanted;
                     let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| {
-                        match place.map(|it| &decoded[it]) {
-                            None => Ok(new_null_array(schema.field(column).data_type(), rows)),
-                            Some((array, true)) => Ok(array.clone()),
-                            Some((array, false)) => convert(array, schema.field(column).data_type()).map_err(|error| {
-                                format!(
-                                    "in row group {}, column `{}`: {error}",
-                                    rest.group,
-                                    schema.field(column).name()
-                                )
-                            }),
-                        }
+                        let field = schema.field(column);
+                        let Some(place) = place else { return Ok(new_null_array(field.data_type(), rows)) };
+                        let (name, wanted, position) = (field.name(), field.data_type(), self.decoded[place]);
+                        let own = self
+                            .wanted
+                            .spec
+                            .declared(name)
+                            .map_or(wanted, |_| self.footer.schema.field(position).data_type());
+                        let array = match &decoded[place] {
+                            (array, true) if own == wanted => return Ok(array.clone()),
+                            (array, _) => finish(&self.footer, position, array, own),
+                        };
+                        let array = array.map_err(|error| {
+                            group.explain(format!("in row group {}, column `{name}`: {error}", rest.group))
+                        })?;
+                        if own == wanted { Ok(array) } else { declared::convert(&self.file.path, &array, field) }
                     });
-                    let arrays = arrays.collect::<Result<_, _>>().map_err(|error| group.explain(error))?;
+                    let arrays = arrays.collect::<Result<_>>()?;
                     return Ok(Some(columns::batch(schema, columns, arrays, rows)));
                 }
                 Some(Current::Sandboxed(rows)) => {
@@ -147,7 +162,7 @@ impl Rows {
         while self.next.iter().map(bytes).sum::<u64>() < AHEAD_BYTES
             && let Some(span) = self.spans.pop_front()
         {
-            let reading = Reading::begin(&self.file, &self.footer, span.group, &self.decoded, true)?;
+            let reading = Reading::begin(&self.file, &self.footer, span.group, &self.decoded, !self.is_retyped)?;
             self.next.push_back((span, reading));
         }
         Ok(())
@@ -165,6 +180,16 @@ impl Decoder for Rows {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         let file = self.file.clone();
         guarded(&file.path, || self.advance())
+    }
+}
+
+/// Gives the decoded column at `position` in the file the values that its writer has meant.
+fn finish(footer: &Footer, position: usize, array: &ArrayRef, meant: &DataType) -> Result<ArrayRef, ArrowError> {
+    let array = convert(array, meant)?;
+    match &footer.calendar {
+        Some(calendar) => calendar.rebase(&array, footer.metadata.file_metadata(), position),
+        None if fastparquet::has_written(footer.metadata.file_metadata()) => fastparquet::with_nulls(array),
+        None => Ok(array),
     }
 }
 

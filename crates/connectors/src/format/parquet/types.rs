@@ -16,6 +16,7 @@ use parquet::{
     schema::types::{ColumnDescriptor, SchemaDescriptor, Type, TypePtr},
 };
 
+use super::fastparquet;
 use crate::{InputError, error::Result};
 
 /// Of an interval, and of an INT96.
@@ -38,6 +39,7 @@ pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
     let written = written.map_err(|cause| {
         InputError::unsupported(path, format!("has an Arrow schema that is damaged or has an unknown type: {cause}"))
     })?;
+    let written = written.or_else(|| fastparquet::written_schema(file));
     let (mut decoded, mut meant, mut leaves) = (Vec::new(), Vec::new(), parquet.columns());
     for (position, (field, declared)) in plain.fields().iter().zip(parquet.root_schema().get_fields()).enumerate() {
         let own;
@@ -47,9 +49,13 @@ pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
             let in_place = schema.fields().get(position).filter(|written| written.name() == field.name());
             in_place.map(AsRef::as_ref).or_else(|| schema.field_with_name(field.name()).ok())
         });
-        let (as_decoded, as_meant) = column(field.data_type(), declared, own, written).map_err(|unsupported| {
-            InputError::unsupported(path, format!("cannot be read: its column `{}` has {unsupported}", field.name()))
-        })?;
+        let (as_decoded, as_meant) =
+            column(field.data_type(), declared, own, written, file).map_err(|unsupported| {
+                InputError::unsupported(
+                    path,
+                    format!("cannot be read: its column `{}` has {unsupported}", field.name()),
+                )
+            })?;
         decoded.push(field.as_ref().clone().with_data_type(as_decoded));
         meant.push(Field::new(field.name(), in_plan(&as_meant), true));
     }
@@ -66,6 +72,7 @@ fn column(
     declared: &Type,
     leaves: &[Arc<ColumnDescriptor>],
     written: Option<&Field>,
+    file: &FileMetaData,
 ) -> Result<(DataType, DataType), Unsupported> {
     check_annotations(declared)?;
     let mut hints = Vec::new();
@@ -73,15 +80,15 @@ fn column(
     if hints.len() != leaves.len() {
         hints = vec![DataType::Null; leaves.len()];
     }
-    let map = |leaf: fn(&DataType, &ColumnDescriptor, &DataType) -> Result<DataType, Unsupported>, from| {
+    let map = |leaf: &dyn Fn(&DataType, &ColumnDescriptor, &DataType) -> Result<DataType, Unsupported>, from| {
         let mut leaves = leaves.iter().zip(&hints);
         map_leaves(from, &mut |data_type| match leaves.next() {
             Some((column, hint)) => leaf(data_type, column, hint),
             None => Err(Unsupported(format!("the type {data_type}, which holds no values"))),
         })
     };
-    let decoded = map(decoded_leaf, plain)?;
-    let meant = map(meant_leaf, &decoded)?;
+    let decoded = map(&|plain, column, hint| Ok(decoded_leaf(plain, column, hint, file)), plain)?;
+    let meant = map(&meant_leaf, &decoded)?;
     Ok((decoded, meant))
 }
 
@@ -135,12 +142,16 @@ fn collect_hints(field: &Field, data_type: &DataType, hints: &mut Vec<DataType>)
     children.iter().try_for_each(|child| collect_hints(child, child.data_type(), hints))
 }
 
-fn decoded_leaf(plain: &DataType, column: &ColumnDescriptor, _: &DataType) -> Result<DataType, Unsupported> {
-    Ok(match column.self_type() {
-        leaf if is_packed(leaf) => DataType::FixedSizeBinary(PACKED_BYTES),
+fn decoded_leaf(plain: &DataType, column: &ColumnDescriptor, hint: &DataType, file: &FileMetaData) -> DataType {
+    match column.self_type() {
+        leaf if is_packed(leaf, file) => DataType::FixedSizeBinary(PACKED_BYTES),
         leaf if narrow_type(leaf).is_some() => DataType::Int32,
+        _ if column.physical_type() == Physical::INT96 => match hint {
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => plain.clone(),
+            _ => DataType::Timestamp(TimeUnit::Microsecond, None),
+        },
         _ => plain.clone(),
-    })
+    }
 }
 
 /// The type of an integer of 8 or 16 bits. It is stored in 32, and the library would cut off any that do not fit.
@@ -155,9 +166,10 @@ fn narrow_type(leaf: &Type) -> Option<DataType> {
 }
 
 /// Whether the library would drop a part of this leaf's values: the months or the days of an interval, or the
-/// nanoseconds of an INT96.
-fn is_packed(leaf: &Type) -> bool {
-    leaf.get_basic_info().converted_type() == ConvertedType::INTERVAL || leaf.get_physical_type() == Physical::INT96
+/// nanoseconds of an INT96. Those of fastparquet have a known unit, and their padded pages cannot be read as bytes.
+fn is_packed(leaf: &Type, file: &FileMetaData) -> bool {
+    leaf.get_basic_info().converted_type() == ConvertedType::INTERVAL
+        || (leaf.get_physical_type() == Physical::INT96 && !fastparquet::has_written(file))
 }
 
 fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) -> Result<DataType, Unsupported> {
@@ -181,6 +193,7 @@ fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) ->
         (FixedSizeBinary(_), _) => Binary,
         (Binary, _) if column.converted_type() == ConvertedType::ENUM => Utf8,
         (Float16, _) => Float32,
+        (Time64(unit), Duration(_)) => Duration(*unit),
         (Int8, Boolean) => Boolean,
         // The unit is the file's, because a writer converts those that Parquet lacks.
         (Timestamp(unit, Some(_)), _) if zone.is_some() => Timestamp(*unit, zone),
@@ -198,19 +211,19 @@ fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) ->
 
 /// The schema with each leaf that [is packed](is_packed) declared as twelve plain bytes, and each [narrow](narrow_type)
 /// one as a plain integer, if it has any.
-pub(super) fn without_lossy_types(schema: &SchemaDescriptor) -> Result<Option<SchemaDescriptor>, ParquetError> {
-    fn is_lossy(leaf: &Type) -> bool {
-        is_packed(leaf) || narrow_type(leaf).is_some()
+pub(super) fn without_lossy_types(file: &FileMetaData) -> Result<Option<SchemaDescriptor>, ParquetError> {
+    fn is_lossy(leaf: &Type, file: &FileMetaData) -> bool {
+        is_packed(leaf, file) || narrow_type(leaf).is_some()
     }
-    fn rewrite(declared: &TypePtr) -> Result<TypePtr, ParquetError> {
+    fn rewrite(declared: &TypePtr, file: &FileMetaData) -> Result<TypePtr, ParquetError> {
         Ok(match declared.as_ref() {
             Type::GroupType { basic_info, fields } => Arc::new(Type::GroupType {
                 basic_info: basic_info.clone(),
-                fields: fields.iter().map(rewrite).collect::<Result<_, _>>()?,
+                fields: fields.iter().map(|field| rewrite(field, file)).collect::<Result<_, _>>()?,
             }),
-            Type::PrimitiveType { basic_info, .. } if is_lossy(declared) => {
+            Type::PrimitiveType { basic_info, .. } if is_lossy(declared, file) => {
                 let of_type = |physical| Type::primitive_type_builder(basic_info.name(), physical);
-                let plain = match is_packed(declared) {
+                let plain = match is_packed(declared, file) {
                     true => of_type(Physical::FIXED_LEN_BYTE_ARRAY).with_length(PACKED_BYTES),
                     false => of_type(Physical::INT32),
                 };
@@ -220,6 +233,7 @@ pub(super) fn without_lossy_types(schema: &SchemaDescriptor) -> Result<Option<Sc
             Type::PrimitiveType { .. } => declared.clone(),
         })
     }
-    let has_any = schema.columns().iter().any(|column| is_lossy(column.self_type()));
-    has_any.then(|| rewrite(&schema.root_schema_ptr()).map(SchemaDescriptor::new)).transpose()
+    let schema = file.schema_descr();
+    let has_any = schema.columns().iter().any(|column| is_lossy(column.self_type(), file));
+    has_any.then(|| rewrite(&schema.root_schema_ptr(), file).map(SchemaDescriptor::new)).transpose()
 }

@@ -38,7 +38,9 @@ pub(super) fn convert(array: &ArrayRef, meant: &DataType) -> Result<ArrayRef, Ar
                 exact_cast(&leaf.as_primitive::<Int32Type>().unary::<_, Int32Type>(unsigned), meant)?
             }
             // The integers are right as they are. A cast might take them for local times, and shift them.
-            (_, Timestamp(..)) => make_array(leaf.to_data().into_builder().data_type(meant.clone()).build()?),
+            (_, Timestamp(..)) | (Time64(_), Duration(_)) => {
+                make_array(leaf.to_data().into_builder().data_type(meant.clone()).build()?)
+            }
             _ => exact_cast(leaf, meant)?,
         })
     })

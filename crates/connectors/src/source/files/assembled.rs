@@ -63,10 +63,12 @@ fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn De
     }
     let (mut stored, mut places) = (Vec::new(), Vec::new());
     for field in wanted.schema.fields() {
-        places.push(partition_value(&piece.file, field, parse_folder)?.ok_or_else(|| {
-            stored.push(field.clone());
-            stored.len() - 1
-        }));
+        places.push(
+            partition_value(&piece.file, field, |text, _| parse_folder(text, field, &wanted.spec))?.ok_or_else(|| {
+                stored.push(field.clone());
+                stored.len() - 1
+            }),
+        );
     }
     let mut decoded = Vec::new();
     let column = |&column: &usize| match &places[column] {
@@ -129,7 +131,7 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
 fn partition_value(
     file: &File,
     field: &Field,
-    parse: fn(&str, &DataType) -> Option<ArrayRef>,
+    parse: impl Fn(&str, &DataType) -> Option<ArrayRef>,
 ) -> Result<Option<ArrayRef>> {
     let value = |(_, text): &(String, Option<String>)| match text {
         None => Ok(new_null_array(field.data_type(), 1)),
@@ -139,10 +141,10 @@ fn partition_value(
 }
 
 /// Unlike a CSV file, a folder can tell an empty text from NULL.
-fn parse_folder(text: &str, data_type: &DataType) -> Option<ArrayRef> {
-    match data_type {
-        DataType::Utf8 => Some(Arc::new(StringArray::from(vec![text]))),
-        _ => format::parse_text(text, data_type),
+fn parse_folder(text: &str, field: &Field, spec: &crate::InputSpec) -> Option<ArrayRef> {
+    match field.data_type() {
+        DataType::Utf8 if text.is_empty() => Some(Arc::new(StringArray::from(vec![text]))),
+        _ => format::parse_text(text, field, spec),
     }
 }
 

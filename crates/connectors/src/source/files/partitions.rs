@@ -56,18 +56,24 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
     let mut fields = survey.schema.fields().to_vec();
     for (level, name) in files.iter().take(1).flat_map(|file| file.part.partition_columns()).enumerate() {
         let mut seen = BTreeSet::new();
-        let values = files.iter().filter_map(|file| Some((file, file.part.partition[level].1.as_deref()?)));
+        let values = files.iter().filter_map(|file| Some((&*file.path, file.part.partition[level].1.as_deref()?)));
         let values = Vec::from_iter(values.filter(|(_, value)| seen.insert(*value)));
-        let misfit =
-            |data_type: &DataType| values.iter().find(|(_, value)| format::parse_text(value, data_type).is_none());
+        let misfit = |data_type: &DataType| {
+            values.iter().find(|(_, value)| {
+                format::parse_text(value, &Field::new(name, data_type.clone(), true), spec).is_none()
+            })
+        };
 
         format::check_spelling(&files[0].path, name, fields.iter().map(|field| field.name().as_str()))?;
         let position = fields.iter().position(|field| field.name() == name).unwrap_or(fields.len());
         let stored = fields.get(position).map(|field| field.data_type());
         let known = spec.declared(name).or(stored.filter(|stored| !stored.is_null() && misfit(stored).is_none()));
-        let data_type = known.cloned().unwrap_or_else(|| format::type_of_texts(values.iter().map(|(_, value)| *value)));
-        if let Some((file, value)) = misfit(&data_type) {
-            return Err(self::misfit(&file.path, &Field::new(name, data_type, true), value));
+        let (data_type, doubt) =
+            known.map_or_else(|| format::survey_texts(name, &values, spec), |it| (it.clone(), None));
+        survey.doubts.retain(|other| other.column != name);
+        survey.doubts.extend(doubt);
+        if let Some((path, value)) = misfit(&data_type) {
+            return Err(self::misfit(path, &Field::new(name, data_type, true), value));
         }
         fields.splice(position..fields.len().min(position + 1), [Field::new(name, data_type, true).into()]);
         survey.variety.resize(fields.len(), None);

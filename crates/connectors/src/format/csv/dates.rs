@@ -1,0 +1,79 @@
+//! Dates as they are written for people, such as `28.12.2023`, turned into those of ISO 8601.
+
+use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
+use chrono::{
+    Datelike, NaiveDate, NaiveTime,
+    format::{Item, Parsed, StrftimeItems, parse_and_remainder},
+};
+
+use super::numbers::is_digits;
+
+/// An input's `date_format`.
+#[derive(Clone)]
+pub(super) struct DateFormat(Vec<Item<'static>>);
+
+impl DateFormat {
+    pub fn new(format: &str) -> Self {
+        Self(StrftimeItems::new(format).parse_to_owned().expect("the workflow was checked"))
+    }
+
+    /// A time of day may follow the date, whether or not the format has one.
+    pub fn plain(&self, text: &str) -> Option<String> {
+        let mut parsed = Parsed::new();
+        let rest = parse_and_remainder(&mut parsed, text, self.0.iter());
+        let date = parsed.to_naive_date().ok().filter(|date| self.is_whole(text, *date))?;
+        let time = match (rest, parsed.hour_mod_12()) {
+            (Ok(""), Some(_)) => parsed.to_naive_time().ok()?,
+            (Ok(""), None) => return Some(date.to_string()),
+            (Err(error), None) if error.kind() == chrono::format::ParseErrorKind::TooShort => {
+                return Some(date.to_string());
+            }
+            (Ok(rest), None) => time_of_day(rest.strip_prefix([' ', 'T', ','])?.trim_start())?,
+            _ => return None,
+        };
+        Some(format!("{date}T{time}"))
+    }
+
+    /// The parser would take `24` for a year in the first century, and `202411` for the first of January.
+    fn is_whole(&self, text: &str, date: NaiveDate) -> bool {
+        let written = || date.and_time(NaiveTime::MIN).format_with_items(self.0.iter()).to_string();
+        (date.year() >= 1000 || text.contains(&format!("{:04}", date.year())))
+            && (!is_digits(text) || text.len() == written().len())
+    }
+}
+
+/// Such as `9:05`, `21:05:30.5` or `9:05 PM`.
+pub(super) fn time_of_day(text: &str) -> Option<NaiveTime> {
+    let nanoseconds = text.contains(':').then(|| string_to_time_nanoseconds(text).ok())??;
+    arrow::temporal_conversions::time64ns_to_time(nanoseconds)
+}
+
+/// The formats in which the text could be a date, whatever follows that.
+pub(super) fn likely_formats(text: &str) -> Vec<String> {
+    const ORDERS: [[char; 3]; 3] = [['d', 'm', 'Y'], ['m', 'd', 'Y'], ['Y', 'm', 'd']];
+    let (mut parts, mut rest) = ([("", ""); 3], text);
+    for (word, gap) in &mut parts {
+        let is_number = rest.starts_with(|it: char| it.is_ascii_digit());
+        let ends_word = |it: char| if is_number { !it.is_ascii_digit() } else { !it.is_ascii_alphabetic() };
+        (*word, rest) = rest.split_at(rest.find(ends_word).unwrap_or(rest.len()));
+        (*gap, rest) = rest.split_at(rest.find(|it| !" ,-./".contains(it)).unwrap_or(rest.len()));
+    }
+    let ends_there = rest.is_empty() || rest.contains(':');
+    parts[2].1 = "";
+    let format = |order: [char; 3]| {
+        let specifier = |(word, _): (&str, &str), unit| match (unit, is_digits(word), word.len()) {
+            ('d', true, 1 | 2) => Some("%d"),
+            ('m', true, 1 | 2) => Some("%m"),
+            ('m', false, 3) => Some("%b"),
+            ('m', false, 4..=9) => Some("%B"),
+            ('Y', true, 4) => Some("%Y"),
+            // `1.2.23` is rather a version.
+            ('Y', true, 2) if order[0] != 'Y' && (parts[0].1 != "." || text.len() >= 8) => Some("%y"),
+            _ => None,
+        };
+        let [first, second, third] = [0, 1, 2].map(|at| specifier(parts[at], order[at]));
+        let format = [first?, parts[0].1, second?, parts[1].1, third?].concat();
+        (ends_there && NaiveDate::parse_and_remainder(text, &format).is_ok()).then_some(format)
+    };
+    ORDERS.into_iter().filter_map(format).collect()
+}

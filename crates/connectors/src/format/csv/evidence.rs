@@ -1,0 +1,234 @@
+//! What the values of a CSV column show: its type, and whether there is reason to doubt it.
+
+use arrow::datatypes::DataType;
+use baton_types::{Comparison, Doubt, Suspicion};
+
+use super::{
+    looks::{Look, advice},
+    notation::Notation,
+    values::Candidates,
+};
+
+/// A block's column is plainly text once it has so many more texts than other values. The rest is not looked at.
+const CLEAR_MAJORITY: u64 = 64;
+const MOST_SHOWN_BYTES: usize = 60;
+
+#[derive(Clone, Default)]
+pub(super) struct Evidence {
+    types: Candidates,
+    /// How many values look like numbers, like dates or times, and like neither. Placeholders such as `#N/A` do not count.
+    numbers: u64,
+    dates: u64,
+    texts: u64,
+    /// A set of the constants below.
+    traits: u8,
+    /// As sets of bits: how many digits numbers have before their fractions, and how long dates are.
+    lengths: u64,
+    spellings: Spellings,
+    /// The value that best shows what is odd, and its merit as such.
+    example: Option<(u8, Example)>,
+    first_text: Option<Box<str>>,
+}
+
+#[derive(Clone)]
+struct Example {
+    file: usize,
+    value: Box<str>,
+}
+
+/// A number has a zero in front, as only codes have.
+const LEADING_ZERO: u8 = 1;
+const SEVERAL_TEXTS: u8 = 1 << 1;
+/// A text mixes letters and digits in one word.
+const CODE: u8 = 1 << 2;
+/// A number has more than digits.
+const FRACTION_OR_SIGN: u8 = 1 << 3;
+const QUOTED_NUMBER: u8 = 1 << 4;
+
+impl Evidence {
+    /// Takes one more field. `file` is the position of its file in the input.
+    #[inline]
+    pub fn observe(&mut self, field: &str, notation: &Notation, file: usize, is_quoted: impl Fn() -> bool) {
+        if self.is_mostly_text(CLEAR_MAJORITY) {
+            self.texts += u64::from(!field.is_empty());
+            return;
+        }
+        let text = notation.text(field).trim();
+        if text.is_empty() || self.has(LEADING_ZERO) {
+            return;
+        }
+        let (fitting, number) = notation.fitting(text);
+        self.types.intersect(fitting);
+        let merit = match number {
+            Some(number) => {
+                self.traits |= if self.has(QUOTED_NUMBER) || is_quoted() { QUOTED_NUMBER } else { 0 };
+                let digits = self.count_number(&number);
+                self.spellings.observe(&number, digits == number.len()).into()
+            }
+            None if fitting.has_time() => {
+                self.count_date(text);
+                0
+            }
+            None => self.count_odd(text),
+        };
+        if self.example.as_ref().is_none_or(|(best, _)| merit > *best) {
+            self.example = Some((merit, Example { file, value: shown(text).into() }));
+        }
+    }
+
+    fn count_number(&mut self, text: &str) -> usize {
+        let digits = text.bytes().take_while(u8::is_ascii_digit).count();
+        (self.numbers, self.lengths) = (self.numbers + 1, self.lengths | bit(digits));
+        self.traits |= if digits < text.len() { FRACTION_OR_SIGN } else { 0 };
+        digits
+    }
+
+    fn count_date(&mut self, text: &str) {
+        (self.dates, self.lengths) = (self.dates + 1, self.lengths | bit(text.len()));
+        // Dates of one length may still be written in two ways.
+        self.spellings.scales |= bit(text.bytes().take_while(u8::is_ascii_digit).count());
+    }
+
+    /// Counts a value that is no plain number or date, and gives its merit as an example.
+    fn count_odd(&mut self, text: &str) -> u8 {
+        let is_repeated = self.first_text.as_deref() == Some(shown(text));
+        match if is_repeated { Look::Words } else { Look::of(text) } {
+            Look::Placeholder => {}
+            Look::Number | Look::Quantity => _ = self.count_number(text),
+            Look::Date | Look::Time => self.count_date(text),
+            Look::ZeroPadded => self.traits |= LEADING_ZERO,
+            look @ (Look::Code | Look::Words) => {
+                self.texts += 1;
+                self.traits |= if look == Look::Code { CODE } else { 0 };
+                self.note_text(shown(text));
+            }
+        }
+        2
+    }
+
+    fn note_text(&mut self, text: &str) {
+        self.traits |= if **self.first_text.get_or_insert_with(|| text.into()) == *text { 0 } else { SEVERAL_TEXTS };
+    }
+
+    /// Adds what `later` values show.
+    pub fn merge(&mut self, later: Self) {
+        self.types.intersect(later.types);
+        self.numbers += later.numbers;
+        self.dates += later.dates;
+        self.texts += later.texts;
+        self.traits |= later.traits;
+        self.lengths |= later.lengths;
+        self.spellings.merge(later.spellings);
+        later.first_text.inspect(|text| self.note_text(text));
+        if later.example.as_ref().map(|it| it.0) > self.example.as_ref().map(|it| it.0) {
+            self.example = later.example;
+        }
+    }
+
+    pub fn data_type(&self) -> DataType {
+        self.types.data_type()
+    }
+
+    /// The column's only text, if all its other values are numbers or dates.
+    pub fn lone_text(&self) -> Option<&str> {
+        self.first_text.as_deref().filter(|_| !self.has(SEVERAL_TEXTS) && self.texts <= self.numbers + self.dates)
+    }
+
+    /// Why the column may be meant to have another type. A stream's later batches may bring any values.
+    pub fn doubt(&self, column: &str, path_of: impl Fn(usize) -> String, is_stream: bool) -> Option<Doubt> {
+        let is_text = self.data_type() == DataType::Utf8;
+        let (suspicion, refused) = match self.numbers + self.dates {
+            _ if self.has(LEADING_ZERO) => return None,
+            0 if self.texts == 0 => (Suspicion::NoValue, is_stream.then_some(Comparison::Grouping)),
+            0 => return None,
+            _ if self.is_mostly_text(0) => return None,
+            _ if is_text && self.dates > self.numbers => {
+                let is_uniform = self.lengths.is_power_of_two() && self.spellings.scales.is_power_of_two();
+                (Suspicion::Dates, Some(if is_uniform { Comparison::Equality } else { Comparison::Grouping }))
+            }
+            _ if is_text => {
+                // Codes such as 250.0 and V70.0 have one length, and as texts they are in the order of their numbers.
+                let are_codes =
+                    self.texts > 0 && self.lengths.is_power_of_two() && (self.has(CODE) || !self.has(FRACTION_OR_SIGN));
+                let has_one_spelling = self.has(CODE) || !self.has(FRACTION_OR_SIGN);
+                let first = if has_one_spelling { Comparison::Conversion } else { Comparison::Grouping };
+                (Suspicion::Numbers, (!are_codes).then_some(first))
+            }
+            _ if self.data_type() == DataType::Float64 && self.spellings.may_collide(self.has(QUOTED_NUMBER)) => {
+                (Suspicion::Codes, Some(Comparison::Grouping))
+            }
+            _ => return None,
+        };
+        let example = self.example.as_ref().map(|(_, example)| example);
+        let quoted = example.map(|it| (it.value.to_string(), advice(column, &it.value)));
+        Some(Doubt {
+            column: column.into(),
+            file: path_of(example.map_or(0, |it| it.file)),
+            suspicion,
+            refused,
+            quoted,
+        })
+    }
+
+    /// Whether various texts are over two thirds of the values, even without `margin` of them.
+    fn is_mostly_text(&self, margin: u64) -> bool {
+        self.has(SEVERAL_TEXTS) && self.texts > 2 * (self.numbers + self.dates) + margin && self.types.is_empty()
+    }
+
+    fn has(&self, wanted: u8) -> bool {
+        self.traits & wanted != 0
+    }
+}
+
+/// A program writes each number in one way: with a fixed count of decimals, or with the fewest. So it never writes both
+/// `250.0` and `250.00`, which as codes are two.
+#[derive(Clone, Copy, Default)]
+struct Spellings {
+    /// As sets of bits: how many decimals the numbers have, and how many those have that end with a zero.
+    scales: u64,
+    padded_scales: u64,
+    /// As in `12E3`.
+    has_odd_exponent: bool,
+}
+
+impl Spellings {
+    /// Says whether the number has a shorter spelling.
+    #[inline]
+    fn observe(&mut self, number: &str, is_digits: bool) -> bool {
+        if is_digits {
+            self.scales |= 1;
+            return false;
+        }
+        let tail = number.bytes().rev().take_while(u8::is_ascii_digit).count();
+        let (scale, is_odd) = match number.as_bytes()[..number.len() - tail] {
+            [.., b'.'] => (tail, false),
+            [] | [b'-'] => (0, false),
+            [ref digits @ .., b'e' | b'E'] if digits.len() > 1 && digits.iter().all(u8::is_ascii_digit) => (0, true),
+            _ => return false,
+        };
+        let is_padded = scale > 0 && number.ends_with('0');
+        let padded_scales = if is_padded { bit(scale) } else { 0 };
+        self.merge(Self { scales: bit(scale), padded_scales, has_odd_exponent: is_odd });
+        is_padded || is_odd
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.scales |= other.scales;
+        self.padded_scales |= other.padded_scales;
+        self.has_odd_exponent |= other.has_odd_exponent;
+    }
+
+    /// People type `12` beside `12.50`, so that alone counts only in quotes.
+    fn may_collide(self, is_quoted: bool) -> bool {
+        let has_shorter = self.padded_scales != 0 && self.scales.trailing_zeros() < self.padded_scales.ilog2();
+        self.has_odd_exponent || self.padded_scales.count_ones() > 1 || (has_shorter && is_quoted)
+    }
+}
+
+fn bit(position: usize) -> u64 {
+    1 << position.min(63)
+}
+
+fn shown(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MOST_SHOWN_BYTES)]
+}

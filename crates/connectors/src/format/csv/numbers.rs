@@ -1,0 +1,96 @@
+//! Numbers as they are written for people, such as `1.250,50`, turned into plain ones, such as `1250.50`.
+
+use std::borrow::Cow;
+
+const CURRENCIES: [char; 4] = ['$', '€', '£', '¥'];
+/// They may stand between thousands, as may the one of point and comma that is not the decimal mark.
+const SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+
+/// What is known of a file's decimal mark.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Decimals {
+    /// It is a point, and nothing stands between thousands.
+    #[default]
+    Plain,
+    Given(u8),
+    /// The mark that the file's first numbers show, if they show just one. Other columns never prove that `1.250` has
+    /// thousands, so that is either a fraction or no number.
+    Shown(Option<u8>),
+}
+
+impl Decimals {
+    /// The mark, if the text is a number with only one of the two.
+    pub fn shown_by(text: &str) -> Option<u8> {
+        match (with_mark(text, b'.'), with_mark(text, b',')) {
+            (Some(_), None) => Some(b'.'),
+            (None, Some(_)) => Some(b','),
+            _ => None,
+        }
+    }
+
+    /// The text as the parsers of numbers are to see it, or `None` if they would misread it.
+    #[inline]
+    pub fn plain(self, text: &str) -> Option<Cow<'_, str>> {
+        if self == Self::Plain || text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+-".contains(&byte)) {
+            return Some(text.into());
+        }
+        let mark = match self {
+            Self::Shown(shown) => match Self::shown_by(text) {
+                Some(own) => shown.unwrap_or(own),
+                None if text.contains(['.', ',']) => shown.filter(|mark| text.as_bytes().contains(mark))?,
+                None => b'.',
+            },
+            Self::Given(mark) => mark,
+            Self::Plain => b'.',
+        };
+        let (whole, fraction) = with_mark(text, mark)?;
+        let mut plain = String::from_iter(whole.chars().filter(|&it| it.is_ascii_digit() || it == '-'));
+        plain.extend(fraction.into_iter().flat_map(|fraction| [".", fraction]));
+        Some(plain.into())
+    }
+
+    /// The same for a column that is declared to hold numbers. Its texts may have what would otherwise suggest a code.
+    pub fn declared(self, text: &str) -> Option<String> {
+        let (is_negative, unsigned) = undecorated(text);
+        let plain = self.plain(unsigned)?;
+        let zeros = plain.as_bytes().windows(2).take_while(|pair| matches!(pair, [b'0', b'0'..=b'9'])).count();
+        let digits = &plain[zeros..];
+        let whole = digits.trim_end_matches('0').strip_suffix('.').filter(|whole| is_digits(whole));
+        Some([if is_negative { "-" } else { "" }, whole.unwrap_or(digits)].concat())
+    }
+}
+
+/// Whether an amount is negative, and its text without a sign or a currency.
+pub(super) fn undecorated(text: &str) -> (bool, &str) {
+    fn bare(text: &str) -> &str {
+        text.trim_matches(|it: char| it.is_whitespace() || CURRENCIES.contains(&it))
+    }
+    let text = bare(text);
+    let in_brackets = || text.strip_prefix('(')?.strip_suffix(')');
+    let negated = text.strip_prefix(['-', '−']).or_else(|| text.strip_suffix('-')).or_else(in_brackets);
+    (negated.is_some(), bare(negated.or_else(|| text.strip_prefix('+')).unwrap_or(text)))
+}
+
+/// What stands before and after the decimal mark, if the text is a number with that mark.
+pub(super) fn with_mark(text: &str, mark: u8) -> Option<(&str, Option<&str>)> {
+    let (whole, fraction) = text.split_once(char::from(mark)).map_or((text, None), |(whole, rest)| (whole, Some(rest)));
+    let unsigned = whole.strip_prefix('-').unwrap_or(whole);
+    let is_whole = match unsigned.chars().find(|it| !it.is_ascii_digit()) {
+        None => !unsigned.is_empty() || fraction.is_some_and(|fraction| !fraction.is_empty()),
+        Some(separator) if SEPARATORS.contains(&separator) || matches!(separator, '.' | ',') => {
+            let mut groups = unsigned.split(separator);
+            groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
+                && groups.all(|group| group.len() == 3 && is_digits(group))
+        }
+        Some(_) => false,
+    };
+    let is_fraction = |fraction: &str| match fraction.split_once(['e', 'E']) {
+        Some((digits, exponent)) => is_digits(digits) && exponent.parse::<i32>().is_ok(),
+        None => fraction.is_empty() || is_digits(fraction),
+    };
+    (is_whole && fraction.is_none_or(is_fraction)).then_some((whole, fraction))
+}
+
+pub(super) fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}

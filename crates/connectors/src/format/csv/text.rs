@@ -1,0 +1,101 @@
+//! A CSV file's text as UTF-8, block by block. Offsets count the bytes of that text.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use encoding_rs::{Decoder, DecoderResult, Encoding};
+
+use crate::{InputError, error::Result, store::OpenFile};
+
+const BLOCK_BYTES: u64 = 128 << 10;
+
+pub(super) struct Text {
+    pub file: Arc<OpenFile>,
+    /// A file in another encoding can only be read from its start.
+    decoder: Option<Decoder>,
+    /// Where in the file the next block begins.
+    unread: u64,
+    /// Where the rest of the text begins, and its first bytes.
+    offset: u64,
+    ahead: Bytes,
+}
+
+impl Text {
+    pub fn new(file: Arc<OpenFile>, encoding: Option<&str>) -> Self {
+        let encoding = encoding.map(|name| Encoding::for_label(name.as_bytes()).expect("the workflow was checked"));
+        Self { file, decoder: encoding.map(Encoding::new_decoder), unread: 0, offset: 0, ahead: Bytes::new() }
+    }
+
+    /// The whole lines that lie ahead and are already in memory.
+    pub fn sample(&self) -> Self {
+        let last_break = self.ahead.iter().rposition(|byte| matches!(byte, b'\r' | b'\n'));
+        let end = last_break.filter(|_| self.unread < self.file.bytes).unwrap_or(self.ahead.len());
+        let (file, ahead) = (self.file.clone(), self.ahead.slice(..end));
+        Self { unread: file.bytes, file, decoder: None, offset: self.offset, ahead }
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// Goes on from `offset`, unless that is behind.
+    pub fn skip_to(&mut self, offset: u64) {
+        if offset > self.offset {
+            assert!(self.decoder.is_none(), "a file in another encoding is not cut");
+            (self.offset, self.unread, self.ahead) = (offset, offset, Bytes::new());
+        }
+    }
+
+    /// The next bytes. There are none only at the end.
+    #[inline]
+    pub fn ahead(&mut self) -> Result<&[u8]> {
+        while self.ahead.is_empty() && self.unread < self.file.bytes {
+            self.ahead = self.next_block()?;
+        }
+        Ok(&self.ahead)
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        self.ahead.advance(bytes);
+        self.offset += bytes as u64;
+    }
+
+    /// Consumes these bytes, if they are next.
+    pub fn take(&mut self, bytes: &[u8]) -> Result<bool> {
+        let is_next = self.ahead()?.starts_with(bytes);
+        self.consume(if is_next { bytes.len() } else { 0 });
+        Ok(is_next)
+    }
+
+    pub fn take_line_break(&mut self) -> Result<bool> {
+        Ok(self.take(b"\r")? | self.take(b"\n")?)
+    }
+
+    /// Goes on after the next line break, or else at `end`.
+    pub fn skip_line(&mut self, end: u64) -> Result<()> {
+        while self.offset < end && !self.ahead()?.is_empty() && !self.take_line_break()? {
+            let length = self.ahead.iter().take_while(|byte| !matches!(byte, b'\r' | b'\n')).count();
+            self.consume((length as u64).min(end - self.offset) as usize);
+        }
+        Ok(())
+    }
+
+    fn next_block(&mut self) -> Result<Bytes> {
+        let start = self.unread;
+        self.unread = self.file.bytes.min(start + BLOCK_BYTES);
+        let block = self.file.read(start, self.unread - start)?;
+        let Some(decoder) = &mut self.decoder else { return Ok(block) };
+        let room = decoder.max_utf8_buffer_length_without_replacement(block.len()).expect("a block is small");
+        let mut text = String::with_capacity(room);
+        match decoder.decode_to_string_without_replacement(&block, &mut text, self.unread == self.file.bytes) {
+            (DecoderResult::InputEmpty, _) => Ok(text.into()),
+            (_, read) => {
+                let (at, name) = (start + read as u64, decoder.encoding().name());
+                Err(InputError::damaged(
+                    &self.file.path,
+                    format!("before byte {at} it is not in its `encoding`, {name}"),
+                ))
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! An input's `columns`: the types that its workflow declares, in place of those that its files have.
+
+use arrow::{
+    array::{ArrayRef, AsArray},
+    compute::{CastOptions, cast_with_options},
+    datatypes::{DataType, Field, FieldRef, Schema},
+    error::ArrowError,
+};
+
+use super::csv::parse_texts;
+use crate::{InputError, InputSpec, error::Result, source::Survey};
+
+/// Gives the columns of a whole input their declared types.
+pub(crate) fn declare(survey: &mut Survey, spec: &InputSpec) -> Result<()> {
+    let fields = survey.schema.fields();
+    if let Some(unknown) = spec.columns.iter().find(|it| !fields.iter().any(|field| it.names(field.name()))) {
+        let known = Vec::from_iter(fields.iter().take(20).map(|field| format!("`{:.60}`", field.name()))).join(", ");
+        let problem = format!("has no column `{}`, which `columns` declares; it has {known}", unknown.name);
+        return Err(InputError::unsupported(&spec.path, problem));
+    }
+    for (position, field) in fields.iter().enumerate() {
+        // These tell of the stored values.
+        if spec.declared(field.name()).is_some_and(|declared| declared != field.data_type()) {
+            survey.ranges.get_mut(position).map(Option::take);
+            survey.sorted_columns.retain(|&sorted| sorted != position);
+        }
+    }
+    survey.doubts.retain(|doubt| spec.declared(&doubt.column).is_none());
+    survey.schema = as_declared(&spec.path, &survey.schema, spec)?;
+    Ok(())
+}
+
+/// The columns of the file at `path`, with their declared types.
+pub(super) fn as_declared(path: &str, schema: &Schema, spec: &InputSpec) -> Result<Schema> {
+    let typed = |field: &FieldRef| match spec.declared(field.name()) {
+        None => Ok(field.clone()),
+        Some(_) if field.data_type().is_nested() => {
+            let problem = format!("has a list, struct or map in `{}`, whose type cannot be declared", field.name());
+            Err(InputError::unsupported(path, problem))
+        }
+        Some(declared) => Ok(Field::new(field.name(), declared.clone(), true).into()),
+    };
+    Ok(Schema::new(schema.fields().iter().map(typed).collect::<Result<Vec<_>>>()?))
+}
+
+/// Typed values in their declared type. They fit it if their texts would in a CSV file, so none is rounded or cut.
+pub(super) fn convert(path: &str, array: &ArrayRef, column: &Field) -> Result<ArrayRef> {
+    converted(array, column.data_type()).map_err(|error| {
+        InputError::unsupported(path, format!("does not fit the type declared for `{}`: {error}", column.name()))
+    })
+}
+
+fn converted(array: &ArrayRef, declared: &DataType) -> Result<ArrayRef, ArrowError> {
+    let cast = |to| cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() });
+    match (&baton_types::in_plan(array.data_type()), declared) {
+        (own, _) if own == declared => Ok(array.clone()),
+        (own, _) if own.is_integer() && (declared.is_integer() || declared.is_decimal()) => cast(declared),
+        (DataType::Null, _) | (_, DataType::Utf8) => cast(declared),
+        _ => parse_texts(cast(&DataType::Utf8)?.as_string::<i32>().iter().map(Option::unwrap_or_default), declared)
+            .map_err(|text| ArrowError::CastError(format!("`{text:.60}` is no {declared}"))),
+    }
+}

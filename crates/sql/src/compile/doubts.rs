@@ -1,0 +1,105 @@
+//! The diagnostics about input columns whose types are in doubt.
+
+use std::{collections::HashSet, sync::Arc};
+
+use baton_plan::{Expr, ExprKind, Graph, Relation, ScopeColumn};
+use baton_types::{Doubt, Suspicion};
+
+use super::Compiler;
+use crate::{doubts::Tracker, file::Text, sql_error::SqlError};
+
+impl Compiler<'_> {
+    pub(super) fn check_doubts(&mut self, graph: &mut Graph) {
+        if self.doubts().next().is_none() {
+            return;
+        }
+        let facts = Vec::from_iter(self.facts.iter().flatten());
+        let by_column = facts.iter().map(|input| {
+            let doubt = |name: &String| input.doubts.iter().find(|it| it.column == *name).cloned().map(Arc::new);
+            input.schema.fields().iter().map(|field| doubt(field.name())).collect()
+        });
+        for sink in &self.sections.sinks {
+            self.sources.insert(format!("sink `{}`", sink.name.value), sink.from.clone());
+        }
+        let mut errors = Tracker::through(graph, &Vec::from_iter(by_column)).errors();
+        errors.extend(self.doubted_rules(graph));
+        for (input, facts) in self.sections.tables.iter().filter(|table| table.kind.is_input()).zip(facts) {
+            let origin = format!("{} `{}`", input.kind.noun(), input.name.value);
+            let counted = facts.doubts.iter().filter(|doubt| counts_totals(graph, doubt));
+            errors.extend(counted.map(|doubt| (origin.as_str().into(), SqlError::new(doubt.cause(), doubt.hint()))));
+        }
+        for (origin, sql_error) in errors {
+            let sql = self.sources.get(&*origin).unwrap_or(&self.sections.tables[0].name).clone();
+            self.diagnostics.push(sql.locate(&origin, sql_error));
+        }
+    }
+
+    /// A text in the workflow that reads as a rule is very likely one. Refusing it now spares a run that would fail.
+    fn doubted_rules(&self, graph: &Graph) -> Option<(Arc<str>, SqlError)> {
+        let (mut scopes, mut texts) = (HashSet::new(), Vec::new());
+        for node in &graph.nodes {
+            let mut constants = Vec::new();
+            if let Relation::Values(rows) = &node.relation {
+                constants.extend(rows.iter().flatten());
+            }
+            for expr in node.relation.exprs() {
+                expr.visit(&mut |part| match &part.kind {
+                    ExprKind::Literal(constant) => constants.push(constant),
+                    ExprKind::Rules(call) if call.scope.iter().any(|it| it.doubt.is_some()) => {
+                        scopes.insert(&call.scope);
+                    }
+                    _ => {}
+                });
+            }
+            texts.extend(constants.iter().filter_map(|constant| Some((&node.origin, constant.try_as_str()??))));
+        }
+        texts.into_iter().find_map(|(origin, text)| {
+            let errors = scopes.iter().filter_map(|scope| {
+                scope.iter().find(|column| column.doubt.is_some() && names(text, &column.name))?;
+                let trusted = scope.iter().map(|column| ScopeColumn { doubt: None, ..column.clone() }).collect();
+                Tracker::check_predicate(&mut graph.predicates.parse(text, &trusted).ok()?, scope).err()
+            });
+            Some((origin.clone(), errors.min_by_key(|sql_error| sql_error.cause.clone())?))
+        })
+    }
+
+    /// If a query fails for want of a number or a date, a column that it or another query names may not be meant as text.
+    pub(super) fn with_likely_cause(&self, sql: &Text, sql_error: SqlError) -> SqlError {
+        let is_about_text = ["VARCHAR", "Utf8", "String"].iter().any(|name| sql_error.cause.contains(name));
+        let suspects = || self.doubts().filter(|doubt| is_about_text && doubt.suspicion != Suspicion::Codes);
+        let renamed =
+            |doubt: &&Doubt| doubt.refused.is_some() && self.sources.values().any(|it| names(&it.value, &doubt.column));
+        match suspects().find(|doubt| names(&sql.value, &doubt.column)).or_else(|| suspects().find(renamed)) {
+            Some(doubt) => SqlError { hint: format!("{}; {}", doubt.cause(), doubt.hint()), ..sql_error },
+            None => sql_error,
+        }
+    }
+
+    fn doubts(&self) -> impl Iterator<Item = &Doubt> {
+        self.facts.iter().flatten().flat_map(|input| &input.doubts)
+    }
+}
+
+fn names(sql: &str, column: &str) -> bool {
+    let (sql, name) = (sql.to_lowercase(), column.to_lowercase());
+    let is_word = |it: char| it.is_alphanumeric() || it == '_';
+    sql.match_indices(&name)
+        .any(|(at, _)| !sql[..at].ends_with(is_word) && !sql[at + name.len()..].starts_with(is_word))
+}
+
+/// Whether there is a row of totals that no query singles out by its label. It would double every sum.
+fn counts_totals(graph: &Graph, doubt: &Doubt) -> bool {
+    let (Suspicion::Totals, Some((label, _))) = (doubt.suspicion, &doubt.quoted) else { return false };
+    let names_it = |expr: &Expr| {
+        let constants = match &expr.kind {
+            ExprKind::Literal(constant) => std::slice::from_ref(constant),
+            ExprKind::InList(_, constants) => constants,
+            _ => &[],
+        };
+        constants
+            .iter()
+            .filter_map(|it| it.try_as_str()?)
+            .any(|text| text.trim_matches('%').eq_ignore_ascii_case(label))
+    };
+    !graph.nodes.iter().flat_map(|node| node.relation.exprs()).any(|expr| expr.any(&names_it))
+}

@@ -1,0 +1,249 @@
+//! Refuses to compare the values of a column whose type is in [`Doubt`].
+//!
+//! A doubt follows its column through the graph for as long as the values stay what they were. It ends where a query
+//! converts them or takes them apart, so a workflow that does that, or only passes the column on, is not stopped.
+
+use std::{collections::HashSet, sync::Arc};
+
+use arrow::datatypes::DataType;
+use baton_plan::{AggregateCall, Expr, ExprKind, Graph, Node, NodeId, Relation, ScopeColumn, WindowFunction};
+use baton_types::{Comparison, Doubt};
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
+
+use crate::sql_error::SqlError;
+
+/// These give their first argument, or a tidier form of it, or one of their others.
+const KEEPING_FUNCTIONS: [&str; 10] =
+    ["nullif", "btrim", "ltrim", "rtrim", "lower", "upper", "replace", "regexp_replace", "translate", "make_array"];
+
+/// By column.
+pub type Doubts = Vec<Option<Arc<Doubt>>>;
+
+#[derive(Default)]
+pub struct Tracker {
+    /// Each with the origin of its query.
+    refused: Vec<(Arc<str>, Arc<Doubt>, Comparison)>,
+    /// The columns that some query examines as text. It may well leave the odd values out before it casts the others.
+    examined: HashSet<Arc<Doubt>>,
+    origin: Arc<str>,
+}
+
+impl Tracker {
+    /// Follows the doubts of the `inputs`. Rules' predicates are not known yet, so their scopes are told of the doubts.
+    pub fn through(graph: &mut Graph, inputs: &[Doubts]) -> Self {
+        let Graph { nodes, state, carried, sinks, .. } = graph;
+        let mut known: Vec<Doubts> = nodes.iter().map(|node| vec![None; node.schema.fields().len()]).collect();
+        // A doubt may come round the loop.
+        loop {
+            let (mut tracker, mut has_spread) = (Self::default(), false);
+            for (id, node) in nodes.iter_mut().enumerate() {
+                let doubts = match node.relation {
+                    Relation::Input(input) => inputs[input].clone(),
+                    Relation::State(at) | Relation::NewestState(at) => {
+                        any_of(&known, [state[at].start, state[at].next])
+                    }
+                    Relation::Carried(at) => any_of(&known, carried[at].update.into_iter().chain([carried[at].start])),
+                    _ => tracker.node(node, &known),
+                };
+                for (known, doubt) in known[id].iter_mut().zip(doubts) {
+                    if gravity(&doubt) > gravity(known) {
+                        (*known, has_spread) = (doubt, true);
+                    }
+                }
+            }
+            if has_spread {
+                continue;
+            }
+            for table in carried {
+                tracker.origin = nodes[table.start].origin.clone();
+                let doubts = any_of(&known, table.update.into_iter().chain([table.start]));
+                table.key.iter().for_each(|&key| tracker.note(&doubts[key], Comparison::Grouping));
+            }
+            for sink in sinks {
+                tracker.origin = format!("sink `{}`", sink.name).into();
+                // The further columns only break ties.
+                let keys = if sink.order_by.is_empty() { &[0] } else { &sink.order_by[..] };
+                let doubts = keys.iter().filter_map(|&key| known[sink.from].get(key));
+                doubts.for_each(|doubt| tracker.note(doubt, Comparison::Order));
+            }
+            return tracker;
+        }
+    }
+
+    /// The same for a rule's predicate.
+    pub fn check_predicate(condition: &mut Expr, scope: &[ScopeColumn]) -> Result<(), SqlError> {
+        let mut tracker = Self::default();
+        if scope.iter().any(|column| column.doubt.is_some()) {
+            tracker.expr(condition, &Vec::from_iter(scope.iter().map(|column| column.doubt.clone())));
+        }
+        tracker.errors().into_iter().next().map_or(Ok(()), |(_, sql_error)| Err(sql_error))
+    }
+
+    /// One for each column, with the origin of the first query that compares it.
+    pub fn errors(self) -> Vec<(Arc<str>, SqlError)> {
+        let mut reported = HashSet::new();
+        let errors = self.refused.into_iter().filter_map(|(origin, doubt, comparison)| {
+            let done = match comparison {
+                Comparison::Conversion if self.examined.contains(&doubt) => return None,
+                Comparison::Grouping => "grouped",
+                Comparison::Equality | Comparison::Conversion => "compared",
+                Comparison::Order => "ordered",
+            };
+            let sql_error = SqlError::new(format!("{}; it cannot be {done}", doubt.cause()), doubt.hint());
+            reported.insert(doubt.clone()).then(|| (origin, sql_error.near(&doubt.column)))
+        });
+        errors.collect()
+    }
+
+    fn note(&mut self, doubt: &Option<Arc<Doubt>>, comparison: Comparison) {
+        let doubt = doubt.clone().filter(|doubt| doubt.refuses(comparison));
+        self.refused.extend(doubt.map(|doubt| (self.origin.clone(), doubt, comparison)));
+    }
+
+    /// The doubts of the node's first columns.
+    fn node(&mut self, node: &mut Node, known: &[Doubts]) -> Doubts {
+        self.origin = node.origin.clone();
+        let inputs = node.relation.inputs();
+        let mut columns = Vec::from_iter(inputs.iter().flat_map(|&input| known[input].clone()));
+        match &mut node.relation {
+            Relation::Project(_, exprs) => return exprs.iter_mut().map(|expr| self.expr(expr, &columns)).collect(),
+            Relation::Union(_) => return any_of(known, inputs),
+            Relation::Filter(_, condition) => _ = self.expr(condition, &columns),
+            Relation::Join(left, right, join) => {
+                for (left_key, right_key) in &mut join.keys {
+                    self.compared(left_key, &known[*left], Comparison::Equality);
+                    self.compared(right_key, &known[*right], Comparison::Equality);
+                }
+                join.condition.iter_mut().for_each(|condition| _ = self.expr(condition, &columns));
+                if !join.kind.gives_right_columns() {
+                    columns.truncate(known[*left].len());
+                }
+            }
+            Relation::Aggregate(_, groups) => {
+                let keys = groups.keys.iter_mut().map(|key| self.compared(key, &columns, Comparison::Grouping));
+                let keys = Vec::from_iter(keys).into_iter();
+                return keys.chain(groups.calls.iter_mut().map(|call| self.aggregate(call, &columns))).collect();
+            }
+            Relation::Window(_, window) => {
+                window.partition_by.iter_mut().for_each(|key| _ = self.compared(key, &columns, Comparison::Grouping));
+                window
+                    .order_by
+                    .iter_mut()
+                    .for_each(|key| _ = self.compared(&mut key.value, &columns, Comparison::Order));
+                for call in &mut window.calls {
+                    columns.push(match &mut call.function {
+                        WindowFunction::Aggregate(call) => self.aggregate(call, &columns),
+                        other => self.exprs(other.arguments_mut(), &columns),
+                    });
+                }
+            }
+            Relation::Top(_, top) => {
+                let keys = top.order_by.iter_mut().take(top.written_keys);
+                keys.for_each(|key| _ = self.compared(&mut key.value, &columns, Comparison::Order));
+            }
+            _ => {}
+        }
+        columns
+    }
+
+    fn aggregate(&mut self, call: &mut AggregateCall, columns: &Doubts) -> Option<Arc<Doubt>> {
+        let doubt = self.exprs(&mut call.arguments, columns);
+        if call.distinct {
+            self.note(&doubt, Comparison::Grouping);
+        }
+        if call.function.name() != "count" {
+            self.note(&doubt, Comparison::Order);
+        }
+        None
+    }
+
+    fn compared(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Comparison) -> Option<Arc<Doubt>> {
+        let doubt = self.expr(expr, columns);
+        self.note(&doubt, comparison);
+        doubt
+    }
+
+    /// One side of a comparison. If it is cast, that may be for no other reason than the other side's type.
+    fn operand(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Option<Comparison>) {
+        match (&mut expr.kind, comparison) {
+            (ExprKind::Cast(text), _) if text.data_type == DataType::Utf8 => {
+                self.compared(text, columns, Comparison::Conversion);
+            }
+            (_, Some(comparison)) => _ = self.compared(expr, columns, comparison),
+            (_, None) => {
+                let doubt = self.expr(expr, columns);
+                self.examined.extend(doubt);
+            }
+        }
+    }
+
+    fn exprs<'a>(&mut self, exprs: impl IntoIterator<Item = &'a mut Expr>, columns: &Doubts) -> Option<Arc<Doubt>> {
+        exprs.into_iter().map(|expr| self.expr(expr, columns)).max_by_key(gravity)?
+    }
+
+    /// The doubt about the expression's values.
+    fn expr(&mut self, expr: &mut Expr, columns: &Doubts) -> Option<Arc<Doubt>> {
+        match &mut expr.kind {
+            ExprKind::Column(column) => return columns[*column].clone(),
+            ExprKind::Binary(operator, left, right) => {
+                use Operator::*;
+                let is_safe = |it: &Expr| matches!(&it.kind, ExprKind::Literal(value) if has_one_spelling(value));
+                let comparison = match operator {
+                    Lt | LtEq | Gt | GtEq => Some(Comparison::Order),
+                    _ if is_safe(left) || is_safe(right) => None,
+                    Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Comparison::Equality),
+                    _ => None,
+                };
+                self.operand(left, columns, comparison);
+                self.operand(right, columns, comparison);
+            }
+            ExprKind::InList(value, list) => {
+                self.operand(value, columns, (!list.iter().all(has_one_spelling)).then_some(Comparison::Equality));
+            }
+            ExprKind::Case(arms, otherwise) => {
+                self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
+                return self.exprs(arms.iter_mut().map(|(_, then)| then).chain([&mut **otherwise]), columns);
+            }
+            ExprKind::Function(function, arguments) => {
+                let doubt = self.exprs(arguments, columns);
+                self.examined.extend(doubt.clone());
+                if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max") {
+                    self.note(&doubt, Comparison::Order);
+                }
+                return doubt.filter(|_| KEEPING_FUNCTIONS.contains(&function.name()));
+            }
+            ExprKind::Rules(call) => {
+                let mut scope = call.scope.to_vec();
+                for (column, argument) in scope.iter_mut().zip(&mut call.arguments) {
+                    column.doubt = self.exprs(argument, columns);
+                }
+                call.scope = scope.into();
+            }
+            _ => _ = self.exprs(expr.children_mut(), columns),
+        }
+        None
+    }
+}
+
+/// Whether the same fields equal this constant, whatever their type: it is zero, or a text that is no number or date.
+fn has_one_spelling(constant: &ScalarValue) -> bool {
+    match constant {
+        ScalarValue::Float64(Some(number)) => *number == 0.0,
+        other => other.try_as_str().flatten().is_none_or(|text| {
+            let is_date = matches!(text.as_bytes(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', ..]);
+            !is_date && !text.parse::<f64>().is_ok_and(f64::is_finite)
+        }),
+    }
+}
+
+/// Of two doubts that meet in one column, the graver stays.
+fn gravity(doubt: &Option<Arc<Doubt>>) -> Option<Option<std::cmp::Reverse<Comparison>>> {
+    doubt.as_ref().map(|doubt| doubt.refused.map(std::cmp::Reverse))
+}
+
+fn any_of(known: &[Doubts], nodes: impl IntoIterator<Item = NodeId>) -> Doubts {
+    let graver = |(one, other)| std::cmp::max_by_key(other, one, gravity);
+    let both = |one: Doubts, other: Doubts| one.into_iter().zip(other).map(graver).collect();
+    nodes.into_iter().map(|node| known[node].clone()).reduce(both).unwrap_or_default()
+}

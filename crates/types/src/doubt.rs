@@ -1,0 +1,92 @@
+//! A column whose type was inferred from texts, and may not be the one that is meant.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a column's type is in doubt. That stops only a workflow whose answer the type could change.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The column's name.
+    pub column: String,
+    /// The first file that gives cause for it.
+    pub file: String,
+    /// What else the column may hold.
+    pub suspicion: Suspicion,
+    /// The first kind of comparison that could go wrong. See [`Doubt::refuses`].
+    pub refused: Option<Comparison>,
+    /// A value in that file, and the option under which it would be read. Both are dropped before a run is stored.
+    pub quoted: Option<(String, String)>,
+}
+
+/// What a column may really hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Suspicion {
+    /// It is text, and most of its values look like numbers.
+    Numbers,
+    /// It is text, and most of its values look like dates or times.
+    Dates,
+    /// It is text for want of any value.
+    NoValue,
+    /// It has numbers that are spelt in several ways, so different codes may have become equal.
+    Codes,
+    /// It has the label of a row that sums up the others.
+    Totals,
+}
+
+/// The ways in which a query may compare a column's values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    /// Whether they equal each other.
+    Grouping,
+    /// Whether they equal other values.
+    Equality,
+    /// With a value of another type, to which they are cast.
+    Conversion,
+    /// Which is greater.
+    Order,
+}
+
+impl Doubt {
+    /// Whether such a comparison could give another result with the type that is meant.
+    pub fn refuses(&self, comparison: Comparison) -> bool {
+        // Whoever asks which number is greater does not take them for codes.
+        self.refused.is_some_and(|first| first <= comparison)
+            && (self.suspicion != Suspicion::Codes || comparison <= Comparison::Equality)
+    }
+
+    /// The reason, as a clause.
+    pub fn cause(&self) -> String {
+        let Self { column, file, .. } = self;
+        let value = self.quoted.as_ref().map_or("an odd value".into(), |(value, _)| format!("`{value}`"));
+        match self.suspicion {
+            Suspicion::Numbers => format!("`{column}` seems to hold numbers, but is text because `{file}` has {value}"),
+            Suspicion::Dates => {
+                format!("`{column}` seems to hold dates or times, but is text because `{file}` has {value}")
+            }
+            Suspicion::NoValue if self.quoted.is_some() => {
+                format!("`{column}` has only {value} in `{file}`, so its type is not known")
+            }
+            Suspicion::NoValue => format!("`{column}` has no value in `{file}`, so its type is not known"),
+            Suspicion::Codes => {
+                format!("`{column}` is read as numbers, but `{file}` has {value} among other spellings, as codes do")
+            }
+            Suspicion::Totals => format!("`{file}` seems to have a row of totals, with {value} in `{column}`"),
+        }
+    }
+
+    /// What settles it.
+    pub fn hint(&self) -> String {
+        let declared = |data_type: &str| format!("`columns: {{{}: {data_type}}}`", self.column);
+        let (text, number) = (declared("VARCHAR"), declared("DOUBLE"));
+        let option = match (self.suspicion, &self.quoted) {
+            (Suspicion::Totals, _) => {
+                return format!("remove that row, or leave it out with WHERE; to keep it, give the input {text}");
+            }
+            (Suspicion::Codes, _) | (Suspicion::NoValue, None) => number,
+            (Suspicion::NoValue, Some((_, option))) => format!("{number} and {option}"),
+            (_, Some((_, option))) => option.clone(),
+            (Suspicion::Numbers, None) => "`nulls` or `decimal` under `csv`".into(),
+            (Suspicion::Dates, None) => "`date_format` or `nulls` under `csv`".into(),
+        };
+        format!("beside the input's `path`, give {option}; or {text} if it is text")
+    }
+}
