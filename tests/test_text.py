@@ -108,7 +108,7 @@ ERRORS = {
         "start of `notes`: two rows have the same key",
     ),
     "csv_value": (second_batch(f"id\n{CANARY}\n"), "input `claims`: `days/2/a.csv`"),
-    "csv_header": (second_batch(f"id,{CANARY}\n1,2\n"), "input `claims`: `days/2/a.csv`"),
+    "csv_header": (second_batch(f"id,{CANARY},{CANARY}\n1,2,3\n"), "input `claims`: `days/2/a.csv`"),
 }
 
 
