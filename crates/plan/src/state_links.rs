@@ -56,8 +56,8 @@ impl Graph {
     /// The links of a node with each state table. Where there is none, any of the table's rows may have had a say.
     pub fn state_links(&self, node: NodeId) -> Vec<Vec<StateLink>> {
         let (mut nodes, from_state) = (Vec::new(), self.columns_from_state());
-        for id in 0..=node {
-            nodes.push(self.reaches(id, &nodes, &from_state[id]));
+        for (id, from_state) in from_state[..=node].iter().enumerate() {
+            nodes.push(self.reaches(id, &nodes, from_state));
         }
         // A row that is ranked among others was still judged by its own threshold, if they were by theirs in the same
         // join. Any other total over the state is a threshold of its own.
