@@ -20,8 +20,8 @@ PORTS = [f"{server}.port{kind}" for server in ("s3", "master", "volume", "filer"
 class Seaweed(S3):
     """Up inside a `with` block, on the loopback address, with the bucket `lake`."""
 
-    def __init__(self, folder):
-        self.folder = Path(folder)
+    def __init__(self, folder, volume_mib=64):
+        self.folder, self._volume_mib = Path(folder), volume_mib
 
     def __enter__(self):
         self._reserved = {name: reserve_port() for name in PORTS}
@@ -34,7 +34,7 @@ class Seaweed(S3):
             "ip": "127.0.0.1",
             "ip.bind": "127.0.0.1",
             "master.telemetry": "false",
-            "master.volumeSizeLimitMB": 64,
+            "master.volumeSizeLimitMB": self._volume_mib,
             "volume.max": 32,
             "volume.minFreeSpace": "10MiB",
             "s3": "true",

@@ -1,0 +1,77 @@
+"""Each of the day's jobs by itself on a calm fleet: its time, its work and its answer."""
+
+import json
+import shutil
+import tempfile
+from collections import Counter
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import oracle
+
+from .books import book
+from .client import Client
+from .fleet import Meter
+from .jobs import Job, runs_before_the_append, schedule
+from .lake import Lake
+from .options import Options
+
+
+@dataclass
+class Baseline:
+    """Each list has the job's first run, and then, if the day repeats the job, a second."""
+
+    digest: str | None
+    seconds: list[float]
+    processor_seconds: list[float]
+    has_met_the_oracle: bool = False
+
+
+def measure(options: Options) -> None:
+    """The jobs come in the day's order, so a first run finds in the caches what it will find on the day."""
+    jobs, lake, client = schedule(options), Lake(options), Client(options, "alone")
+    lake.open_for_the_day()
+    client.wait_for_the_fleet()
+    repeats = Counter(jobs)
+    baselines: dict[Job, Baseline] = {}
+    for number, job in enumerate(jobs):
+        if number == runs_before_the_append(options):
+            lake.append()
+        if job not in baselines:
+            baselines[job] = _measure_job(options, client, job, min(2, repeats[job]))
+            print(f"alone: {job}:", *(f"{it:.2f} s" for it in baselines[job].seconds), flush=True)
+    (options.dir / "alone.json").write_text(json.dumps({str(job): vars(it) for job, it in baselines.items()}))
+
+
+def read(options: Options) -> dict[Job, Baseline]:
+    stored = json.loads((options.dir / "alone.json").read_text())
+    return {job: Baseline(**stored[str(job)]) for job in schedule(options)}
+
+
+def _measure_job(options: Options, client: Client, job: Job, times: int) -> Baseline:
+    baseline, meter = Baseline(None, [], []), Meter(options)
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder:
+        for number in range(times):
+            outcome = client.run(job, inspect=partial(shutil.move, dst=Path(folder, f"got-{number}")))
+            if outcome.error or baseline.digest not in (None, outcome.digest):
+                raise SystemExit(outcome.error or f"WRONG ANSWER: two calm runs of {job} differ")
+            baseline.digest = outcome.digest
+            baseline.seconds.append(outcome.seconds)
+            baseline.processor_seconds.append(meter.read())
+        if len(job.days) * (options.claims // options.days) <= options.oracle_up_to:
+            _ask_the_oracle(options, job, Path(folder))
+            baseline.has_met_the_oracle = True
+    return baseline
+
+
+def _ask_the_oracle(options: Options, job: Job, folder: Path) -> None:
+    """It is given plain files of only the job's days, so it also checks the choice of files and of the snapshot."""
+    for day in job.days:
+        for name, rows in book(options, day).items():
+            rows.write_parquet(folder / "data" / name / f"{day}.parquet", mkdir=True)
+    oracle.run(oracle.Workflow.parse(job.plain_text()), folder / "data", folder / "want", threads=4)
+    try:
+        oracle.compare(folder / "want", folder / "got-0")
+    except oracle.Difference as difference:
+        raise SystemExit(f"WRONG ANSWER in {job}: {difference}") from None

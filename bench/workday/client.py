@@ -1,0 +1,87 @@
+"""One run through the `baton` command, timed from its submission until its last row is on the analyst's disk."""
+
+import json
+import math
+import os
+import random
+import subprocess
+import tempfile
+import time
+import uuid
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .fleet import addresses
+from .jobs import Job
+from .options import Options
+
+# Commands try for so long, which outlasts any death of the day.
+RETRY_S = 120
+
+
+@dataclass
+class Outcome:
+    job: Job
+    began: float
+    seconds: float = math.inf
+    """Infinite if the run failed, or did not end."""
+    digest: str | None = None
+    epochs: int | None = None
+    error: str | None = None
+
+
+class Client:
+    def __init__(self, options: Options, owner: str) -> None:
+        self._options, self._environment = options, os.environ | {"BATON_OWNER": owner}
+        known = addresses(options)
+        self._cluster = ",".join(random.Random(owner).sample(known, min(len(known), 2 * options.workers + 1)))
+
+    def wait_for_the_fleet(self) -> None:
+        deadline = time.time() + RETRY_S
+        while time.time() < deadline:
+            try:
+                if len(self._ask("status", "--workers", "--json").splitlines()) == len(addresses(self._options)):
+                    self._ask("status")
+                    return
+            except subprocess.CalledProcessError:
+                pass
+            time.sleep(0.5)
+        raise SystemExit(f"the fleet is not up after {RETRY_S} s; see {self._options.dir}/logs on its machines")
+
+    def run(
+        self,
+        job: Job,
+        on_submitted: Callable[[], object] = lambda: None,
+        inspect: Callable[[Path], object] = lambda out: None,
+    ) -> Outcome:
+        with tempfile.TemporaryDirectory(dir=self._options.dir) as folder:
+            file, out, run = Path(folder, "workflow.yaml"), Path(folder, "out"), f"{job}-{uuid.uuid4().hex[:8]}"
+            file.write_text(job.text())
+            outcome = Outcome(job, time.time())
+            try:
+                try:
+                    self._ask("submit", file, "--data", self._options.data, "--id", run)
+                finally:
+                    on_submitted()
+                self._ask("results", run, "--follow", "--out", out)
+                outcome.seconds = time.time() - outcome.began
+                outcome.digest = self._command("digest", out)
+                outcome.epochs = json.loads(self._ask("status", run, "--json"))["epoch"]
+                inspect(out)
+            except subprocess.TimeoutExpired:
+                outcome.error = f"{run} did not end"
+                self._ask("cancel", run, check=False)
+            except subprocess.CalledProcessError as failure:
+                outcome.error = f"{run}: {failure.stderr[-500:]}"
+        return outcome
+
+    def _ask(self, *words: object, check: bool = True) -> str:
+        return self._command(*words, "--cluster", self._cluster, "--timeout", RETRY_S, check=check)
+
+    def _command(self, *words: object, check: bool = True) -> str:
+        command, limit = [str(word) for word in (self._options.baton, *words)], self._options.patience
+        done = subprocess.run(
+            command, env=self._environment, timeout=limit, check=check, capture_output=True, text=True
+        )
+        return done.stdout.strip()

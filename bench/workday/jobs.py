@@ -1,0 +1,59 @@
+"""What the analysts submit, in order. It follows from the options alone, so every answer is known beforehand."""
+
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+import yaml
+
+from measure import ROOT, WORKFLOW_FOLDERS
+
+from .options import Options
+
+SHARES = {"small": 0.85, "medium": 0.14, "all": 0.01}
+SUBSETS = {"small": 8, "medium": 3, "all": 1}
+
+
+@dataclass(frozen=True)
+class Job:
+    size: str
+    workflow: str
+    days: range
+
+    def __str__(self) -> str:
+        return f"{self.workflow}-{self.days[0]}-{self.days[-1]}"
+
+    def plain_text(self) -> str:
+        """The workflow for tables that have only these days."""
+        files = (Path(ROOT, folder, f"{self.workflow}.yaml") for folder in WORKFLOW_FOLDERS)
+        return next(file for file in files if file.exists()).read_text()
+
+    def text(self) -> str:
+        workflow = yaml.safe_load(self.plain_text())
+        for name in list(workflow["inputs"]):
+            workflow["inputs"][f"all_{name}"] = workflow["inputs"].pop(name)
+            # The table's snapshot alone decides whether a run over all claims has the new day.
+            is_whole = (self.size, name) == ("all", "claims")
+            where = "" if is_whole else f" WHERE booked BETWEEN {self.days[0]} AND {self.days[-1]}"
+            workflow["steps"][name] = f"SELECT * EXCLUDE (booked) FROM all_{name}{where}"
+        return str(yaml.safe_dump(workflow, sort_keys=False))
+
+
+def runs_before_the_append(options: Options) -> int:
+    return options.runs // 3
+
+
+def schedule(options: Options) -> list[Job]:
+    """Subsets are popular by Zipf's law, the newest most. All move on by a day when the table does."""
+    chance = random.Random(options.seed)
+    sizes = [size for size, share in SHARES.items() for _ in range(max(1, round(share * options.runs)))]
+    chance.shuffle(sizes)
+    jobs = []
+    for number, size in enumerate(sizes):
+        days = options.days + (number >= runs_before_the_append(options))
+        width = {"small": 1, "medium": max(2, options.days // 50), "all": days}[size]
+        ranks = range(min(SUBSETS[size], days // width))
+        end = days - width * chance.choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
+        workflow = chance.choice(options.workflows[:2] if size == "all" else options.workflows)
+        jobs.append(Job(size, workflow, range(end - width, end)))
+    return jobs

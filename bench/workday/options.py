@@ -1,0 +1,85 @@
+"""The command line. The defaults are the full-sized day."""
+
+import argparse
+from pathlib import Path
+
+from measure import ROOT, count
+
+
+class Options(argparse.Namespace):
+    part: str
+    dir: Path
+    baton: Path
+    upgrade_to: Path | None
+    seed: int
+    data: str
+    claims: int
+    days: int
+    without_notes: bool
+    share: str
+    workflows: list[str]
+    analysts: int
+    think: float
+    runs: int
+    patience: float
+    oracle_up_to: int
+    machines: int
+    hosts: list[str]
+    host: str
+    workers: int
+    memory: str
+    start: float | None
+    death_every: float
+    upgrade_at: float
+    upgrade_takes: float
+
+
+def _words(text: str) -> list[str]:
+    return text.split(",")
+
+
+def parse(description: str | None) -> Options:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("part", choices=["here", "table", "machine", "alone", "analysts"])
+    add("--dir", type=Path, default=Path("/var/tmp/baton-day"), help="for nodes, logs, and a line for each run")
+    add("--baton", type=Path, default=ROOT / "target/release/baton")
+    add("--seed", type=int, default=1)
+
+    add = parser.add_argument_group("the tables").add_argument
+    add("--data", default="s3://lake/day")
+    add("--claims", type=count, default="10b", help="in all [%(default)s]")
+    add("--days", type=int, default=2000, help="a small run reads one, and a medium one 2%% of them [%(default)s]")
+    add("--without-notes", action="store_true", help="no workflow reads that column, which is most of the bytes")
+    add("--share", default="1/1", metavar="K/N")
+
+    add = parser.add_argument_group("the analysts").add_argument
+    add(
+        "--workflows",
+        type=_words,
+        default="calibrate,logistic,rulebook,bayes",
+        help="only the first two read all claims",
+    )
+    add("--analysts", type=int, default=120)
+    add("--think", type=float, default=30, help="mean seconds before each run [%(default)s]")
+    add("--runs", type=int, default=1000)
+    add("--patience", type=float, default=900, help="seconds after which a run counts as never ending [%(default)s]")
+    add("--oracle-up-to", type=count, default="1m", metavar="CLAIMS")
+
+    add = parser.add_argument_group("the fleet").add_argument
+    add("--machines", type=int, default=50, help="for `here` [%(default)s]")
+    add("--hosts", type=_words, help="the machines; the first three also have the catalog")
+    add("--host", help="this one")
+    add("--workers", type=int, default=8, help="of one thread, on each machine [%(default)s]")
+    add("--memory", default="3GiB", help="for each worker [%(default)s]")
+    add("--start", type=float, metavar="T")
+    add("--death-every", type=float, default=60, help="seconds; each lasts half of that. 0 for none [%(default)s]")
+    add("--upgrade-at", type=float, default=100, help="seconds into the day [%(default)s]")
+    add("--upgrade-takes", type=float, default=100, help="seconds from the first machine to the last [%(default)s]")
+    add("--upgrade-to", type=Path, metavar="BINARY", help="[the same]")
+
+    options = parser.parse_args(namespace=Options())
+    needs = {"machine": ["hosts", "host"], "alone": ["hosts"], "analysts": ["hosts", "start"]}
+    if missing := [name for name in needs.get(options.part, []) if getattr(options, name) is None]:
+        parser.error(f"`{options.part}` needs --{missing[0]}")
+    return options
