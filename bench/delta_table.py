@@ -1,7 +1,7 @@
 """Times a submission over a Delta table of many files: `python bench/delta_table.py FOLDER [FILES]`.
 
-The files are hard links to one, in 2,000 partitions, with statistics for 12 columns. The log has 100 commits. It is timed
-without a checkpoint, and then with one that `deltalake` has written.
+The files are hard links to one, in 2,000 partitions, with statistics for 12 columns. The log has 100 commits.
+It is timed without a checkpoint, and then with one that `deltalake` has written.
 """
 
 import datetime
