@@ -376,6 +376,8 @@ components:
         orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         unconfirmed: {type: boolean, description: "The catalog had no quorum, so this is only the newest that workers have seen."}
+        settings: {type: string, description: "Its parameters, as in `rate=0.5, target=400`. A long line is cut short."}
+        parent: {type: [object, "null"], description: "For a fork, the `run` and the `version` that it goes on from."}
     Delivery:
       type: object
       required: [sink, connection, table, version, reason, rows_not_taken]

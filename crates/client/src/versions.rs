@@ -97,6 +97,7 @@ impl Versions {
         if *self.uid.get_or_insert_with(|| page.status.uid.clone()) != page.status.uid {
             return Err(Refusal::NotFound(format!("run {} was deleted, and another has its id", self.id)).into());
         }
+        self.next = self.next.max(page.status.first_version());
         for saved in &page.versions {
             assert_eq!(saved.version, self.next, "a page holds consecutive versions from the one asked for");
             self.next += 1;

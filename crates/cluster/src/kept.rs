@@ -155,6 +155,9 @@ mod tests {
             request: Digest(2),
             destinations,
             sources,
+            settings: "".into(),
+            parent: None,
+            stops_after: None,
         };
         let mut record = RunRecord::new("run".into(), facts, None);
         assert!(!kept.has_older(&record));

@@ -5,12 +5,14 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
-use baton_submission::Submission;
+use baton_store::Missing;
+use baton_submission::{Definition, Submission};
 use futures::future::{join, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     consider,
+    given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
     loop_end::LoopEnd,
     obstacles, preparation, probation, replan,
@@ -38,6 +40,14 @@ impl From<Deposed> for Outcome {
     fn from(_: Deposed) -> Self {
         Self::Done
     }
+}
+
+/// What an epoch goes on from.
+struct Beginning {
+    head: Head,
+    replay: Option<Replay>,
+    replacements: Replacements,
+    has_amended_rules: bool,
 }
 
 struct Coordinating<'a> {
@@ -99,10 +109,7 @@ impl Coordinating<'_> {
         preparation: &PreparationTime,
     ) -> Result<Infallible, Outcome> {
         let (service, record) = (&self.lease.service, self.lease.record());
-        let (head, replay) = match checkpoint_of(&service.store, &record).await {
-            Ok(head) => (head, None),
-            Err(missing) => (Head::default(), record.saved.map(|saved| Replay { saved, missing })),
-        };
+        let Beginning { head, replay, replacements, has_amended_rules } = self.await_beginning(&record).await;
         let lost = replay.as_ref().map(|replay| replay.missing.file);
         if lost != record.missing {
             self.lease.write(|record| record.missing = lost).await?;
@@ -124,8 +131,9 @@ impl Coordinating<'_> {
             fence: self.lease.fence,
             worker_group: self.worker_group.to_vec(),
             coordinator: self.rank,
-            definition: self.submission.definition.clone(),
+            definition: Definition { has_amended_rules, ..self.submission.definition.clone() },
             copies: self.submission.inputs.iter().map(|input| input.copy).collect(),
+            copies_of: self.submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
             demand: self.submission.demand.clone(),
             sizing,
             revision: replan::revision(&record),
@@ -144,15 +152,15 @@ impl Coordinating<'_> {
             tuning: service.tuning.within(service.executors.memory.budget_bytes),
             may_restore: !blocklist.has_damaged_cache,
             first: head.version + 1,
+            new_tables: head.new_tables.clone(),
         };
         let began = Instant::now();
         let (executor, holdings) = self.start_worker_group(start).await?;
         let start_time = began.elapsed();
-        let (common, own) =
-            preparation::share_out(&executor, self.submission, &holdings, &head, &self.loop_end.split_pool);
+        let work = preparation::share_out(&executor, self.submission, &holdings, &head, &self.loop_end.split_pool);
         // What is computed again stops at the saved version, where it must match what clients may have seen.
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
-        self.loop_end.begin(&executor, &head, common, own);
+        self.loop_end.begin(&executor, &head, replacements, work);
         let more_workers =
             scale_out::look_for_workers(self.lease, &self.loop_end, self.submission, gathered, blocklist, preparation);
         let is_on_probation = record.suspicion.probation.is_some();
@@ -168,6 +176,34 @@ impl Coordinating<'_> {
         }
         let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);
         Err(if is_still_led { Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup) } else { Outcome::Done })
+    }
+
+    async fn await_beginning(&self, record: &RunRecord) -> Beginning {
+        loop {
+            let found = self.beginning(record).await;
+            let explain =
+                |missing| format!("an amendment, or what the run was forked from, is out of reach ({missing})");
+            self.loop_end.note_obstacle(None, found.as_ref().err().map(explain));
+            if let Ok(beginning) = found {
+                return beginning;
+            }
+            sleep(REVIEW_GAP).await;
+            let _ = self.lease.service.fleet.refresh().await;
+        }
+    }
+
+    async fn beginning(&self, record: &RunRecord) -> Result<Beginning, Missing> {
+        let (store, submission) = (&self.lease.service.store, self.submission);
+        let (head, replay) = match (record.saved, checkpoint_of(store, record).await) {
+            (Some(_), Ok(head)) => (head, None),
+            (saved, head) => {
+                let replay = saved.zip(head.err()).map(|(saved, missing)| Replay { saved, missing });
+                (first_checkpoint(store, record, submission).await?, replay)
+            }
+        };
+        let amendments = amendments_of(store, record).await?;
+        let replacements = Replacements::load(store, record, &amendments, head.version).await?;
+        Ok(Beginning { head, replay, replacements, has_amended_rules: submission.has_amended_rules(&amendments) })
     }
 
     /// No frame may be sent until every worker is ready to receive it.
@@ -207,10 +243,10 @@ impl Coordinating<'_> {
 
     async fn renew(&self) -> Result<Infallible, Outcome> {
         let service = &self.lease.service;
-        let (began, before) = (Instant::now(), self.lease.record().saved_version());
+        let (began, before) = (Instant::now(), self.lease.record().reached_version());
         loop {
             let record = self.lease.record();
-            let (sequence, saved) = (record.sequence, record.saved_version());
+            let (sequence, saved) = (record.sequence, record.reached_version());
             let (done, left) = (saved.saturating_sub(before), record.facts.iterations.saturating_sub(saved));
             self.lease.reservation.note_progress(began.elapsed(), done, left, service.tuning.admission.turn);
             // Its turn begins, although it may save nothing for a day.
@@ -221,7 +257,7 @@ impl Coordinating<'_> {
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
-            if has_left || service.fleet.is_draining() {
+            if has_left || service.fleet.is_draining() || self.lease.is_outdated_by(&self.lease.record()) {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
             if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)
@@ -242,7 +278,7 @@ impl Coordinating<'_> {
     /// The batch that the run waits for, if it has nothing else to do.
     fn idle_until(&self) -> Option<AbsentBatch> {
         let absent = self.loop_end.batches.absent.lock().clone()?;
-        (absent.version == self.lease.record().saved_version() + 1).then_some(absent)
+        (absent.version == self.lease.record().reached_version() + 1).then_some(absent)
     }
 
     /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use. One that

@@ -4,7 +4,10 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_cluster::Entry;
-use baton_protocol::{Epoch, Fence, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord, view::Phase};
+use baton_protocol::{
+    Epoch, Fence, Version, amendments::Amendments, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord,
+    view::Phase,
+};
 use baton_scheduler::Reservation;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -26,6 +29,10 @@ pub(crate) struct Lease {
     pub run: RunKey,
     pub epoch: Epoch,
     pub fence: Fence,
+    /// See [`baton_protocol::record::Facts::stops_after`].
+    pub stops_after: Option<Version>,
+    /// Those that the epoch has begun with.
+    amendments: Amendments,
     pub reservation: Arc<Reservation>,
     /// As last written.
     record: Mutex<RunRecord>,
@@ -48,6 +55,8 @@ impl Lease {
             run: record.run.clone(),
             epoch: record.epoch,
             fence,
+            stops_after: record.facts.stops_after,
+            amendments: record.amendments.clone(),
             reservation,
             record: Mutex::new(record),
             counted_to: Mutex::new(Instant::now()),
@@ -59,6 +68,11 @@ impl Lease {
 
     pub fn record(&self) -> RunRecord {
         self.record.lock().clone()
+    }
+
+    /// Whether `record` has an amendment that this epoch has begun without. Its work may then be wrong, and must not be saved.
+    pub fn is_outdated_by(&self, record: &RunRecord) -> bool {
+        record.amendments != self.amendments
     }
 
     /// Changes the record, if the fence is still ours, and waits for a quorum for as long as it takes. An attempt whose

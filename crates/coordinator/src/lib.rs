@@ -10,6 +10,7 @@
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
 //! | `preparation`, `work_stealing`, `streams` | who reads which split, before the loop and in it |
 //! | `loop_end`, `batch_log`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
+//! | `given` | the checkpoint that a fork begins with, and amendments |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable` | machines that keep failing, cannot read, or cannot spill |
 //! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
@@ -24,6 +25,7 @@ mod epoch;
 mod failures;
 mod fallback;
 mod forecast;
+mod given;
 mod hindrances;
 mod lease;
 mod loop_end;
@@ -62,9 +64,11 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     forecast::{compile_ahead, plan_ahead},
+    given::{amended_back_edge, amendments_of, first_checkpoint},
     offer::Offer,
     quarantine::UnreportedCrash,
     readings::Readings,
+    replay::checkpoint_of,
     takeover::{CoordinatorTasks, begin, consider},
 };
 

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
+    given::Replacements,
     hindrances::Hindrances,
     lease::Lease,
     old_batches,
@@ -42,6 +43,9 @@ pub(crate) struct LoopEnd {
     pub batches: Batches,
     workers: usize,
     has_begun: Mutex<bool>,
+    /// The first `in_flight` versions of the state, for as long as a `start` has yet to add to them.
+    first_states: Mutex<Vec<(Version, Vec<Bytes>)>>,
+    replacements: Mutex<Replacements>,
     /// Whether the epoch computes saved versions again. A reader's word that a file is missing does not make it so.
     is_replaying: Mutex<bool>,
     /// The first that was reported.
@@ -72,6 +76,8 @@ impl LoopEnd {
             doubts: Shared::default(),
             workers,
             has_begun,
+            first_states: Mutex::default(),
+            replacements: Mutex::default(),
             is_replaying,
             retryable_failure,
             obstacles,
@@ -83,14 +89,24 @@ impl LoopEnd {
     }
 
     /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
-    pub(crate) fn begin(&self, executor: &Arc<Executor>, head: &Head, common: Work, own: Vec<Work>) {
+    pub(crate) fn begin(
+        &self,
+        executor: &Arc<Executor>,
+        head: &Head,
+        replacements: Replacements,
+        (common, own): (Work, Vec<Work>),
+    ) {
+        let graph = &executor.plan.graph;
         self.ledger.update(|ledger| {
-            *ledger =
-                Ledger::new(self.workers, executor.plan.graph.in_flight, head.version).with_relays(executor.has_grid());
-            (head.version + 1..)
-                .zip(&head.pending)
-                .for_each(|(version, state)| ledger.set_state(version, state.clone()));
+            *ledger = Ledger::new(self.workers, graph.in_flight, head.version).with_relays(executor.has_grid());
         });
+        let blank = || vec![vec![Bytes::new(); graph.state.len()]; graph.in_flight as usize];
+        let states = if head.version == 0 { blank() } else { head.pending.clone() };
+        *self.first_states.lock() = (head.version + 1..).zip(states).collect();
+        *self.replacements.lock() = replacements;
+        if head.version > 0 && head.new_tables.state.is_empty() {
+            self.set_start_state(Vec::new());
+        }
         *self.has_begun.lock() = true;
         executor.open_everywhere(&Open { version: BEFORE_LOOP, last: false, state: Vec::new(), work: common }, own);
     }
@@ -215,7 +231,7 @@ impl LoopEnd {
             None => (None, None),
         };
         let one_machine = one_machine.or(self.stalled_disks.lock().clone());
-        let mut hindrance = self.hindrances.lock().worst(record.saved_version());
+        let mut hindrance = self.hindrances.lock().worst(record.reached_version());
         let pause = hindrance.take_if(|it| it.is_pause).map(|it| it.reason);
         match self.obstacles.lock().values().next().cloned().or(one_machine).or(pause) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
@@ -251,15 +267,17 @@ impl LoopEnd {
         let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
         let batches = await_batches(executor, lease, submission, &self.batches, version, &self.awaited).await?;
         lease.real_places.lock().add(batches.iter().flatten().filter_map(File::real_place));
+        // A scratch run ends here, but for its workers the iteration is what it was in its parent.
+        let ends_run = last || lease.stops_after == Some(version);
         self.ledger.update(|ledger| {
-            ledger.open(version, last);
+            ledger.open(version, ends_run);
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
         });
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         let sole_reader =
             old_batches::are_read_alone(lease, &executor.start.worker_group).then_some(executor.start.coordinator);
         executor.open_version(open, share_out_batches(executor, version, &batches, sole_reader)).await?;
-        if !last {
+        if !ends_run {
             pin_ahead(executor, lease, submission, &self.batches, version);
         }
         Ok(())
@@ -269,6 +287,21 @@ impl LoopEnd {
 impl Feedback for LoopEnd {
     fn ledger(&self) -> &Shared<LoopLedger> {
         &self.ledger
+    }
+
+    fn set_start_state(&self, started: Vec<Bytes>) {
+        let states = std::mem::take(&mut *self.first_states.lock());
+        for (version, mut state) in states {
+            let new_tables = state.iter_mut().zip(&started).filter(|(table, _)| table.is_empty());
+            new_tables.for_each(|(table, rows)| *table = rows.clone());
+            self.set_state(version, state);
+        }
+    }
+
+    /// Every version of the state passes here before any `Open` or `next` has it. So no operator sees an amendment early or late.
+    fn set_state(&self, version: Version, mut state: Vec<Bytes>) {
+        self.replacements.lock().apply(version, &mut state);
+        self.ledger.update(|ledger| ledger.set_state(version, state));
     }
 
     fn take_input_digest(&self, version: Version) -> Digest {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_plan::{Edge, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
+use baton_plan::{Edge, Placement, Plan, Route, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{Rank, checkpoint::Head};
 use baton_runtime::{Executor, Holding, Holdings, Piece, Start, Supply, Work, is_split_wise};
 use baton_submission::Submission;
@@ -25,12 +25,8 @@ pub(crate) fn share_out(
     let mut preparation = Preparation { plan, start, submission, holdings, split_pool, common, own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     plan.tables_read_in_loop().for_each(|table| preparation.need(table, &all_shards));
-    for (id, table) in plan.tables.iter().enumerate() {
-        match table.role {
-            Role::StartState(_) | Role::StartCarried(_) if head.version == 0 => preparation.need(id, &all_shards),
-            Role::SavedCarried(_) if head.version > 0 => preparation.need(id, &all_shards),
-            _ => {}
-        }
+    for id in (0..plan.tables.len()).filter(|&id| start.begins_with(plan.tables[id].role)) {
+        preparation.need(id, &all_shards);
     }
     // A stage comes after those that feed it, so going backwards finds all that is wanted of each.
     for id in (0..plan.stages.len()).rev().filter(|&id| plan.stages[id].scope == Scope::Once) {

@@ -6,7 +6,7 @@
 //! ended stays as it is, and its readers are told. Only a user can give it up.
 
 use baton_protocol::{
-    checkpoint::Head,
+    checkpoint::{FileName, Head},
     ledger::Ending,
     pause::{Condition, lost_versions},
     record::{RunRecord, Saved},
@@ -64,9 +64,14 @@ impl Replay {
 
 /// The head of the run's checkpoint, with its pending states; or a file of it that no one in reach has, of those that
 /// have been missed so far.
-pub(crate) async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<Head, Missing> {
+pub async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<Head, Missing> {
     let Some(saved) = record.saved else { return Ok(Head::default()) };
-    let mut head: Head = store.load(&record.run, &[saved.head]).await?;
+    load_head(store, record, saved.head).await
+}
+
+/// The same for any head of the run.
+pub(crate) async fn load_head(store: &Store, record: &RunRecord, name: FileName) -> Result<Head, Missing> {
+    let mut head: Head = store.load(&record.run, &[name]).await?;
     if !head.pending_files.is_empty() {
         head.pending = store.load(&record.run, &head.pending_files).await?;
     }

@@ -9,7 +9,7 @@ use baton_cluster::run_errors;
 use baton_host::{MANY_BYTES, Turn};
 use baton_protocol::{
     Digest, Version,
-    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, pack},
+    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, NewTables, Segment, VersionOutput, pack},
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
     stored,
@@ -129,10 +129,19 @@ impl<'a> Saver<'a> {
     }
 
     /// Makes the `change` that names `saved`, and gives whether it could. If no copy of one of the files is in reach,
-    /// the next epoch must compute it again.
+    /// the next epoch must compute it again. So it must after an amendment.
     async fn record(&mut self, saved: Option<Saved>, change: impl Fn(&mut RunRecord)) -> Result<bool, Deposed> {
-        let Some(saved) = saved else { return self.lease.write(change).await.map(|()| true) };
-        let Err(missing) = self.durability.commit((saved.head, &self.head), change).await? else { return Ok(true) };
+        let lease = self.lease;
+        let change = |record: &mut RunRecord| {
+            if !lease.is_outdated_by(record) {
+                change(record);
+            }
+        };
+        let is_made = || !lease.is_outdated_by(&lease.record());
+        let Some(saved) = saved else { return lease.write(change).await.map(|()| is_made()) };
+        let Err(missing) = self.durability.commit((saved.head, &self.head), change).await? else {
+            return Ok(is_made());
+        };
         if self.replay.is_none() {
             self.lease.write(|record| record.missing = Some(missing.file)).await?;
         }
@@ -143,7 +152,8 @@ impl<'a> Saver<'a> {
     async fn write(&mut self, cut: Cut<Vec<Bytes>, (VersionOutput, Digest)>) -> Saved {
         let first = self.head.version + 1;
         self.head.version += cut.versions.len() as Version;
-        self.head.pending = cut.pending;
+        // Also if the run ends here, as a fork may go on.
+        (self.head.pending, self.head.new_tables) = (cut.pending, NewTables::default());
         let (mut outputs, mut inline) = (Vec::new(), Vec::new());
         for complete in cut.versions {
             let (output, digest) = complete.output;
@@ -152,6 +162,7 @@ impl<'a> Saver<'a> {
             self.durability.add(&output);
             outputs.push(output);
             if complete.checkpoints.snapshots == complete.checkpoints.workers {
+                self.head.snapshot = Some(complete.version);
                 self.head.carried.clear();
                 inline.clear();
             }
@@ -161,12 +172,6 @@ impl<'a> Saver<'a> {
                     CarriedRows::Stored(file) => self.head.carried.push(file),
                 }
             }
-        }
-        if cut.ending.is_some() {
-            // Nothing will go on from here.
-            self.head.pending.clear();
-            self.head.carried.clear();
-            inline.clear();
         }
         for batches in pack(inline, self.file_bytes, |batch: &CarriedBatch| batch.rows.len()) {
             let file = self.add_file(stored::encode(&batches));
@@ -194,7 +199,7 @@ impl<'a> Saver<'a> {
         let mut versions = std::mem::take(&mut self.tail);
         versions.extend(outputs);
         for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
-            let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
+            let first = self.head.segments.last().map_or_else(|| self.lease.record().base_version(), |it| it.last) + 1;
             let (files, bytes) =
                 self.add_files(versions.clone(), versions.iter().map(VersionOutput::bytes).sum()).await;
             let last = first + versions.len() as Version - 1;

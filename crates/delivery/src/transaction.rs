@@ -30,7 +30,7 @@ pub async fn write(
     let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
     // Each time, as a table may have been dropped.
     session.prepare(run, &tables).await?;
-    for (saved, expected) in page.versions.iter().zip(delivered + 1..) {
+    for (saved, expected) in page.versions.iter().zip(page.status.first_version().max(delivered + 1)..) {
         assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
         let is_empty = positions.iter().all(|&position| saved.sinks[position].is_empty());
         if is_empty && page.versions.last().is_some_and(|last| last.version > saved.version) {

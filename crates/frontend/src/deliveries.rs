@@ -249,6 +249,8 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         orders: 1,
         deliveries: vec![destination.unreported()],
         unconfirmed: false,
+        settings: String::new(),
+        parent: None,
     };
     // The database has both versions of each. The report has only one of the second, and nothing of the first.
     let shown = |reported: usize| {

@@ -73,7 +73,7 @@ impl Worker {
         loop {
             let entry = parts.registry.get(id).await.map_err(unavailable)?;
             let record = self.existing(&entry, id).await?;
-            let mut from = read.from.unwrap_or(record.saved_version()).max(1);
+            let mut from = read.from.unwrap_or(record.saved_version()).max(record.base_version() + 1);
             if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
                 let _ = timeout_at(deadline, self.await_change(record)).await;
                 continue;
@@ -85,7 +85,7 @@ impl Worker {
             let (outputs, visible) = join(self.versions_from(record, from), parts.registry.visible(record)).await;
             let (mut outputs, visible) = (outputs?, visible.map_err(unavailable)?);
             if visible.is_behind(record) && read.from.is_none() {
-                from = visible.version.max(1);
+                from = visible.version.max(record.base_version() + 1);
                 outputs = self.versions_from(record, from).await?;
             } else if visible.is_behind(record) && from > visible.version {
                 // The rest is withheld for now, and a follower asks again as soon as it is answered.

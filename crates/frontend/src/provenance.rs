@@ -29,6 +29,7 @@ impl Worker {
                 data: definition.data.clone(),
                 inputs: inputs.map(|((name, pinned), snapshot)| fixed_input(name, pinned, snapshot, share)).collect(),
                 parent: None,
+                given_state: Vec::new(),
                 amendments: Vec::new(),
             }
         })

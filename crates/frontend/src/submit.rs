@@ -9,12 +9,14 @@ use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
 use baton_inputs::DataRoot;
 use baton_protocol::{
     Digest,
+    access::Sources,
     orders::Quote,
+    params,
     record::{Facts, RunRecord},
     stored,
     view::{Refusal, RunStatus, Submit},
 };
-use baton_submission::Submission;
+use baton_submission::{Submission, Summary};
 use futures::future::maybe_done;
 
 use crate::{Parts, Worker, deliveries, unavailable};
@@ -65,12 +67,28 @@ impl Worker {
         };
         let entry = found.map_err(unavailable)?;
         if let Some(record) = entry.live() {
-            return self.show_as_asked(record, &request).await;
+            return self.show_as_asked(record, request.digest()).await;
         }
         self.check_free(&entry, id, quote).await?;
         checked.as_mut().await;
         let (mut submission, summary, sources) = checked.take_output().expect("it is done")?;
 
+        let record = self.draft(&entry, &request, quote, (&submission, summary, sources)).await?;
+        let root = DataRoot { inputs: &parts.inputs, name: &request.data, turn: self.turn() };
+        let most_bytes = parts.coordinator.tuning.copied_input_bytes;
+        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, &record.run, most_bytes)).await??;
+        self.show_as_asked(&self.enter(entry, record, submission, quote).await?, request.digest()).await
+    }
+
+    /// The record of a new run that is to take the place of `entry`. The run's files can be written from then on.
+    pub(crate) async fn draft(
+        &self,
+        entry: &Entry,
+        request: &Submit,
+        quote: Quote,
+        (submission, summary, sources): (&Submission, Summary, Sources),
+    ) -> Result<RunRecord, Refusal> {
+        let (parts, id) = (&self.parts, &request.id);
         let facts = Facts {
             name: summary.name.as_str().into(),
             owner: request.owner.as_str().into(),
@@ -81,6 +99,9 @@ impl Worker {
             request: request.digest(),
             destinations: deliveries::destinations(parts, summary.destinations).await?,
             sources,
+            settings: params::in_a_line(&submission.definition.params).into(),
+            parent: None,
+            stops_after: None,
         };
         facts
             .destinations
@@ -93,10 +114,18 @@ impl Worker {
         if let Some(deleted) = &entry.record {
             parts.registry.prepare_successor(deleted).await.map_err(unavailable)?;
         }
-        let root = DataRoot { inputs: &parts.inputs, name: &request.data, turn: self.turn() };
-        let most_bytes = parts.coordinator.tuning.copied_input_bytes;
-        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, &record.run, most_bytes)).await??;
+        Ok(record)
+    }
 
+    /// Stores the submission, and begins its run. Gives the record that has the id then, which may be another request's.
+    pub(crate) async fn enter(
+        &self,
+        entry: Entry,
+        mut record: RunRecord,
+        submission: Submission,
+        quote: Quote,
+    ) -> Result<RunRecord, Refusal> {
+        let (parts, id) = (&self.parts, &record.run.id.clone());
         let files: usize = submission.inputs.iter().map(|input| input.files.len()).sum();
         let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
         let bytes = stored::encode(&submission);
@@ -119,11 +148,11 @@ impl Worker {
             Some(_) => consider(&parts.coordinator, id),
             None => parts.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
         }
-        self.show_as_asked(&live?, &request).await
+        live
     }
 
     /// Whether a request may begin a run under an id that has none.
-    async fn check_free(&self, entry: &Entry, id: &str, quote: Quote) -> Result<(), Refusal> {
+    pub(crate) async fn check_free(&self, entry: &Entry, id: &str, quote: Quote) -> Result<(), Refusal> {
         if let Some(tombstone) = entry.record.as_ref().filter(|tombstone| quote.is_carried_out(tombstone)) {
             self.parts.registry.confirm(tombstone).await.map_err(unavailable)?;
             return Err(Refusal::NotFound(format!("run {id} was accepted, and has been deleted since")));
@@ -132,10 +161,10 @@ impl Worker {
     }
 
     /// The status of the run that has the request's id, unless the client would take another's rows for its answer.
-    async fn show_as_asked(&self, record: &RunRecord, request: &Submit) -> Result<RunStatus, Refusal> {
+    pub(crate) async fn show_as_asked(&self, record: &RunRecord, request: Digest) -> Result<RunStatus, Refusal> {
         self.check_access(record)?;
-        if record.facts.request != request.digest() {
-            let id = &request.id;
+        if record.facts.request != request {
+            let id = &record.run.id;
             return Err(Refusal::Invalid(format!(
                 "the id {id} is taken by a run of another workflow or data root, or with other parameters; \
                  choose another id, or delete that run"

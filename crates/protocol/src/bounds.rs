@@ -40,12 +40,14 @@ mod tests {
     use crate::{
         Digest,
         access::Sources,
+        amendments::{Amendment, Amendments, MAX_RECENT_AMENDMENTS},
         checkpoint::{FileName, RunKey},
         crashes::Suspicion,
         delivery::{Destination, Report},
         halt::Halt,
         layout::Layout,
         pause::{Condition, Shortfall},
+        provenance::Parent,
         quota::{Resource, Usage},
         real_places::RealPlaces,
         record::{Coordinator, Facts, RunRecord, Saved},
@@ -90,6 +92,8 @@ mod tests {
         let crowded = Some((long(MAX_LABEL_BYTES), MOST));
         let shortfall = Shortfall { table_bytes: MOST, wanted_workers: usize::MAX, full_disks, crowded };
         let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
+        let amendment =
+            Amendment { id: long(128), version: MOST, table: usize::MAX, rows: DIGEST, by: full(), at_ms: MOST };
         let record = RunRecord {
             run: RunKey { id: long(128), generation: MOST },
             facts: Facts {
@@ -105,6 +109,9 @@ mod tests {
                     paths: vec![long(MAX_SOURCE_BYTES)],
                     restricted_by: vec![long(MAX_RESTRICTED_BY_BYTES)],
                 },
+                settings: full(),
+                parent: Some(Parent { run: long(128), version: MOST }),
+                stops_after: Some(MOST),
             },
             real_places: RealPlaces([long(MAX_SOURCE_BYTES).into()].into()),
             term: MOST,
@@ -138,6 +145,7 @@ mod tests {
             acknowledged: MOST,
             // The most versions in flight, and those that are pinned ahead of them.
             batches: (0..1024 + 8).map(|version| (MOST - version, DIGEST)).collect(),
+            amendments: Amendments { earlier: Some(DIGEST), recent: vec![amendment; MAX_RECENT_AMENDMENTS] },
             held: false,
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {

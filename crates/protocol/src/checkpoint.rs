@@ -97,10 +97,25 @@ pub struct Head {
     pub pending: Vec<Vec<Bytes>>,
     /// If those are too large for one file: their bytes, cut into files of bounded size. `pending` is then saved empty.
     pub pending_files: Vec<FileName>,
-    /// The output of versions 1 to `version`, in order.
+    /// The output of the run's versions up to `version`, in order.
     pub segments: Vec<Segment>,
     /// Files that each hold a list of [`CarriedBatch`].
     pub carried: Vec<FileName>,
+    /// The version of the snapshot that those begin with, if it is known. They hold the tables after any version since.
+    #[serde(default)]
+    pub snapshot: Option<Version>,
+    /// Where a fork begins: the tables that its parent lacks.
+    #[serde(default)]
+    pub new_tables: NewTables,
+}
+
+/// The positions of the tables whose `start` has yet to run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewTables {
+    /// Among the state tables.
+    pub state: Vec<usize>,
+    /// Among the carried tables.
+    pub carried: Vec<usize>,
 }
 
 /// The output of consecutive versions: a list of [`VersionOutput`].
@@ -125,6 +140,9 @@ pub struct VersionOutput {
     pub state: Vec<Bytes>,
     /// Each sink's batches, in order.
     pub sinks: Vec<Vec<SinkBatch>>,
+    /// The digest of the streams' batches that it read. Disk format 8 lacks it.
+    #[serde(default)]
+    pub batches: Option<Digest>,
 }
 
 /// Consecutive rows of one version of a sink. How the rows are cut into batches is no part of the output.
@@ -308,7 +326,7 @@ impl FromStr for FileName {
 }
 
 impl FileName {
-    /// Of a file that is saved at submission and cannot be computed again: a large submission, or a part of a copied input.
+    /// Of a file that cannot be computed again: a large submission, a copied input, an amendment, or where a fork begins.
     /// It stays for as long as its run, on [more machines](crate::copies::irreplaceable_copies) than other files.
     pub fn irreplaceable(digest: Digest) -> Self {
         Self { group: 0, epoch: 0, version: 1, digest }

@@ -12,6 +12,7 @@
 pub mod access;
 pub mod admission;
 pub mod align;
+pub mod amendments;
 pub mod backoff;
 pub mod balance;
 pub mod bounds;

@@ -8,6 +8,11 @@ use serde_json::{Value, value::RawValue};
 /// By name, without the `$`.
 pub type Params = BTreeMap<String, Param>;
 
+/// Such as `rate=0.5, target=400`.
+pub fn in_a_line(params: &Params) -> String {
+    Vec::from_iter(params.iter().map(|(name, value)| format!("{name}={value}"))).join(", ")
+}
+
 /// One value. In JSON it is a plain boolean, number or string, so a date arrives as a text.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]

@@ -28,8 +28,10 @@ pub struct Provenance {
     pub inputs: Vec<FixedInput>,
     /// The run that it is a fork of.
     pub parent: Option<Parent>,
+    /// The state tables whose rows it was given when it was forked, in place of its parent's.
+    pub given_state: Vec<String>,
     /// The changes to its state that it was given while it ran.
-    pub amendments: Vec<Amendment>,
+    pub amendments: Vec<ShownAmendment>,
 }
 
 /// An input as it was pinned at submission. Of a stream, that is its first batch.
@@ -86,7 +88,7 @@ pub struct FileList {
 }
 
 /// Where a fork began.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parent {
     /// That run's id.
     pub run: String,
@@ -96,11 +98,19 @@ pub struct Parent {
 
 /// New rows for a state table of a live run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Amendment {
+pub struct ShownAmendment {
+    /// The same id again amends nothing.
+    pub id: String,
     /// The version that has them.
     pub version: Version,
     /// The state table.
     pub table: String,
     /// Who gave them.
     pub by: String,
+    /// When, in milliseconds since 1970.
+    pub at_ms: u64,
+    /// Whether the run has ended before that version.
+    pub void: bool,
+    /// Whether a later amendment has taken its place, in the same table and version.
+    pub replaced: bool,
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Digest, Epoch, Fence, Version,
     access::Sources,
+    amendments::Amendments,
     checkpoint::{FileName, RunKey},
     crashes::Suspicion,
     delivery::Destination,
@@ -18,13 +19,14 @@ use crate::{
     ledger::Ending,
     orders::CommandId,
     pause::Condition,
+    provenance::Parent,
     quota::Usage,
     real_places::RealPlaces,
     recovery::TermNumber,
     replans::Replans,
     retry_status::RetryStatus,
     stored::{Stored, format8},
-    text::{Name, Reason},
+    text::{Name, Reason, Text},
     view::{Control, Phase, Refusal, RunStatus},
 };
 
@@ -94,6 +96,9 @@ pub struct RunRecord {
     /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
+    /// The rows that users have given its state.
+    #[serde(default)]
+    pub amendments: Amendments,
     /// A user or a [`Halt`] has paused it, so it does not resume by itself.
     pub held: bool,
     /// Why the cluster has stopped it, if it has.
@@ -160,6 +165,16 @@ pub struct Facts {
     pub destinations: Vec<Destination>,
     /// What it reads, which decides who may read it.
     pub sources: Sources,
+    /// Its parameters in a line, for a list of runs.
+    #[serde(default)]
+    pub settings: Text<256>,
+    /// The run that it is a fork of.
+    #[serde(default)]
+    pub parent: Option<Parent>,
+    /// Set for a **scratch run**: a fork that answers a question about its parent, ends after this version, is in no list
+    /// and is soon deleted.
+    #[serde(default)]
+    pub stops_after: Option<Version>,
 }
 
 /// The worker that holds Loop End.
@@ -223,6 +238,7 @@ impl RunRecord {
             saved: None,
             acknowledged: 0,
             batches: BTreeMap::new(),
+            amendments: Amendments::default(),
             held: false,
             halt: None,
             usage: Usage::default(),
@@ -247,6 +263,16 @@ impl RunRecord {
     /// The newest saved version, or 0.
     pub fn saved_version(&self) -> Version {
         self.saved.map_or(0, |saved| saved.head.version)
+    }
+
+    /// The version before its first: 0, unless it is a fork.
+    pub fn base_version(&self) -> Version {
+        self.facts.parent.as_ref().map_or(0, |parent| parent.version)
+    }
+
+    /// The version that its next epoch goes on from.
+    pub fn reached_version(&self) -> Version {
+        self.saved_version().max(self.base_version())
     }
 
     /// How many epochs it has begun. That is the `epoch` that clients see.
@@ -444,6 +470,8 @@ impl RunRecord {
             orders: self.orders,
             deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
             unconfirmed: false,
+            settings: self.facts.settings.to_string(),
+            parent: self.facts.parent.clone(),
         }
     }
 }
@@ -464,6 +492,9 @@ pub(crate) mod tests {
             request: Digest(2),
             destinations,
             sources,
+            settings: "".into(),
+            parent: None,
+            stops_after: None,
         };
         let mut record = RunRecord::new("run".into(), facts, None);
         record.claim(Coordinator { name: "a".into(), address: String::new(), fence }, vec![]);

@@ -10,6 +10,7 @@ use crate::{
     bounds::MAX_PATH_BYTES,
     checkpoint::{ID_RULE, SinkBatch, is_valid_id},
     delivery::Delivery,
+    provenance::Parent,
     text::Name,
 };
 
@@ -141,9 +142,18 @@ pub struct RunStatus {
     pub deliveries: Vec<Delivery>,
     /// Set if the catalog had no quorum, so that this is only the newest that the workers in reach have seen.
     pub unconfirmed: bool,
+    /// Its parameters, as in `rate=0.5, target=400`. A long line is cut short.
+    pub settings: String,
+    /// The run that it is a fork of.
+    pub parent: Option<Parent>,
 }
 
 impl RunStatus {
+    /// The first version of its output: 1, unless it is a fork.
+    pub fn first_version(&self) -> Version {
+        self.parent.as_ref().map_or(0, |parent| parent.version) + 1
+    }
+
     /// The run as it may be shown if its [high watermark](crate::watermark) is this.
     pub fn up_to(mut self, watermark: crate::watermark::HighWatermark) -> Self {
         if watermark.withholds_order && !self.phase.has_ended() {
@@ -249,7 +259,7 @@ pub struct Revoke {
 /// Which saved versions a client wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
-    /// The first. Left out, the newest that is saved.
+    /// The first. Left out, the newest that is saved. A fork gives its own first in place of an earlier one.
     pub from: Option<Version>,
     /// Whether it wants the sinks' rows as well as the state.
     pub sinks: bool,

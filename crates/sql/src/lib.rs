@@ -107,6 +107,20 @@ impl Workflow {
         self
     }
 
+    /// Says whether its rule sets may change although they have no `next`.
+    pub fn with_amended_rules(mut self, has_amended_rules: bool) -> Self {
+        self.sections.has_amended_rules = has_amended_rules;
+        self
+    }
+
+    /// The same with these queries as its only sinks. Each may read what a step may. They are about one iteration, so if
+    /// there are any, no `next` or `update` is evaluated.
+    pub fn asking(mut self, queries: &[String]) -> Self {
+        self.sections.ask(queries);
+        self.bytes += queries.iter().map(String::len).sum::<usize>();
+        self
+    }
+
     /// The inputs, in the order of the file.
     pub fn inputs(&self) -> &[InputPath] {
         &self.sections.inputs

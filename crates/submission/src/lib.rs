@@ -29,6 +29,6 @@ pub use crate::{
     cache::Submissions,
     dry_run::{DRY_RUN_TASK, Summary},
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
-    submission::{Definition, PinnedInput, Submission, check},
+    submission::{Definition, Inheritance, PinnedInput, Submission, check},
     tuning::Tuning,
 };

@@ -96,6 +96,7 @@ impl Plans {
                     params,
                     edition: baton_sql::EDITION,
                     inputs,
+                    ..Definition::default()
                 };
                 if self.check(turn, &definition, || may_compile(&definition)).await.is_ok() {
                     // More workers may have started meanwhile.

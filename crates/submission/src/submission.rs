@@ -10,6 +10,8 @@ use baton_protocol::{
     Digest,
     access::{Clearance, Sources},
     admission::Demand,
+    amendments::Amendment,
+    checkpoint::RunKey,
     codec,
     params::Params,
     review::Tables,
@@ -37,7 +39,7 @@ pub fn check(workflow: &str, data: &str, settings: &Params) -> Result<Arc<Graph>
 }
 
 /// All that it takes to plan a run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Definition {
     /// The workflow's text.
     pub workflow: String,
@@ -51,10 +53,16 @@ pub struct Definition {
     pub edition: u32,
     /// Without their files, which go only to the workers that read them.
     pub inputs: Vec<Snapshot>,
+    /// Whether a user has replaced one of its rule sets, which can then change without a `next`.
+    #[serde(default)]
+    pub has_amended_rules: bool,
+    /// For a scratch run: the queries whose rows take the place of the sinks. See [`Workflow::asking`].
+    #[serde(default)]
+    pub queries: Option<Vec<String>>,
 }
 
 /// An input's files: all of them, or those of a stream's first batch.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedInput {
     /// Its path, and the columns that its pins may leave out.
     pub scope: InputScope,
@@ -83,8 +91,22 @@ pub struct Submission {
     pub columns: EmptyTables,
     /// What a reviewer is told of them.
     pub tables: Tables,
+    /// What a fork has from its parent.
+    #[serde(default)]
+    pub inheritance: Inheritance,
     /// Makes the digest of each submission its own.
-    nonce: u64,
+    pub(crate) nonce: u64,
+}
+
+/// What a fork has from its parent, beside the inputs.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// An irreplaceable file of the fork, with the head of the checkpoint that it begins with.
+    pub head: Option<Digest>,
+    /// The state tables that have a user's rows in that checkpoint.
+    pub given_state: Vec<String>,
+    /// The run that has the copies of its inputs. A scratch run gets none of its own.
+    pub lender: Option<RunKey>,
 }
 
 impl Stored for Submission {
@@ -125,7 +147,10 @@ impl Definition {
             copy: None,
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
-        Ok((Self { workflow: workflow.into(), data: data.into(), params, edition: EDITION, inputs }, pinned))
+        Ok((
+            Self { workflow: workflow.into(), data: data.into(), params, edition: EDITION, inputs, ..Self::default() },
+            pinned,
+        ))
     }
 
     /// No value of a row may reach the catalog, and only those ranges that plans need.
@@ -173,10 +198,15 @@ impl Definition {
         self.inputs.iter().map(|input| input.rows).sum()
     }
 
+    pub(crate) fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
+        let workflow = Workflow::parse(&self.workflow)?.with_params(&self.params);
+        let workflow = workflow.with_amended_rules(self.has_amended_rules);
+        Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
+    }
+
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
-        let (workflow, facts) =
-            (Workflow::parse(&self.workflow)?.with_params(&self.params), Vec::from_iter(self.inputs.iter().map(facts)));
+        let (workflow, facts) = (self.parse()?, Vec::from_iter(self.inputs.iter().map(facts)));
         let compile =
             || workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint());
         let mut graph = as_in_edition(self.edition, compile)
@@ -205,6 +235,11 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
 }
 
 impl Submission {
+    /// See [`Definition::has_amended_rules`]. These are the run's `amendments`.
+    pub fn has_amended_rules(&self, amendments: &[Amendment]) -> bool {
+        self.definition.has_amended_rules || amendments.iter().any(|it| self.tables.state[it.table].is_rule_set)
+    }
+
     /// Pins the inputs and checks the workflow. This reads files. A worker has `table_bytes` of memory for tables.
     /// `may_compile` is called before the check has ended, if by then it is safe for any worker to compile the workflow.
     pub async fn new(
@@ -235,6 +270,11 @@ impl Submission {
         let demand = demand::demand(request, &summary, tuning);
         let demand = demand::with_room(demand, footprint_bytes, table_bytes);
         let (columns, tables, nonce) = (summary.columns.clone(), summary.tables.clone(), host.runtime.random());
-        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, tables, nonce }, summary, sources))
+        let inheritance = Inheritance::default();
+        Ok((
+            Self { definition, inputs, rows, demand, footprint_bytes, columns, tables, inheritance, nonce },
+            summary,
+            sources,
+        ))
     }
 }

@@ -64,8 +64,9 @@ impl Table {
         let (position, encoder) = self.find_in(&pages[0].columns)?;
         let versions = pages.iter().flat_map(|page| page.versions.iter().map(move |saved| (page, saved)));
         let new = Vec::from_iter(versions.filter(|(_, saved)| saved.version > self.progress.seen));
-        let (first, seen) = (self.progress.in_files + 1, self.progress.seen + new.len() as Version);
-        assert!(new.iter().map(|(_, saved)| saved.version).eq(self.progress.seen + 1..=seen), "versions have no gap");
+        let before = self.progress.seen.max(pages[0].status.first_version() - 1);
+        let (first, seen) = (self.progress.in_files + 1, before + new.len() as Version);
+        assert!(new.iter().map(|(_, saved)| saved.version).eq(before + 1..=seen), "versions have no gap");
 
         let (count, pieces): (u64, Box<dyn Iterator<Item = Result<Piece, Error>>>) = if self.is_sink() {
             let listed = Vec::from_iter(new.iter().flat_map(|&(page, saved)| {

@@ -70,6 +70,8 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         orders: 1,
         deliveries: vec![],
         unconfirmed: false,
+        settings: String::new(),
+        parent: None,
     };
     let columns = EmptyTables { state: vec![table("s", 0)], sinks: vec![table("q", 0)] };
     Page { status, columns, holders: BTreeMap::new(), versions: versions.map(saved).collect() }

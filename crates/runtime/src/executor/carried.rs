@@ -49,7 +49,11 @@ pub(super) async fn run(opened: &Opened) -> Result<Unsaved, Fault> {
     let handed_on = try_join_all((0..tables).map(|table| hand_on(opened, table))).await?;
     let (whole, changes): (Vec<_>, Vec<_>) = handed_on.into_iter().unzip();
     let rows = |tables: &[Parts]| tables.iter().flatten().map(|part| part.rows() as u64).sum();
-    let is_snapshot = opened.version != BEFORE_LOOP && is_snapshot(opened.version, rows(&whole), rows(&changes));
+    // No checkpoint has the first rows of a table that is new in a fork.
+    let start = &opened.executor.start;
+    let is_first = opened.version == start.first && !start.new_tables.carried.is_empty();
+    let is_snapshot =
+        is_first || (opened.version != BEFORE_LOOP && is_snapshot(opened.version, rows(&whole), rows(&changes)));
     Ok(Unsaved { tables: if is_snapshot { whole } else { changes }, is_snapshot })
 }
 
@@ -59,7 +63,7 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts), Fault>
     let get = |role| executor.tables.get_role(role, version);
     let (mut changes, first) = (Parts::new(), executor.start.first);
     let id = executor.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
-    let next = if version == BEFORE_LOOP && first == 1 {
+    let next = if version == BEFORE_LOOP && executor.start.begins_with(Role::StartCarried(table)) {
         let start =
             |executor: &_, table: &_, _, rows: &_| with_loaded(executor, rows, |rows| carried::start(table, rows));
         for_each_shard(opened, table, id, executor.tables.joined(&get(Role::StartCarried(table)).await), start).await?

@@ -33,8 +33,12 @@ pub type LoopLedger = Ledger<Vec<Bytes>, (VersionOutput, Digest)>;
 
 /// Loop End, as the executor beside it sees it. This is all that the runtime knows of the coordinator.
 pub trait Feedback: Send + Sync {
-    /// Where states, outputs and checkpoints go, and where the newest state comes from.
+    /// Where outputs and checkpoints go, and where the newest state comes from.
     fn ledger(&self) -> &Shared<LoopLedger>;
+    /// What the `start` queries have given. A table that comes from the checkpoint has no bytes.
+    fn set_start_state(&self, state: Vec<Bytes>);
+    /// What the `next` queries have given for this version.
+    fn set_state(&self, version: Version, state: Vec<Bytes>);
     /// The digest of the streams' batches that an open version reads. It is asked for once.
     fn take_input_digest(&self, version: Version) -> Digest;
     /// One more split of this wave for a worker's stage to read before the loop, if any is left for it.
@@ -50,9 +54,8 @@ pub trait Feedback: Send + Sync {
 pub(super) async fn run(opened: &Arc<Opened>) -> Result<(), Fault> {
     let executor = &opened.executor;
     match (&executor.loop_end, opened.version) {
-        (Some(loop_end), BEFORE_LOOP) if executor.start.first == 1 => {
-            let (state, versions) = (collect_state(opened, Role::StartState).await?, executor.plan.graph.in_flight);
-            loop_end.ledger().update(|ledger| (1..=versions).for_each(|first| ledger.set_state(first, state.clone())));
+        (Some(loop_end), BEFORE_LOOP) if executor.start.first == 1 || !executor.start.new_tables.state.is_empty() => {
+            loop_end.set_start_state(collect_state(opened, Role::StartState).await?);
             Ok(())
         }
         (_, BEFORE_LOOP) => Ok(()),
@@ -69,17 +72,24 @@ async fn make_next_state(opened: &Opened, loop_end: &dyn Feedback) -> Result<(),
     opened.provide_state(Role::NewestState, &newest);
     if !opened.last {
         let state = collect_state(opened, Role::NextState).await?;
-        loop_end.ledger().update(|ledger| ledger.set_state(version + executor.plan.graph.in_flight, state));
+        loop_end.set_state(version + executor.plan.graph.in_flight, state);
     }
     Ok(())
 }
 
 async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<Bytes>, Fault> {
     let graph = &opened.executor.plan.graph;
-    let tables = (0..graph.state.len()).map(|table| opened.executor.tables.get_role(role(table), opened.version));
-    let tables = join_all(tables.collect::<Vec<_>>()).await;
+    let get = async |role| match opened.version {
+        BEFORE_LOOP if !opened.executor.start.begins_with(role) => None,
+        version => Some(opened.executor.tables.get_role(role, version).await),
+    };
+    let tables = join_all(Vec::from_iter((0..graph.state.len()).map(|table| get(role(table))))).await;
     let (mut state, mut bytes) = (Vec::new(), 0);
     for (table, parts) in graph.state.iter().zip(tables) {
+        let Some(parts) = parts else {
+            state.push(Bytes::new());
+            continue;
+        };
         // Every value takes at least a bit, so a table that is far too large is refused without encoding it.
         let rows = parts.iter().map(|part| part.rows() as u64).sum::<u64>();
         if rows / 8 > graph.max_state_bytes {
@@ -135,8 +145,9 @@ async fn collect_output(
     let (digest, sinks) = try_join(executor.compute_unless_quick(version, state_bytes, digest_state), sinks).await?;
     let digest = sinks.iter().fold(digest, |digest, sorted| digest.then(Digest(sorted.hash_sum)));
     let sinks = sinks.into_iter().map(|sorted| sorted.batches).collect();
-    let output = VersionOutput { state: opened.encoded_state.clone(), sinks };
-    let (bytes, digest) = (output.bytes() - state_bytes, digest.then(loop_end.take_input_digest(version)));
+    let batches = loop_end.take_input_digest(version);
+    let output = VersionOutput { state: opened.encoded_state.clone(), sinks, batches: Some(batches) };
+    let (bytes, digest) = (output.bytes() - state_bytes, digest.then(batches));
     loop_end.ledger().update(|ledger| ledger.set_output(version, (output, digest), bytes));
     Ok(())
 }

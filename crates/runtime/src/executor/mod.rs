@@ -210,7 +210,7 @@ impl Executor {
 
         let topology = Topology::new(plan.clone(), rank, &start);
         let may_use_cache = baton_connectors::is_allowed(&start.definition.data);
-        let saved_copy = |name| SavedCopy::new(host.clone(), executors.store.clone(), start.run.clone(), name);
+        let saved_copy = |name| SavedCopy::new(host.clone(), executors.store.clone(), start.copies_of.clone(), name);
         let executor = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),

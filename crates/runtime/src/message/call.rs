@@ -189,6 +189,8 @@ pub struct Start {
     pub definition: Definition,
     /// For each input, the name of the run's own copy of it.
     pub copies: Vec<Option<baton_protocol::Digest>>,
+    /// The run whose files those copies are.
+    pub copies_of: RunKey,
     /// What the run was admitted with.
     pub demand: Demand,
     /// What the planner is told of the workers.
@@ -217,9 +219,22 @@ pub struct Start {
     pub may_restore: bool,
     /// The first version to run.
     pub first: Version,
+    /// The tables that the checkpoint before that version lacks.
+    pub new_tables: baton_protocol::checkpoint::NewTables,
 }
 
 impl Start {
+    /// Whether the epoch begins by filling the table with this role: from a `start`, or else from the checkpoint.
+    pub fn begins_with(&self, role: baton_plan::Role) -> bool {
+        use baton_plan::Role::{SavedCarried, StartCarried, StartState};
+        match role {
+            StartState(table) => self.first == 1 || self.new_tables.state.contains(&table),
+            StartCarried(table) => self.first == 1 || self.new_tables.carried.contains(&table),
+            SavedCarried(table) => !self.begins_with(StartCarried(table)),
+            _ => false,
+        }
+    }
+
     /// A place in the queue for the compute threads. Of this run's jobs, the one with the least `rank` goes first.
     pub fn turn(&self, rank: u64) -> Turn {
         Turn {

@@ -108,7 +108,8 @@ impl Compiler<'_> {
         let result = Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone());
         if role == Role::Next && self.sections.in_flight > 1 {
             let state = self.sections.tables.iter().filter(|table| table.kind == Kind::State);
-            let changes: Vec<_> = state.map(|table| table.feedback.is_some()).collect();
+            let changes: Vec<_> =
+                state.map(|table| table.feedback.is_some() || self.sections.has_amended_rules).collect();
             self.nodes[first..].iter_mut().for_each(|node| node.apply_newest_rules(|state| changes[state]));
         }
         Some(Some(result))

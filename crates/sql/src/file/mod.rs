@@ -3,6 +3,7 @@
 mod destination;
 mod input;
 mod params;
+mod queries;
 mod sections;
 mod text;
 mod yaml;

@@ -28,6 +28,8 @@ pub struct Sections {
     pub in_flight: u64,
     pub max_state_bytes: u64,
     pub until: Option<Text>,
+    /// Whether a rule set may change although it has no `next`. The file does not say so.
+    pub has_amended_rules: bool,
     /// Everything that SQL can name, each kind in the order of the file.
     pub tables: Vec<Definition>,
     /// The inputs among those that have a `source`.

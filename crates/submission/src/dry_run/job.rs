@@ -139,7 +139,7 @@ fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
 }
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
-    let workflow = Workflow::parse(&definition.workflow)?.with_params(&definition.params);
+    let workflow = definition.parse()?;
     let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
     report_progress(&codec::encode(&Progress::Compiled));
     let ranges = baton_optimizer::needed_ranges(&graph);

@@ -1,0 +1,64 @@
+//! What a run was given that no iteration of its own has made: the checkpoint that a fork begins with, and amendments.
+//!
+//! None of that can be computed again, so an epoch waits for as long as no copy is in reach.
+
+use baton_protocol::{
+    Version,
+    amendments::{Amendment, Amendments},
+    checkpoint::{FileName, Head},
+    record::RunRecord,
+};
+use baton_store::{Missing, Store};
+use baton_submission::Submission;
+use bytes::Bytes;
+
+use crate::replay::load_head;
+
+/// The amendments that an epoch applies, in order, each with its rows.
+#[derive(Default)]
+pub(crate) struct Replacements(Vec<(Amendment, Bytes)>);
+
+impl Replacements {
+    /// Those of `all` the run's amendments that are for versions `after` this one.
+    pub async fn load(store: &Store, record: &RunRecord, all: &[Amendment], after: Version) -> Result<Self, Missing> {
+        let mut loaded = Vec::new();
+        for amendment in all.iter().filter(|amendment| amendment.version > after) {
+            loaded.push((amendment.clone(), store.get(&record.run, FileName::irreplaceable(amendment.rows)).await?));
+        }
+        Ok(Self(loaded))
+    }
+
+    /// Puts their rows into a version of the state. That may have been done before.
+    pub fn apply(&self, version: Version, state: &mut [Bytes]) {
+        for (amendment, rows) in self.0.iter().filter(|(amendment, _)| amendment.version == version) {
+            state[amendment.table] = rows.clone();
+        }
+    }
+}
+
+/// All of a run's amendments, the oldest first.
+pub async fn amendments_of(store: &Store, record: &RunRecord) -> Result<Vec<Amendment>, Missing> {
+    let Amendments { mut earlier, recent: mut all } = record.amendments.clone();
+    while let Some(file) = earlier {
+        let older: Amendments = store.load(&record.run, &[FileName::irreplaceable(file)]).await?;
+        all.splice(..0, older.recent);
+        earlier = older.earlier;
+    }
+    Ok(all)
+}
+
+/// The back edge of the run's checkpoint `head`, as its next epoch will see it.
+pub async fn amended_back_edge(store: &Store, record: &RunRecord, head: &Head) -> Result<Vec<Vec<Bytes>>, Missing> {
+    let replacements = Replacements::load(store, record, &amendments_of(store, record).await?, head.version).await?;
+    let mut states = head.pending.clone();
+    (head.version + 1..).zip(&mut states).for_each(|(version, state)| replacements.apply(version, state));
+    Ok(states)
+}
+
+/// The checkpoint before the run's first version.
+pub async fn first_checkpoint(store: &Store, record: &RunRecord, submission: &Submission) -> Result<Head, Missing> {
+    match submission.inheritance.head {
+        Some(head) => load_head(store, record, FileName::irreplaceable(head)).await,
+        None => Ok(Head::default()),
+    }
+}

@@ -1,0 +1,54 @@
+//! A run's amendments: new rows for one of its state tables, from one version on.
+//!
+//! The write that records one also picks its version, from the same record. No checkpoint holds anything that was made from
+//! that version, and an epoch that began without the amendment commits nothing after it. See journal/amendments.md.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Version,
+    record::RunRecord,
+    stored::{Never, Stored},
+    text::Name,
+};
+
+/// A record has no more amendments than these. It is written at every checkpoint, so older ones move to a file.
+pub const MAX_RECENT_AMENDMENTS: usize = 8;
+
+/// All of a run's amendments. Each digest names an [irreplaceable](crate::checkpoint::FileName::irreplaceable) file of the run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendments {
+    /// A file with the [`Amendments`] that came before these.
+    pub earlier: Option<Digest>,
+    /// The oldest first. Of two for one table and version, the later counts.
+    pub recent: Vec<Amendment>,
+}
+
+/// One amendment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// Chosen by the client, so that a retry amends nothing.
+    pub id: String,
+    /// The version that has the rows.
+    pub version: Version,
+    /// The state table's position in the workflow.
+    pub table: usize,
+    /// A file with the rows, as an Arrow IPC stream.
+    pub rows: Digest,
+    /// Who gave them.
+    pub by: Name,
+    /// When, in milliseconds since 1970.
+    pub at_ms: u64,
+}
+
+impl Stored for Amendments {
+    type Format8 = Never;
+}
+
+impl RunRecord {
+    /// The first version that can still be amended: the newest on the checkpoint's back edge. Each earlier one has been read
+    /// by the `next` of a saved iteration.
+    pub fn amendable_version(&self, in_flight: u64) -> Version {
+        self.reached_version().max(1) + in_flight
+    }
+}
