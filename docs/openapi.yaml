@@ -371,6 +371,7 @@ components:
         coordinator: {type: [string, "null"], description: The worker that coordinates the run and holds its Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}
+        expected_end_ms: {type: [integer, "null"], description: "While it is queued or running, when it is expected to finish. Null for a run with a stream."}
         began_at_ms: {type: [integer, "null"], description: When it first left the queue.}
         ended_at_ms: {type: [integer, "null"], description: "When it finished, failed or was cancelled."}
         orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}

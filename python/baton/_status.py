@@ -41,6 +41,8 @@ class Status:
     began_at_ms: int | None = None
     """When it first left the queue, in milliseconds since 1970."""
     ended_at_ms: int | None = None
+    expected_end_ms: int | None = None
+    """While it is queued or running, when it is expected to finish. A run with a stream has no such time."""
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

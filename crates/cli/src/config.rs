@@ -47,10 +47,13 @@ pub struct Config {
     #[arg(long, env = "BATON_LOG", value_name = "LEVEL", default_value = "info", help_heading = NODES)]
     #[arg(value_parser = parse_log)]
     pub log: String,
-    /// How many large runs a worker takes at once. Give every worker the same number
+    // Off by default, as a limit makes a short run wait behind long ones. Set it if runs often take far more memory than
+    // their inputs suggest, and so crowd each other out. See journal/one-queue.md.
+    /// The most runs of over a million rows that a worker takes at once. Left out, as many as fit its memory. Give every
+    /// worker the same number
     #[arg(long, env = "BATON_LARGE_RUNS", value_name = "N", help_heading = NODES)]
-    #[arg(default_value_t = Policy::default().large_slots, value_parser = parse_count)]
-    large_runs: usize,
+    #[arg(value_parser = parse_count)]
+    large_runs: Option<usize>,
     // Both caches are off by default in `baton run`. They spare a later run or epoch the reading of its inputs, but
     // these workers serve one run, and the gain for them was not measured. The cache in memory cost 9 bytes a claim,
     // and writing 1.6 GB of files 3.5 s of processor time. Give sizes if a worker may die in a long run over slow
@@ -239,7 +242,7 @@ impl Config {
             wave_bytes: self.wave_bytes,
             copied_input_bytes: self.copy_bytes,
             min_split_bytes: self.split_bytes,
-            admission: Policy { large_slots: self.large_runs, ..defaults.admission },
+            admission: Policy { large_runs: self.large_runs, ..defaults.admission },
             ..defaults
         }
     }

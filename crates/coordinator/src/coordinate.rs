@@ -10,7 +10,6 @@ use baton_cluster::Entry;
 use baton_host::crash::attribute_future;
 use baton_protocol::{
     Epoch,
-    admission::Placement,
     bounds::MAX_RUN_WORKERS,
     crashes::CrashLog,
     pause::Condition,
@@ -95,18 +94,15 @@ pub(crate) async fn coordinate(
             Ok(submission) => submission,
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
         };
-        let demand = record.demand(&submission.demand, &service.tuning.admission);
+        let demand = record.demand(&submission.demand);
         if reservation.is_none() && placement.is_none() && record.needs_admission() {
             let offered = service.tasks.take_offer(id, epoch);
             placement = if offered.is_some() { offered } else { offer::await_turn(service, &record, &demand).await? };
             let Some(placement) = &placement else { return Ok(()) };
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
-        let (names, lean_width) = match &placement {
-            Some(Placement { workers, is_lean }) => (workers, is_lean.then_some(workers.len())),
-            None => (&record.workers, record.lean_width),
-        };
-        let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
+        let names = placement.as_ref().unwrap_or(&record.workers);
+        let wanted = submission.demand.workers.min(MAX_RUN_WORKERS);
         let Ok(mut gathered) = worker_group::gather(service, names, wanted, &submission, &blocklist).await else {
             if accuser.is_some() {
                 record.retry_status.note_cut_off(&service.fleet.me.name);
@@ -166,7 +162,8 @@ pub(crate) async fn coordinate(
             Coordinator { name, address, fence: service.fleet.host.runtime.random() },
             worker_group::names(worker_group),
         );
-        claimed.lean_width = lean_width;
+        let time_left = demand.work.time_on(worker_group.iter().map(|member| member.threads).sum());
+        claimed.expected_end_ms = demand.work.end_ms(service.fleet.host.now_ms(), time_left);
         let lack_of_disks = stalled_disks::first_look(&service.fleet, worker_group).await;
         if lack_of_disks.is_some() {
             claimed.report(Phase::Paused, lack_of_disks.clone());
@@ -178,7 +175,7 @@ pub(crate) async fn coordinate(
         let Some(entry) = service.registry.swap(&entry, claimed).await? else { continue };
         // Only now, as a worker that is itself cut off finds all others absent, and never gets this far.
         failures::report(&service.fleet, lost);
-        let admitted = Placement { workers: worker_group::names(worker_group), is_lean: lean_width.is_some() };
+        let admitted = worker_group::names(worker_group);
         let reservation = reservation
             .get_or_insert_with(|| Arc::new(Reservation::keep(&service.fleet, &record, &demand, admitted.clone())));
         let lease = Lease::new(service.clone(), entry, reservation.clone());

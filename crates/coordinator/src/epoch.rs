@@ -15,7 +15,7 @@ use crate::{
     given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
     loop_end::LoopEnd,
-    obstacles, preparation, probation, replan,
+    obstacles, preparation, probation, progress, replan,
     replay::{Replay, checkpoint_of},
     saver::Saver,
     scale_out::{self, PreparationTime},
@@ -135,6 +135,7 @@ impl Coordinating<'_> {
             copies: self.submission.inputs.iter().map(|input| input.copy).collect(),
             copies_of: self.submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
             demand: self.submission.demand.clone(),
+            backlog: self.lease.reservation.outlook().backlog,
             sizing,
             revision: replan::revision(&record),
             is_tight,
@@ -168,6 +169,7 @@ impl Coordinating<'_> {
             biased;
             ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref()).run() => ended?,
             never = self.loop_end.run(&executor, self.lease, self.submission, stop_after) => match never {},
+            never = progress::report(self.lease, &self.loop_end, &executor) => match never {},
             reviewed = self.review(replay.as_ref()) => reviewed?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
@@ -235,6 +237,7 @@ impl Coordinating<'_> {
                 self.worker_group,
                 rank,
                 self.lease.fence,
+                self.lease.reservation.outlook().backlog,
                 self.loop_end.has_begun(),
             )
             .await?;
@@ -243,12 +246,9 @@ impl Coordinating<'_> {
 
     async fn renew(&self) -> Result<Infallible, Outcome> {
         let service = &self.lease.service;
-        let (began, before) = (Instant::now(), self.lease.record().reached_version());
+        let began = Instant::now();
         loop {
-            let record = self.lease.record();
-            let (sequence, saved) = (record.sequence, record.reached_version());
-            let (done, left) = (saved.saturating_sub(before), record.facts.iterations.saturating_sub(saved));
-            self.lease.reservation.note_progress(began.elapsed(), done, left, service.tuning.admission.turn);
+            let sequence = self.lease.record().sequence;
             // Its turn begins, although it may save nothing for a day.
             if self.idle_until().is_some() && service.executors.get(self.lease.fence).is_some_and(|it| it.is_prepared())
             {

@@ -41,6 +41,8 @@ pub(crate) struct Lease {
     /// Those of the batches that this epoch has opened. They go with every write, so before any version or error.
     pub real_places: Mutex<RealPlaces>,
     pub old_batches: OldBatches,
+    /// It goes with the next write.
+    pub expected_end_ms: Mutex<Option<u64>>,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
     entry: tokio::sync::Mutex<Entry>,
 }
@@ -58,6 +60,7 @@ impl Lease {
             stops_after: record.facts.stops_after,
             amendments: record.amendments.clone(),
             reservation,
+            expected_end_ms: Mutex::new(record.expected_end_ms),
             record: Mutex::new(record),
             counted_to: Mutex::new(Instant::now()),
             real_places: Mutex::default(),
@@ -91,6 +94,7 @@ impl Lease {
                 record.usage.time = counted + (now - *self.counted_to.lock());
             }
             record.real_places.add(self.real_places.lock().iter());
+            record.expected_end_ms = *self.expected_end_ms.lock();
             change(&mut record);
             record.enforce(&self.service.quota);
             if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {

@@ -16,6 +16,7 @@
 //! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `hindrances`, `obstacles` | why an epoch that has not failed yet stands still, and whether other workers could save it |
+//! | `progress` | what a run has left to do, for its rank and its expected end |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
 mod batch_log;
@@ -35,6 +36,7 @@ mod old_batches;
 mod pauses;
 mod preparation;
 mod probation;
+mod progress;
 mod quarantine;
 mod readings;
 mod reconciler;

@@ -45,11 +45,8 @@ pub(crate) async fn await_turn(
         return Ok(Some(offer.placement));
     };
     let request = Request::Coordinate(id.clone(), Some(offer.clone()));
-    let reply = timeout(
-        baton_scheduler::time_limit(&service.fleet, &service.tuning.admission, demand),
-        service.fleet.call(coordinator, &request),
-    )
-    .await;
+    let reply =
+        timeout(baton_scheduler::time_limit(&service.fleet, demand), service.fleet.call(coordinator, &request)).await;
     if !matches!(reply.inspect_err(|_| service.fleet.suspect(&coordinator.name)), Ok(Ok(true))) {
         return Ok(Some(offer.placement));
     }

@@ -76,7 +76,7 @@ pub(crate) async fn lack_room(
     Crowd { crowded, .. }: Crowd,
 ) {
     let (service, record) = (&lease.service, lease.record());
-    let was_misjudged = record.needed_bytes.is_none() && (crowded.is_some() || record.lean_width.is_some());
+    let was_misjudged = record.needed_bytes.is_none() && crowded.is_some();
     let shortfall = Shortfall {
         table_bytes: worker_group.iter().map(|member| member.table_bytes).sum(),
         wanted_workers: submission.demand.workers.min(MAX_RUN_WORKERS),
@@ -89,9 +89,8 @@ pub(crate) async fn lack_room(
         || shortfall.crowded.is_some();
     let unconfirmed = lease.old_batches.unconfirmed();
     let change = |record: &mut RunRecord| {
-        record.lean_width = None;
         if was_misjudged {
-            // The scheduler lets it take turns with the large runs, so it does not wait for one that never ends.
+            // The scheduler lets it take turns with the other runs, so it does not wait for one that never ends.
             record.needed_bytes = Some(shortfall.table_bytes);
             record.go_back_to_queue();
         } else if record.missing.is_some() {

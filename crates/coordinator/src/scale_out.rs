@@ -65,7 +65,7 @@ pub(crate) async fn look_for_workers(
         loop {
             sleep(LOOK_GAP).await;
             let record = lease.record();
-            let wanted = record.lean_width.unwrap_or(submission.demand.workers);
+            let wanted = submission.demand.workers;
             let may_grow = wanted.min(service.fleet.known().len()) >= gathered.worth_growing_to;
             if !(may_grow || is_on_one_machine || loop_end.shortage.lock().is_some()) {
                 continue;

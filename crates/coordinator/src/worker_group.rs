@@ -230,7 +230,7 @@ async fn ask_in_turn(
     let is_failing = |member: &Member| member.machine != fleet.me.machine && failures(member) > 0;
     let mut failing = Vec::from_iter(untried.extract_if(.., |member| is_failing(member)));
     let (mut absent, mut tolerated) = (Vec::new(), None);
-    let mut time_limit = baton_scheduler::time_limit(&service.fleet, &service.tuning.admission, &submission.demand);
+    let mut time_limit = baton_scheduler::time_limit(&service.fleet, &submission.demand);
     while worker_group.len() < wanted {
         if untried.is_empty() && tolerated.is_none() {
             let most = backed_off.tolerated(labels(worker_group.iter().chain(failing.iter().copied())));

@@ -111,15 +111,15 @@ impl Host {
 /// A job's place in the queue for the compute threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Turn {
-    /// Whose job it is. Analysts get equal shares of the threads' time, but light users go first.
+    /// Whose job it is.
     pub analyst: u64,
-    /// An analyst's runs get equal parts of that share.
+    /// For which of their runs.
     pub run: u64,
     /// On how many workers the run is. It is taken to use as much time on each of them as here.
     pub workers: u32,
-    /// Whether someone expects it to be over in moments. It then goes ahead of all that are not, and does not even wait
-    /// for them to give way; unless its analyst has had most of the threads' time.
-    pub is_brief: bool,
+    /// The work that is left of the run and of its analyst's shorter ones. The least goes first. A job without one is
+    /// expected to be over in moments, and goes by the time that its analyst's such jobs have lately taken.
+    pub backlog: Option<Duration>,
     /// Among one run's jobs, the lowest goes first.
     pub rank: u64,
 }
@@ -128,7 +128,7 @@ impl Turn {
     /// For a short job of this analyst's run that only this worker does.
     pub fn brief(analyst: &str, id: &str) -> Self {
         let number = |name: &str| baton_digest::Digest::of(name.as_bytes()).0 as u64;
-        Self { analyst: number(analyst), run: number(id), workers: 1, is_brief: true, rank: 0 }
+        Self { analyst: number(analyst), run: number(id), workers: 1, backlog: None, rank: 0 }
     }
 }
 

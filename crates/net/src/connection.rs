@@ -93,9 +93,13 @@ impl Connection {
         })
     }
 
-    pub fn send(&self, stream: u64, parts: &[Bytes]) {
+    pub fn send(&self, stream: u64, backlog: Duration, parts: &[Bytes]) {
         let frame = Frame { kind: Kind::Message, number: 0, parts: parts.to_vec() };
-        self.push(|outbox| if self.detector.is_some() { outbox.push_paced(stream, frame) } else { outbox.push(frame) });
+        self.push(
+            |outbox| {
+                if self.detector.is_some() { outbox.push_paced(stream, backlog, frame) } else { outbox.push(frame) }
+            },
+        );
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, NetError> {

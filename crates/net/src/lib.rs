@@ -36,7 +36,7 @@ mod retransmit;
 mod tagged;
 mod writer;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_host::Host;
@@ -128,7 +128,7 @@ impl Peers {
 
     /// The link to `peer`. It is dialled now, unless there is one that has not broken.
     pub fn link(&self, peer: &str) -> Link {
-        Link(self.connection(LINKS, peer))
+        Link(self.connection(LINKS, peer), Arc::default())
     }
 
     /// The process of `peer` has been replaced. After a power cut, the connections to it would look sound until they
@@ -173,15 +173,22 @@ impl Node {
 }
 
 /// Messages to one peer, over one connection. Those of one stream arrive in order and without a gap, up to where the
-/// link breaks. A small message may overtake the large ones of other streams.
+/// link breaks. A message may overtake the large ones of other streams.
 #[derive(Clone)]
-pub struct Link(Arc<Connection>);
+pub struct Link(Arc<Connection>, Arc<Mutex<Duration>>);
 
 impl Link {
+    /// The same link, for a run with this [backlog](baton_host::Turn::backlog). Its large messages let those of runs
+    /// with less go first.
+    pub fn ranked_by(self, backlog: Arc<Mutex<Duration>>) -> Self {
+        Self(self.0, backlog)
+    }
+
     /// Queues one message of `stream`, made of `parts`. If the link has broken, or breaks now because its backlog is
     /// beyond all reason, the message is dropped.
     pub fn send(&self, stream: u64, parts: &[Bytes]) {
-        self.0.send(stream, parts);
+        let backlog = *self.1.lock();
+        self.0.send(stream, backlog, parts);
     }
 
     /// Whether the backlog would stay within half of its bound with so many bytes more.

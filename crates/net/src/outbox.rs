@@ -10,15 +10,16 @@ use std::{
     io,
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::{io::AsyncWrite, sync::Notify};
+use tokio::{io::AsyncWrite, sync::Notify, time::Instant};
 
 use crate::{
     Cause, MAX_MESSAGE_BYTES,
     frame::{Frame, HEADER_BYTES, Kind},
-    pacer::{Pacer, Permit},
+    pacer::{Pacer, Permit, deadline},
     retransmit::RetransmitBuffer,
     writer::{lay_out, write},
 };
@@ -42,10 +43,11 @@ pub(crate) struct Outbox {
 
 #[derive(Default)]
 struct Backlog {
-    /// Each with its stream.
-    bulk: VecDeque<(u64, Frame)>,
-    /// How many of those each stream has.
-    bulk_streams: BTreeMap<u64, usize>,
+    /// Each with its stream, by its [`deadline`] and then in the order of arrival.
+    bulk: BTreeMap<(Instant, u64), (u64, Frame)>,
+    arrivals: u64,
+    /// The key of each stream's last frame there.
+    bulk_streams: BTreeMap<u64, (Instant, u64)>,
     bulk_bytes: usize,
     ready: VecDeque<Frame>,
     /// The offset at which the last of those ends.
@@ -88,8 +90,9 @@ impl Backlog {
         frames
     }
 
-    fn wants_turn(&self) -> bool {
-        !self.bulk.is_empty() && self.sent.start() >= self.overdue_end
+    /// The deadline of the next frame, if the link may have a turn.
+    fn next_deadline(&self) -> Option<Instant> {
+        self.bulk.keys().next().filter(|_| self.sent.start() >= self.overdue_end).map(|(deadline, _)| *deadline)
     }
 }
 
@@ -104,7 +107,7 @@ impl Outbox {
     }
 
     /// Queues a message behind all earlier ones of its stream.
-    pub fn push_paced(&self, stream: u64, frame: Frame) -> Result<(), Cause> {
+    pub fn push_paced(&self, stream: u64, run_backlog: Duration, frame: Frame) -> Result<(), Cause> {
         let mut backlog = self.backlog.lock();
         if frame.body_bytes() < BULK_BYTES && !backlog.bulk_streams.contains_key(&stream) {
             drop(backlog);
@@ -112,8 +115,11 @@ impl Outbox {
         }
         backlog.admit(&frame)?;
         backlog.bulk_bytes += frame.wire_bytes();
-        *backlog.bulk_streams.entry(stream).or_default() += 1;
-        backlog.bulk.push_back((stream, frame));
+        backlog.arrivals += 1;
+        let own = deadline(run_backlog);
+        let key = (backlog.bulk_streams.get(&stream).map_or(own, |(last, _)| own.max(*last)), backlog.arrivals);
+        backlog.bulk_streams.insert(stream, key);
+        backlog.bulk.insert(key, (stream, frame));
         drop(backlog);
         self.has_bulk.notify_one();
         Ok(())
@@ -185,18 +191,29 @@ impl Outbox {
 
     /// Waits for bulk and for a turn at the pacer, and makes one turn's worth ready.
     pub async fn take_turn(&self, pacer: &Arc<Pacer>) {
-        while !self.backlog.lock().wants_turn() {
-            self.has_bulk.notified().await;
-        }
-        let _turn = pacer.turn().await;
+        let _turn = loop {
+            let Some(deadline) = self.backlog.lock().next_deadline() else {
+                self.has_bulk.notified().await;
+                continue;
+            };
+            tokio::select! {
+                biased;
+                turn = pacer.turn(deadline) => break turn,
+                // The new frame may be more urgent.
+                () = self.has_bulk.notified() => {}
+            }
+        };
         let backlog = &mut *self.backlog.lock();
         let mut bytes = 0;
-        while let Some((stream, frame)) = backlog.bulk.pop_front_if(|_| bytes < WRITE_BYTES) {
+        while bytes < WRITE_BYTES
+            && let Some((key, (stream, frame))) = backlog.bulk.pop_first()
+        {
             bytes += frame.wire_bytes();
             backlog.make_ready(frame);
-            *backlog.bulk_streams.get_mut(&stream).expect("it was counted") -= 1;
+            if backlog.bulk_streams[&stream] == key {
+                backlog.bulk_streams.remove(&stream);
+            }
         }
-        backlog.bulk_streams.retain(|_, frames| *frames > 0);
         backlog.bulk_bytes -= bytes;
         backlog.permits.push_back((backlog.ready_end, 0, pacer.charge(bytes)));
         if pacer.is_running_short() {

@@ -135,7 +135,6 @@ mod tests {
             }),
             workers: workers.clone(),
             has_reservation: false,
-            lean_width: Some(usize::MAX),
             layout: Layout {
                 homes: workers,
                 shards: usize::MAX,
@@ -166,6 +165,7 @@ mod tests {
             tracks_errors: false,
             replans,
             began_at_ms: Some(MOST),
+            expected_end_ms: Some(MOST),
             ended_at_ms: Some(MOST),
             deleted_at_ms: Some(MOST),
         };

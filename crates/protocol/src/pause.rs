@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Version,
-    admission::{Demand, Policy},
+    admission::{Demand, Horizon},
     copies::Member,
     record::RunRecord,
     retry_status::RetryStatus,
@@ -143,15 +143,13 @@ impl RunRecord {
 
     /// What the run asks the scheduler for. Once it has lacked room that the scheduler withheld or gave to others, the
     /// `estimate` is known to be too low, and it asks for its workers' whole memory.
-    pub fn demand(&self, estimate: &Demand, policy: &Policy) -> Demand {
-        let Some(bytes) = self.needed_bytes else { return estimate.clone() };
-        Demand {
-            bytes: bytes.max(estimate.bytes).max(policy.small_bytes + 1),
-            // Runs with the same tables would be taken to share that memory.
-            tables: estimate.tables.then(self.facts.submission),
-            lean_workers: estimate.workers,
-            ..estimate.clone()
-        }
+    pub fn demand(&self, estimate: &Demand) -> Demand {
+        let done = if estimate.work.horizon == Horizon::Batch { 0 } else { self.reached_version() };
+        let work = estimate.work.after(done, self.facts.iterations.saturating_sub(self.reached_version()));
+        let demand = Demand { work, ..estimate.clone() };
+        let Some(bytes) = self.needed_bytes else { return demand };
+        // Runs with the same tables would be taken to share that memory.
+        Demand { bytes: bytes.max(demand.bytes), tables: demand.tables.then(self.facts.submission), ..demand }
     }
 }
 

@@ -84,8 +84,6 @@ pub struct RunRecord {
     pub workers: Vec<String>,
     /// Whether it has been admitted, and has not given its turn up since.
     pub has_reservation: bool,
-    /// Set if it was admitted to a crowded fleet: so many workers are all that it may have.
-    pub lean_width: Option<usize>,
     /// Where its shards are.
     pub layout: Layout,
     /// What is saved.
@@ -112,7 +110,7 @@ pub struct RunRecord {
     pub suspicion: Suspicion,
     /// What it waits for, if another epoch would only end as the last one has.
     pub pause: Option<Condition>,
-    /// The memory that it asks for, if it has lacked room beside other runs or in a crowded fleet.
+    /// The memory that it asks for, if it has lacked room beside other runs.
     pub needed_bytes: Option<u64>,
     /// Its owner has resumed it after it was halted, so its functions may take any time.
     pub may_be_slow: bool,
@@ -141,6 +139,9 @@ pub struct RunRecord {
     /// When it finished, failed or was cancelled.
     #[serde(default)]
     pub ended_at_ms: Option<u64>,
+    /// When its last coordinator expected it to finish.
+    #[serde(default)]
+    pub expected_end_ms: Option<u64>,
     /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
     /// were away that the files may go. It stays for good, as a disk of any age may come back with the live record.
     pub deleted_at_ms: Option<u64>,
@@ -233,7 +234,6 @@ impl RunRecord {
             coordinator: None,
             workers: Vec::new(),
             has_reservation: false,
-            lean_width: None,
             layout: Layout::default(),
             saved: None,
             acknowledged: 0,
@@ -256,6 +256,7 @@ impl RunRecord {
             replans: Replans::default(),
             began_at_ms: None,
             ended_at_ms: None,
+            expected_end_ms: None,
             deleted_at_ms: None,
         }
     }
@@ -467,6 +468,7 @@ impl RunRecord {
             submitted_at_ms: self.facts.submitted_at_ms,
             began_at_ms: self.began_at_ms,
             ended_at_ms: self.ended_at_ms,
+            expected_end_ms: self.expected_end_ms.filter(|_| self.phase == Phase::Running),
             orders: self.orders,
             deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
             unconfirmed: false,

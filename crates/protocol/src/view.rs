@@ -135,6 +135,8 @@ pub struct RunStatus {
     pub began_at_ms: Option<u64>,
     /// When it finished, failed or was cancelled.
     pub ended_at_ms: Option<u64>,
+    /// While it is queued or running, when it is expected to finish. A run with a stream has no such time.
+    pub expected_end_ms: Option<u64>,
     /// How many submissions, pauses, resumes, cancels and deletes this id has had. An order that quotes this number is
     /// carried out only while it holds, so a copy that was held up in a frozen node cannot undo a later order.
     pub orders: u64,

@@ -165,8 +165,10 @@ impl Executors {
                     Err(cause) => Reply::Failed(cause.to_string()),
                 }
             }
-            Request::Heartbeat(fence) => {
-                self.get(fence)?.hear_coordinator();
+            Request::Heartbeat(fence, backlog) => {
+                let executor = self.get(fence)?;
+                executor.set_backlog(backlog);
+                executor.hear_coordinator();
                 Reply::Alive { draining: self.fleet.is_draining() }
             }
             Request::IsRunning(fence) if self.planning.lock().contains(&fence) => Reply::Yes,

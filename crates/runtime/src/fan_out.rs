@@ -1,6 +1,8 @@
 //! The calls that take a worker into an epoch, and that find out whether it is still there and how busy. The
 //! coordinator makes them to every worker; or, in a grid, to the hubs, which make them to their rows.
 
+use std::time::Duration;
+
 use baton_cluster::Fleet;
 use baton_plan::Count;
 use baton_protocol::{Fence, Rank, copies::Member};
@@ -61,9 +63,10 @@ pub async fn heartbeat(
     worker_group: &[Member],
     rank: Rank,
     fence: Fence,
+    backlog: Duration,
     has_begun: bool,
 ) -> Result<(), RetryableFailure> {
-    match fleet.call(&worker_group[rank], &Request::Heartbeat(fence)).await {
+    match fleet.call(&worker_group[rank], &Request::Heartbeat(fence, backlog)).await {
         Ok(Reply::Alive { draining: true, .. }) => Err(RetryableFailure::Regroup),
         Ok(Reply::Alive { .. }) => Ok(()),
         Ok(_) if !has_begun => Ok(()),

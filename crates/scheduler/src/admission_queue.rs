@@ -10,6 +10,7 @@ use baton_protocol::{
     checkpoint::RunKey,
     copies::Member,
     record::RunRecord,
+    view::Phase,
 };
 use baton_store::LocalStores;
 use futures::future::{join_all, join4};
@@ -80,11 +81,13 @@ impl AdmissionQueue {
         timeout(RENEWAL_GAP, decided).await.unwrap_or(Verdict::Wait)
     }
 
-    /// Tells the scheduler which runs another may have admitted.
+    /// Tells the scheduler which runs another may have known of.
     async fn reconcile(self: Arc<Self>) {
         // Without the catalog no run can begin anyway.
         let records = self.registry.list().await.unwrap_or_default();
-        let holds = |record: &RunRecord| record.wants_coordinator() && record.coordinator.is_some();
+        let holds = |record: &RunRecord| {
+            record.wants_coordinator() && (record.coordinator.is_some() || record.phase == Phase::Queued)
+        };
         let holders = records.into_iter().filter(holds).map(|record| record.run).collect();
         self.scheduler.update(|scheduler| scheduler.expect(holders));
         self.admit();
@@ -107,7 +110,7 @@ impl AdmissionQueue {
     /// answers.
     fn inquire_after_absentees(&self, application: &Application) {
         let Standing::Running { placement, .. } = &application.standing else { return };
-        let absentees = self.scheduler.peek(|scheduler| scheduler.dropped_from(&application.run, &placement.workers));
+        let absentees = self.scheduler.peek(|scheduler| scheduler.dropped_from(&application.run, placement));
         for member in self.fleet.known().iter().filter(|member| absentees.contains(&member.name)) {
             self.fleet.suspect(&member.name);
             let (fleet, member) = (self.fleet.clone(), member.clone());

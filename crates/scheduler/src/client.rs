@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use baton_cluster::Fleet;
 use baton_protocol::{
-    admission::{CHOOSY_FROM_WORKERS, Demand, Place, Policy},
+    admission::{CHOOSY_FROM_WORKERS, Demand, Place},
     copies::Member,
     record::RunRecord,
     view::{Phase, RunStatus},
@@ -16,14 +16,13 @@ use crate::{Reply, Request};
 
 /// A status does not wait longer for its place in the queue.
 const PLACE_TIMEOUT: Duration = Duration::from_millis(500);
-/// A small run may be over before a dead worker is known for dead, so it waits no longer than this for one.
-const SMALL_RUN_TIMEOUT: Duration = Duration::from_millis(400);
+/// A run may be over before a dead worker is known for dead, so it waits no longer than this if there are plenty of others.
+const WORKER_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// How long a run waits for a worker of its placement before it takes another, if there are plenty.
-pub fn time_limit(fleet: &Fleet, policy: &Policy, demand: &Demand) -> Duration {
+/// How long a run waits for a worker of its placement before it takes another.
+pub fn time_limit(fleet: &Fleet, demand: &Demand) -> Duration {
     let has_plenty = fleet.size() >= CHOOSY_FROM_WORKERS.max(demand.workers.saturating_mul(4));
-    let is_small = demand.bytes <= policy.small_bytes;
-    if has_plenty && is_small { SMALL_RUN_TIMEOUT } else { Duration::MAX }
+    if has_plenty { WORKER_TIMEOUT } else { Duration::MAX }
 }
 
 /// The places of the runs that wait, or of the one with this id; none if the scheduler does not answer.
@@ -54,8 +53,9 @@ pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
     for status in queued {
         if lack_of_disks.is_some() {
             (status.phase, status.reason) = (Phase::Paused, lack_of_disks.clone());
-        } else if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
+        } else if let Some(Place { place, reason, work, ends_in, .. }) = places.remove(&status.id) {
             (status.place, status.reason) = (Some(place), Some(reason));
+            status.expected_end_ms = work.end_ms(fleet.host.now_ms(), ends_in);
         }
     }
 }

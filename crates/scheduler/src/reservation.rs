@@ -7,7 +7,7 @@ use baton_cluster::{Fleet, Registry};
 use baton_host::Shared;
 use baton_protocol::{
     Epoch,
-    admission::{Application, Demand, Placement, RENEWAL_GAP, RETRY_GAP, Standing, Verdict},
+    admission::{Application, Demand, Outlook, Placement, RENEWAL_GAP, RETRY_GAP, Standing, Verdict, Work},
     record::RunRecord,
     view::Phase,
 };
@@ -15,10 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Reply, Request, client::ask_scheduler};
 
-/// A run keeps its slot beyond its turn if it will end within so many more. With others let in, all would end late.
-const TURNS_TO_END: f64 = 6.0;
-/// And for so many in all, while it has saved nothing to tell that by.
-const TURNS_TO_PREPARE: u32 = 2;
+/// A run that is making its tables renews this often, as it takes the rank of any run that comes to wait for them.
+const PREPARING_GAP: Duration = Duration::from_millis(250);
 
 /// Waits for the run's turn. Gives its placement and who should coordinate; or nothing if the record has moved on.
 pub async fn queue_up(
@@ -58,17 +56,17 @@ pub struct Reservation(Arc<Shared<Lease>>);
 struct Lease {
     application: Application,
     is_given_back: bool,
-    /// The rest is as the scheduler last said.
-    admitted: usize,
-    must_yield: bool,
+    /// As the scheduler last said.
+    outlook: Outlook,
 }
 
 impl Reservation {
     /// Keeps the reservation for the epoch that `record` is about to be followed by.
     pub fn keep(fleet: &Arc<Fleet>, record: &RunRecord, demand: &Demand, placement: Placement) -> Self {
-        let standing = Standing::Running { placement, is_prepared: false, ends_soon: false };
+        let standing = Standing::Running { placement, is_prepared: false };
         let application = application(fleet, record, record.epoch + 1, demand, standing);
-        let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, admitted: 1, must_yield: false }));
+        let outlook = Outlook { admitted: 1, backlog: demand.work.total(), ..Outlook::default() };
+        let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, outlook }));
         fleet.host.spawn(renew(fleet.clone(), lease.clone()));
         Self(lease)
     }
@@ -77,8 +75,7 @@ impl Reservation {
     pub fn begin(&self, epoch: Epoch, placement: Placement) {
         self.0.update(|lease| {
             lease.application.epoch = epoch;
-            let ends_soon = matches!(lease.application.standing, Standing::Running { ends_soon: true, .. });
-            lease.application.standing = Standing::Running { placement, is_prepared: false, ends_soon };
+            lease.application.standing = Standing::Running { placement, is_prepared: false };
         });
     }
 
@@ -91,29 +88,24 @@ impl Reservation {
         });
     }
 
-    /// Tells the scheduler, once the epoch is old enough to tell, whether the run is near its end: in so long it has
-    /// saved `done` versions.
-    pub fn note_progress(&self, age: Duration, done: u64, left: u64, turn: Duration) {
-        let is_near = match done {
-            _ if age < turn / 2 => return,
-            0 => age < TURNS_TO_PREPARE * turn,
-            _ => age.as_secs_f64() * left as f64 / (done as f64) < TURNS_TO_END * turn.as_secs_f64(),
-        };
-        self.0.update(|lease| {
-            if let Standing::Running { ends_soon, .. } = &mut lease.application.standing {
-                *ends_soon = is_near;
-            }
-        });
+    /// Tells the scheduler what the run has left to do.
+    pub fn note_work(&self, work: Work) {
+        self.0.update(|lease| lease.application.demand.work = work);
+    }
+
+    /// Where the run stands among the others.
+    pub fn outlook(&self) -> Outlook {
+        self.0.peek(|lease| lease.outlook)
     }
 
     /// How many runs the cluster is working on.
     pub fn admitted(&self) -> usize {
-        self.0.peek(|lease| lease.admitted)
+        self.outlook().admitted
     }
 
     /// Returns when the run should go back to the queue.
     pub async fn told_to_yield(&self) {
-        self.0.until(|lease| lease.must_yield).await;
+        self.0.until(|lease| lease.outlook.must_yield).await;
     }
 }
 
@@ -128,18 +120,29 @@ async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
     let mut told = None;
     loop {
         let (application, is_given_back) = lease.peek(|lease| (lease.application.clone(), lease.is_given_back));
-        if is_given_back && told.as_ref().is_none_or(|told| *told == application) {
+        if is_given_back && told.as_ref().is_none_or(|told| !is_news(told, &application)) {
             ask_scheduler(&fleet, &Request::Leave(application.run, application.epoch)).await;
             return;
         }
         let verdict = apply(&fleet, application.clone()).await;
-        if let Some(Verdict::Stay { admitted, must_yield }) = verdict {
-            lease.update(|lease| (lease.admitted, lease.must_yield) = (admitted, must_yield));
+        if let Some(Verdict::Stay(outlook)) = verdict {
+            lease.update(|lease| lease.outlook = outlook);
         }
-        let changed = lease.until(|lease| lease.is_given_back || lease.application != application);
-        let _ = timeout(if verdict.is_some() { RENEWAL_GAP } else { RETRY_GAP }, changed).await;
+        let changed = lease.until(|lease| lease.is_given_back || is_news(&application, &lease.application));
+        let gap = match (verdict, &application.standing) {
+            (None, _) => RETRY_GAP,
+            (_, Standing::Running { is_prepared: false, .. }) => PREPARING_GAP,
+            _ => RENEWAL_GAP,
+        };
+        let _ = timeout(gap, changed).await;
         told = Some(application);
     }
+}
+
+/// Whether the scheduler should hear of a change before the next renewal.
+fn is_news(told: &Application, now: &Application) -> bool {
+    let (before, left) = (told.demand.work.total(), now.demand.work.total());
+    (told.epoch, &told.standing) != (now.epoch, &now.standing) || before.abs_diff(left) > before.min(left) / 2
 }
 
 fn application(fleet: &Fleet, record: &RunRecord, epoch: Epoch, demand: &Demand, standing: Standing) -> Application {

@@ -22,9 +22,8 @@ pub fn tuning(chance: &Chance) -> Tuning {
         grid_from_workers: chance.pick(&[0, usual.grid_from_workers]),
         admission: Policy {
             small_bytes: chance.pick(&[0, usual.admission.small_bytes]),
-            large_slots: chance.pick(&[1, usual.admission.large_slots]),
+            large_runs: chance.pick(&[Some(1), usual.admission.large_runs]),
             turn: chance.pick(&[Duration::from_secs(1), usual.admission.turn]),
-            ..usual.admission
         },
         quiet_bytes: chance.pick(&[0, 20, 200, usual.quiet_bytes]),
         ..usual

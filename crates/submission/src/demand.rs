@@ -1,35 +1,51 @@
 //! What a run is taken to need. It is worked out once, at submission.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
-use baton_protocol::{Digest, admission::Demand, copies::DURABLE_COPIES, view::Submit};
+use baton_protocol::{
+    Digest,
+    admission::{Demand, Horizon, Work},
+    copies::DURABLE_COPIES,
+    view::Submit,
+};
 
 use crate::{Summary, Tuning};
 
 /// A guess at the size of a prepared row.
 const ROW_BYTES: u64 = 48;
 
-/// In a crowded fleet a run gets this part of its width.
-const LEAN_DIVISOR: usize = 6;
+/// Guesses at a thread's time for a row: to read and prepare it, and to take it through one iteration.
+const PREPARING_NS: u64 = 150;
+const ITERATING_NS: u64 = 10;
+/// And for an iteration without rows.
+const EMPTY_ITERATION: Duration = Duration::from_millis(1);
 
 /// Of a run of the workflow with this summary.
 pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning) -> Demand {
-    let workers = workers(request, summary.rows, tuning);
     Demand {
         analyst: request.owner.clone(),
         data: summary.largest_input,
         tables: summary.prepared_tables,
         bytes: summary.rows.saturating_mul(ROW_BYTES),
-        workers,
-        lean_workers: request.workers.unwrap_or(workers / LEAN_DIVISOR).max(DURABLE_COPIES),
+        workers: workers(request, summary.rows, tuning),
+        work: summary.work,
     }
 }
 
-/// No run is made so lean that it spills, or has its workers' memory for tables to itself.
-pub(crate) fn with_room(demand: Demand, footprint_bytes: u64, table_bytes: u64) -> Demand {
-    let to_fit = demand.bytes.max(footprint_bytes).div_ceil((table_bytes / 2).max(1)) as usize;
-    Demand { lean_workers: to_fit.clamp(demand.lean_workers, demand.workers), ..demand }
+/// A first guess. It need only tell a giant from a small run, as the first iteration is measured.
+pub(crate) fn work(graph: &Graph) -> Work {
+    let time = |is_stream: bool, ns: u64| {
+        let rows = graph.inputs.iter().filter(|input| input.is_stream == is_stream).map(|input| input.rows);
+        Duration::from_nanos(rows.fold(0, u64::saturating_add).saturating_mul(ns))
+    };
+    let horizon = match graph.until {
+        _ if graph.inputs.iter().any(|input| input.is_stream) => Horizon::Batch,
+        Some(_) => Horizon::Until,
+        None => Horizon::LastIteration,
+    };
+    let iteration = EMPTY_ITERATION + time(false, ITERATING_NS) + time(true, PREPARING_NS);
+    Work { preparing: time(false, PREPARING_NS), iteration, iterations: graph.iterations, horizon }
 }
 
 /// How many workers a run would like, that works on about so many rows at a time.

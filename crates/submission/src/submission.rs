@@ -268,7 +268,6 @@ impl Submission {
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning);
-        let demand = demand::with_room(demand, footprint_bytes, table_bytes);
         let (columns, tables, nonce) = (summary.columns.clone(), summary.tables.clone(), host.runtime.random());
         let inheritance = Inheritance::default();
         Ok((

@@ -79,7 +79,9 @@ fn describe(status: &RunStatus) -> Lines {
         let epoch = status.epoch.map(|epoch| format!("epoch {epoch}, ")).unwrap_or_default();
         lines.push(format!("{epoch}on {workers}, coordinated by {coordinator}"));
     }
-    let times = [("began", status.began_at_ms), ("ended", status.ended_at_ms)].into_iter();
+    let times =
+        [("began", status.began_at_ms), ("ended", status.ended_at_ms), ("expected to end", status.expected_end_ms)]
+            .into_iter();
     let times = times.filter_map(|(event, ms)| Some(format!("{event} at {}", show::moment(ms?))));
     lines.extend(times.reduce(|began, ended| format!("{began}, {ended}")));
     lines.extend(status.deliveries.iter().map(show::delivery));

@@ -1,7 +1,7 @@
 //! The compute threads.
 //!
 //! Only so many jobs run at once. One that gives way keeps its thread, asleep, and another thread takes its place.
-//! Some jobs cannot give way for a second or more, so a brief one begins beside them, and they stop when they can.
+//! Some jobs cannot give way for a second or more, so one that outranks them begins beside them, and they stop when they can.
 
 mod queue;
 
@@ -10,7 +10,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread,
     time::{Duration, Instant},
@@ -18,13 +18,17 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use self::queue::FairQueue;
+use self::queue::JobQueue;
 use crate::{STACK_BYTES, Turn};
 
 /// So many threads are kept beyond those that may run, for when jobs give way.
 const SPARE_THREADS: usize = 4;
 /// A thread without a job ends after this, which frees its stack and what the allocator keeps for it.
 const IDLE_TIME: Duration = Duration::from_secs(3);
+
+/// While jobs wait, those that run look this often whether it is still their turn.
+const REVIEW_GAP: Duration = Duration::from_millis(2);
+const NEVER: u64 = u64::MAX;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -42,17 +46,15 @@ pub(crate) struct Pool {
 
 struct Shared {
     state: Mutex<State>,
-    /// Whether a job is queued, or runs beside the others. Each asks often, and must not wait for the lock to hear a no.
-    has_waiting: AtomicBool,
+    /// When a running job should next look at the queue, in microseconds from `started`. Each asks often, and must not
+    /// wait for the lock to hear a no.
+    review_at_us: AtomicU64,
     threads: usize,
     started: Instant,
 }
 
 struct State {
-    queue: FairQueue<Waiting>,
-    running: usize,
-    /// How many of those are brief.
-    running_brief: usize,
+    queue: JobQueue<Waiting>,
     /// The threads that have no job. The last to fall asleep is woken first, as its caches are the warmest.
     sleepers: Vec<Arc<Mailbox>>,
     stopped: bool,
@@ -78,14 +80,8 @@ enum Command {
 
 impl Pool {
     pub fn start(threads: usize) -> Pool {
-        let state = Mutex::new(State {
-            queue: FairQueue::new(),
-            running: 0,
-            running_brief: 0,
-            sleepers: Vec::new(),
-            stopped: false,
-        });
-        Pool { shared: Arc::new(Shared { state, has_waiting: false.into(), threads, started: Instant::now() }) }
+        let state = Mutex::new(State { queue: JobQueue::new(threads), sleepers: Vec::new(), stopped: false });
+        Pool { shared: Arc::new(Shared { state, review_at_us: NEVER.into(), threads, started: Instant::now() }) }
     }
 
     pub fn threads(&self) -> usize {
@@ -94,25 +90,28 @@ impl Pool {
 
     pub fn push(&self, turn: Turn, job: Job) {
         let mut state = self.shared.state.lock();
-        let turn = state.queue.granted(turn, self.shared.threads, self.shared.started.elapsed());
+        state.queue.advance(self.shared.started.elapsed());
         state.queue.push(turn, Waiting::New(job));
         self.shared.dispatch(state);
     }
 
     /// See [`Runtime::give_way`](crate::Runtime::give_way).
     pub fn give_way(&self) {
+        let Shared { state, review_at_us, started, .. } = &*self.shared;
+        if !self.has_waiting_jobs() || (started.elapsed().as_micros() as u64) < review_at_us.load(Relaxed) {
+            return;
+        }
         let Some((turn, mailbox)) = CURRENT.with_borrow(Clone::clone) else { return };
         // It will ask again soon.
-        let Some(mut state) = self.has_waiting_jobs().then(|| self.shared.state.try_lock()).flatten() else { return };
-        let now = self.shared.started.elapsed();
-        let granted = state.queue.granted(turn, self.shared.threads, now);
-        let is_in_the_way = !turn.is_brief && state.running > self.shared.threads;
-        if is_in_the_way || granted != turn || state.queue.is_outranked(turn, now) {
-            state.end(turn, now);
-            CURRENT.set(Some((granted, mailbox.clone())));
-            // It goes ahead of its run's other jobs, so that no more of them are half done than there are threads.
-            state.queue.push(Turn { rank: 0, ..granted }, Waiting::GaveWay(mailbox.clone()));
-            self.shared.dispatch(state);
+        let Some(mut state) = state.try_lock() else { return };
+        state.queue.advance(started.elapsed());
+        let commands = state.begin_jobs();
+        let is_outranked = state.queue.is_outranked(turn);
+        if is_outranked {
+            state.queue.suspend(turn, Waiting::GaveWay(mailbox.clone()));
+        }
+        self.shared.wake(state, commands);
+        if is_outranked {
             let had = Self::job_time();
             mailbox.wait();
             BEGAN.set(Instant::now() - had);
@@ -120,7 +119,7 @@ impl Pool {
     }
 
     pub fn has_waiting_jobs(&self) -> bool {
-        self.shared.has_waiting.load(Relaxed)
+        self.shared.review_at_us.load(Relaxed) != NEVER
     }
 
     /// See [`Runtime::job_time`](crate::Runtime::job_time).
@@ -138,34 +137,30 @@ impl Drop for Pool {
 }
 
 impl State {
-    /// The next job, if there is room for it.
-    fn begin(&mut self, threads: usize, now: Duration) -> Option<(Turn, Waiting)> {
-        let kinds = [(true, self.running_brief), (false, self.running)].into_iter();
-        let mut with_room = kinds.filter(|(_, running)| *running < threads);
-        let (turn, waiting) = with_room.find_map(|(is_brief, _)| self.queue.begin(is_brief, now))?;
-        self.running += 1;
-        self.running_brief += usize::from(turn.is_brief);
-        Some((turn, waiting))
-    }
-
-    fn end(&mut self, turn: Turn, now: Duration) {
-        self.queue.end(turn, now);
-        self.running -= 1;
-        self.running_brief -= usize::from(turn.is_brief);
+    /// Takes the jobs whose turn it is, each with its thread if there is one.
+    fn begin_jobs(&mut self) -> Vec<(Option<Arc<Mailbox>>, Command)> {
+        let command = |(turn, waiting)| match waiting {
+            Waiting::GaveWay(mailbox) => (Some(mailbox), Command::Continue),
+            Waiting::New(job) => (self.sleepers.pop(), Command::Run(turn, job)),
+        };
+        std::iter::from_fn(|| self.queue.begin()).map(command).collect()
     }
 }
 
 impl Shared {
-    /// Waking a thread is a system call, in which the caller may lose its processor. So the lock is given up first.
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
-        let mut commands = Vec::new();
-        while let Some((turn, waiting)) = state.begin(self.threads, self.started.elapsed()) {
-            commands.push(match waiting {
-                Waiting::GaveWay(mailbox) => (Some(mailbox), Command::Continue),
-                Waiting::New(job) => (state.sleepers.pop(), Command::Run(turn, job)),
-            });
-        }
-        self.has_waiting.store(!state.queue.is_empty() || state.running > self.threads, Relaxed);
+        let commands = state.begin_jobs();
+        self.wake(state, commands);
+    }
+
+    /// Waking a thread is a system call, in which the caller may lose its processor. So the lock is given up first.
+    fn wake(self: &Arc<Self>, state: MutexGuard<State>, commands: Vec<(Option<Arc<Mailbox>>, Command)>) {
+        let review_at_us = match (state.queue.is_overfull(), state.queue.has_waiting()) {
+            (true, _) => 0,
+            (false, true) => (self.started.elapsed() + REVIEW_GAP).as_micros() as u64,
+            (false, false) => NEVER,
+        };
+        self.review_at_us.store(review_at_us, Relaxed);
         drop(state);
         commands.into_iter().for_each(|(mailbox, command)| mailbox.unwrap_or_else(|| self.spawn()).send(command));
     }
@@ -201,8 +196,9 @@ impl Shared {
                 std::process::abort();
             }
             let mut state = self.state.lock();
-            let (turn, _) = CURRENT.take().expect("it was set");
-            state.end(turn, self.started.elapsed());
+            CURRENT.set(None);
+            state.queue.advance(self.started.elapsed());
+            state.queue.end(turn);
             if state.stopped || state.sleepers.len() >= self.threads + SPARE_THREADS {
                 mailbox.send(Command::Continue);
             } else {
@@ -252,7 +248,7 @@ mod tests {
             for rank in 0..4 {
                 let (barrier, done) = (barrier.clone(), done.clone());
                 pool.push(
-                    Turn { analyst: 1, run: 1, workers: 1, is_brief: false, rank },
+                    Turn { analyst: 1, run: 1, workers: 1, backlog: None, rank },
                     Box::new(move || done.send(barrier.wait()).unwrap()),
                 );
             }
@@ -264,9 +260,9 @@ mod tests {
     fn a_brief_job_does_not_wait_for_one_that_cannot_give_way() {
         let pool = Pool::start(1);
         let ((stop, stopped), (done, finished)) = (mpsc::channel(), mpsc::channel());
-        let turn = |analyst, is_brief| Turn { analyst, run: 1, workers: 1, is_brief, rank: 0 };
-        pool.push(turn(1, false), Box::new(move || done.send(stopped.recv()).unwrap()));
-        pool.push(turn(2, true), Box::new(move || stop.send(()).unwrap()));
+        let turn = |analyst, backlog| Turn { analyst, run: 1, workers: 1, backlog, rank: 0 };
+        pool.push(turn(1, Some(Duration::from_secs(1))), Box::new(move || done.send(stopped.recv()).unwrap()));
+        pool.push(turn(2, None), Box::new(move || stop.send(()).unwrap()));
         finished.recv().unwrap().unwrap();
     }
 
@@ -280,9 +276,9 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        pool.push(Turn { analyst: 1, run: 1, workers: 1, is_brief: false, rank: 0 }, Box::new(endless));
+        pool.push(Turn { analyst: 1, run: 1, workers: 1, backlog: None, rank: 0 }, Box::new(endless));
         pool.push(
-            Turn { analyst: 2, run: 2, workers: 1, is_brief: false, rank: 0 },
+            Turn { analyst: 2, run: 2, workers: 1, backlog: None, rank: 0 },
             Box::new(move || stop.send(()).unwrap()),
         );
         finished.recv().unwrap();

@@ -1,147 +1,172 @@
-//! Which job is next: of the analyst who has lately had the least time, the run that has; and of that run the lowest
-//! rank. Brief jobs come before all others.
+//! Which jobs have the threads: those of the run with the least [backlog](Turn::backlog), and of those the lowest rank.
 //!
-//! Light users go first, and are found by their time on all workers: on any one, a run that is spread thinly over the
-//! fleet looks smaller than one that is on two. The others are compared by their time here: by the whole, an endless
-//! run on two workers would take nearly all of those from a wide run, which goes at the pace of its slowest.
+//! All workers go by the same backlogs, so the first run goes as if it were alone, and the next fills its gaps. Two rules
+//! need no word from the scheduler. A run counts as no shorter than its recent use shows, whatever was estimated. And a
+//! part of the time is owed to all analysts equally, so that no run stands still.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::Turn;
 
-/// Time that was used so long ago counts for 1/e. So a short run goes ahead of long ones, and all that stay get equal
-/// shares.
-const MEMORY_SECONDS: f64 = 4.0;
-/// Whoever has lately had less than this, on all workers together, is a light user.
-const LIGHT_SECONDS: f64 = 2.0;
-/// A job is interrupted only for one that is behind by this much, so that equals do not take the thread from each
-/// other.
-const MARGIN_SECONDS: f64 = 0.01;
-/// An analyst who has lately had more than this part of the threads' time here has no brief jobs.
-const BRIEF_PART: f64 = 0.6;
-const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// Time that was used so long ago counts for 1/e.
+const MEMORY: Duration = Duration::from_secs(4);
+/// A run is taken to have at least this part of its recent use still before it.
+const LEFT_OF_USED: f64 = 0.5;
+/// The part of the time that is shared equally. journal/one-queue.md compares it with others.
+const SHARED_PART: f64 = 0.2;
+/// A run gets what it is owed in stretches of this length, in seconds of all the threads.
+const STRETCH: f64 = 0.005;
+/// What it has had beyond that is set against its later share, up to this much.
+const MOST_DEBT: f64 = 0.03;
+/// A job is interrupted only for one that is ahead by a stretch and by this part, so that equals do not take the thread
+/// from each other.
+const MARGIN: f64 = 0.1;
+/// While jobs that should give way cannot, at most so many run for each thread.
+const MOST_AT_ONCE: usize = 3;
 
-/// An analyst, and one of their runs.
-type RunId = (u64, u64);
-/// A rank, and then the order of arrival.
-type Place = (u64, u64);
-type Line<Job> = BTreeMap<Place, (Turn, Job)>;
+/// An analyst, one of their runs, and whether these are its brief jobs.
+type LineId = (u64, u64, bool);
 
-pub(super) struct FairQueue<Job> {
-    /// The other jobs and the brief ones, for each run that has any.
-    waiting: [BTreeMap<RunId, Line<Job>>; 2],
-    /// Of each analyst, and of each run.
-    accounts: BTreeMap<(u64, Option<u64>), Account>,
+pub(super) struct JobQueue<Job> {
+    threads: usize,
+    /// Those with a job that waits or runs.
+    lines: BTreeMap<LineId, Line<Job>>,
+    /// Of each line, and of each analyst's brief jobs together.
+    accounts: BTreeMap<(u64, Option<LineId>), Account>,
     arrivals: u64,
+    now: Duration,
     swept_at: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
+struct Line<Job> {
+    /// That of its newest job.
+    turn: Turn,
+    /// By rank, and then in the order of arrival.
+    waiting: BTreeMap<(u64, u64), (Turn, Job)>,
+    running: usize,
+    /// The lowest goes first.
+    standing: f64,
+}
+
+#[derive(Default)]
 struct Account {
-    here: Use,
-    everywhere: Use,
+    /// Recent seconds on this worker's threads.
+    used: f64,
+    owed: f64,
+    is_collecting: bool,
     at: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Use {
-    threads: u32,
-    /// Up to the account's moment.
-    seconds: f64,
-}
-
 impl Account {
-    /// Running jobs count as they run, or a run with long jobs would get every thread before its first bill.
-    fn as_of(self, now: Duration) -> Self {
-        let kept = (-(now - self.at).as_secs_f64() / MEMORY_SECONDS).exp();
-        let later = |Use { threads, seconds }| Use {
-            threads,
-            seconds: seconds * kept + f64::from(threads) * MEMORY_SECONDS * (1.0 - kept),
-        };
-        Self { here: later(self.here), everywhere: later(self.everywhere), at: now }
-    }
-
-    /// The lowest goes first.
-    fn standing(self, now: Duration) -> f64 {
-        let Self { here, everywhere, .. } = self.as_of(now);
-        if everywhere.seconds < LIGHT_SECONDS { everywhere.seconds } else { LIGHT_SECONDS + here.seconds }
+    fn add_use(&mut self, now: Duration, seconds: f64) -> f64 {
+        (self.used, self.at) = (self.used * (-(now - self.at).div_duration_f64(MEMORY)).exp() + seconds, now);
+        self.used
     }
 }
 
-impl<Job> FairQueue<Job> {
-    pub fn new() -> Self {
-        FairQueue { waiting: Default::default(), accounts: BTreeMap::new(), arrivals: 0, swept_at: Duration::ZERO }
+fn line_of(turn: Turn) -> LineId {
+    (turn.analyst, turn.run, turn.backlog.is_none())
+}
+
+impl<Job> JobQueue<Job> {
+    pub fn new(threads: usize) -> Self {
+        let (lines, accounts, arrivals, now, swept_at) = Default::default();
+        Self { threads, lines, accounts, arrivals, now, swept_at }
     }
 
-    pub fn push(&mut self, turn: Turn, job: Job) {
-        let waiting = &mut self.waiting[usize::from(turn.is_brief)];
-        waiting.entry((turn.analyst, turn.run)).or_default().insert((turn.rank, self.arrivals), (turn, job));
-        self.arrivals += 1;
-    }
-
-    /// The turn, but not brief if its analyst has had too much of so many threads.
-    pub fn granted(&self, turn: Turn, threads: usize, now: Duration) -> Turn {
-        let seconds = || self.accounts.get(&(turn.analyst, None)).map_or(0.0, |it| it.as_of(now).here.seconds);
-        Turn { is_brief: turn.is_brief && seconds() < BRIEF_PART * MEMORY_SECONDS * threads as f64, ..turn }
-    }
-
-    /// Takes the next of the brief jobs, or of the others. Its run pays until `end`.
-    pub fn begin(&mut self, is_brief: bool, now: Duration) -> Option<(Turn, Job)> {
-        let run = self.next(is_brief, now)?;
-        let waiting = &mut self.waiting[usize::from(is_brief)];
-        let jobs = waiting.get_mut(&run)?;
-        let (_, (turn, job)) = jobs.pop_first()?;
-        if jobs.is_empty() {
-            waiting.remove(&run);
+    /// Settles the accounts up to `now`. All other calls are taken to be made at that moment.
+    pub fn advance(&mut self, now: Duration) {
+        let seconds = (now - std::mem::replace(&mut self.now, now)).as_secs_f64();
+        let mut lines = Vec::from_iter(&mut self.lines);
+        let analysts = lines.chunk_by(|(a, _), (b, _)| a.0 == b.0).count();
+        for own in lines.chunk_by_mut(|(a, _), (b, _)| a.0 == b.0) {
+            let share = SHARED_PART / (analysts * own.len()) as f64;
+            for (id, line) in own {
+                let used = seconds * line.running as f64;
+                let account = self.accounts.entry((id.0, Some(**id))).or_default();
+                account.owed =
+                    (account.owed + seconds * share - used / self.threads as f64).clamp(-MOST_DEBT, MOST_DEBT);
+                account.is_collecting = account.owed > if account.is_collecting { 0.0 } else { STRETCH };
+                let (is_collecting, lately) = (account.is_collecting, account.add_use(now, used));
+                let left = match line.turn.backlog {
+                    Some(backlog) => backlog.as_secs_f64().max(LEFT_OF_USED * lately * f64::from(line.turn.workers)),
+                    None => {
+                        LEFT_OF_USED
+                            * f64::midpoint(lately, self.accounts.entry((id.0, None)).or_default().add_use(now, used))
+                    }
+                };
+                line.standing = if is_collecting { f64::MIN } else { left };
+            }
         }
-        self.charge(turn, now, 1);
-        Some((turn, job))
-    }
-
-    pub fn end(&mut self, turn: Turn, now: Duration) {
-        self.charge(turn, now, -1);
-        if now > self.swept_at + SWEEP_GAP {
-            self.accounts
-                .retain(|_, account| account.here.threads > 0 || account.standing(now) > MARGIN_SECONDS / 10.0);
+        if now > self.swept_at + MEMORY {
+            self.accounts.retain(|_, account| now < account.at + 4 * MEMORY);
             self.swept_at = now;
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.iter().all(BTreeMap::is_empty)
+    pub fn push(&mut self, turn: Turn, job: Job) {
+        let new = || Line { turn, waiting: BTreeMap::new(), running: 0, standing: 0.0 };
+        self.lines.entry(line_of(turn)).or_insert_with(new).turn = turn;
+        self.enqueue(turn, job);
+        self.advance(self.now);
     }
 
-    /// Whether a job that is running should let the next one of its kind have its thread.
-    pub fn is_outranked(&self, turn: Turn, now: Duration) -> bool {
-        let Some((analyst, run)) = self.next(turn.is_brief, now) else { return false };
-        let (theirs, ours) = (self.usage((analyst, run), now), self.usage((turn.analyst, turn.run), now));
-        if analyst == turn.analyst { theirs.1 + MARGIN_SECONDS < ours.1 } else { theirs.0 + MARGIN_SECONDS < ours.0 }
-    }
-
-    fn next(&self, is_brief: bool, now: Duration) -> Option<RunId> {
-        let runs = self.waiting[usize::from(is_brief)].keys().copied();
-        if runs.len() == 1 {
-            return runs.last();
+    /// Takes the next job, if a thread is free or a running job should give way to it. Its run pays until `end`.
+    pub fn begin(&mut self) -> Option<(Turn, Job)> {
+        let waiting = self.lines.iter().filter(|(_, line)| !line.waiting.is_empty());
+        let (&id, next) = waiting.min_by(|(_, a), (_, b)| a.standing.total_cmp(&b.standing))?;
+        let margin = STRETCH * self.threads as f64 + MARGIN * next.standing.max(0.0);
+        if self.running_up_to(next.standing + margin) >= self.threads
+            || self.running_up_to(f64::MAX) >= MOST_AT_ONCE * self.threads
+        {
+            return None;
         }
-        let rated = runs.map(|run| (self.usage(run, now), run));
-        rated.min_by(|a, b| a.partial_cmp(b).expect("times are numbers")).map(|(_, run)| run)
+        let line = self.lines.get_mut(&id)?;
+        line.running += 1;
+        line.waiting.pop_first().map(|(_, job)| job)
     }
 
-    /// Of the analyst, and of the run.
-    fn usage(&self, (analyst, run): RunId, now: Duration) -> (f64, f64) {
-        let used = |run| self.accounts.get(&(analyst, run)).map_or(0.0, |account| account.standing(now));
-        (used(None), used(Some(run)))
-    }
-
-    fn charge(&mut self, turn: Turn, now: Duration, more_running: i32) {
-        for run in [None, Some(turn.run)] {
-            let account = self.accounts.entry((turn.analyst, run)).or_default();
-            *account = account.as_of(now);
-            for (used, workers) in [(&mut account.here, 1), (&mut account.everywhere, turn.workers as i32)] {
-                used.threads =
-                    used.threads.checked_add_signed(more_running * workers).expect("only what has begun ends");
-            }
+    pub fn end(&mut self, turn: Turn) {
+        let line = self.line(turn);
+        line.running -= 1;
+        if line.running == 0 && line.waiting.is_empty() {
+            self.lines.remove(&line_of(turn));
         }
+    }
+
+    /// Puts a running job back. It goes ahead of its run's others, so that no more of them are half done than there
+    /// are threads.
+    pub fn suspend(&mut self, turn: Turn, job: Job) {
+        self.enqueue(Turn { rank: 0, ..turn }, job);
+        self.end(turn);
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        self.lines.values().any(|line| !line.waiting.is_empty())
+    }
+
+    /// Whether more jobs run than there are threads.
+    pub fn is_overfull(&self) -> bool {
+        self.running_up_to(f64::MAX) > self.threads
+    }
+
+    /// Whether a running job is one too many.
+    pub fn is_outranked(&self, turn: Turn) -> bool {
+        self.running_up_to(self.lines[&line_of(turn)].standing) > self.threads
+    }
+
+    fn running_up_to(&self, standing: f64) -> usize {
+        self.lines.values().filter(|line| line.standing <= standing).map(|line| line.running).sum()
+    }
+
+    fn enqueue(&mut self, turn: Turn, job: Job) {
+        self.arrivals += 1;
+        let place = (turn.rank, self.arrivals);
+        self.line(turn).waiting.insert(place, (turn, job));
+    }
+
+    fn line(&mut self, turn: Turn) -> &mut Line<Job> {
+        self.lines.get_mut(&line_of(turn)).expect("a line stays for as long as it has a job")
     }
 }
 
@@ -151,72 +176,68 @@ mod tests {
 
     /// Runs one thread for so many seconds, with each job's length in milliseconds as the job. Runs queue a new job for
     /// each that ends. Gives each run's percentage.
-    fn run_for(seconds: u64, queue: &mut FairQueue<u64>, now: &mut Duration) -> Vec<u64> {
-        let (until, mut shares) = (*now + Duration::from_secs(seconds), BTreeMap::<_, u64>::new());
-        while *now < until {
-            let (turn, length) = queue.begin(false, *now).unwrap();
-            *now += Duration::from_millis(length);
-            queue.end(turn, *now);
+    fn run_for(seconds: u64, queue: &mut JobQueue<u64>) -> Vec<u64> {
+        let (until, mut shares) = (queue.now + Duration::from_secs(seconds), BTreeMap::<_, u64>::new());
+        while queue.now < until {
+            let (turn, length) = queue.begin().unwrap();
+            queue.advance(queue.now + Duration::from_millis(length));
+            queue.end(turn);
             queue.push(turn, length);
             *shares.entry((turn.analyst, turn.run)).or_default() += length;
         }
         shares.into_values().map(|ms| (ms + 5 * seconds) / (10 * seconds)).collect()
     }
 
-    fn turn(analyst: u64, run: u64) -> Turn {
-        Turn { analyst, run, workers: 1, is_brief: false, rank: 0 }
+    fn turn(analyst: u64, run: u64, backlog_seconds: u64) -> Turn {
+        Turn { analyst, run, workers: 1, backlog: Some(Duration::from_secs(backlog_seconds)), rank: 0 }
     }
 
     #[test]
-    fn analysts_get_equal_time_whatever_their_jobs_and_however_many_runs() {
-        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
-        queue.push(turn(1, 1), 20);
-        (0..50).for_each(|_| queue.push(turn(2, 1), 1));
-        queue.push(turn(2, 2), 5);
-        assert_eq!(run_for(20, &mut queue, &mut now), [50, 25, 25]);
+    fn the_least_backlog_goes_first_and_analysts_share_a_part_whatever_their_jobs_and_however_many_runs() {
+        let mut queue = JobQueue::new(1);
+        queue.push(turn(1, 1, 10), 20);
+        (0..50).for_each(|_| queue.push(turn(2, 1, 20), 1));
+        queue.push(turn(2, 2, 30), 5);
+        assert_eq!(run_for(20, &mut queue), [90, 5, 5]);
     }
 
     #[test]
-    fn a_narrow_run_goes_ahead_of_a_wide_one_only_while_it_is_light() {
-        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
-        queue.push(Turn { workers: 2, ..turn(1, 1) }, 1);
-        queue.push(Turn { workers: 18, ..turn(2, 1) }, 1);
-        assert_eq!(run_for(1, &mut queue, &mut now), [90, 10]);
-        run_for(5, &mut queue, &mut now);
-        assert_eq!(run_for(10, &mut queue, &mut now), [50, 50]);
+    fn a_run_that_outlasts_its_estimate_loses_its_place() {
+        let mut queue = JobQueue::new(1);
+        queue.push(Turn { workers: 100, ..turn(1, 1, 0) }, 1);
+        queue.push(turn(2, 1, 10), 1);
+        run_for(1, &mut queue);
+        assert_eq!(run_for(5, &mut queue), [10, 90]);
     }
 
     #[test]
-    fn a_newcomer_goes_first_for_a_while_and_then_shares() {
-        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
-        queue.push(turn(1, 1), 1);
-        run_for(20, &mut queue, &mut now);
-        assert!(!queue.is_outranked(turn(1, 1), now));
-        queue.push(turn(2, 1), 1);
-        assert!(queue.is_outranked(turn(1, 1), now));
-        assert_eq!(run_for(2, &mut queue, &mut now), [100]);
-        run_for(1, &mut queue, &mut now);
-        assert_eq!(run_for(5, &mut queue, &mut now), [50, 50]);
+    fn one_analysts_many_requests_do_not_hold_up_anothers() {
+        let mut queue = JobQueue::new(1);
+        let brief = |analyst, run| Turn { backlog: None, ..turn(analyst, run, 0) };
+        (0..50).for_each(|run| queue.push(brief(2, run), 1));
+        run_for(10, &mut queue);
+        queue.push(brief(1, 0), 1);
+        assert!(run_for(1, &mut queue)[0] >= 75);
     }
 
     #[test]
-    fn a_heavy_user_has_no_brief_jobs() {
-        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
-        let brief = Turn { is_brief: true, ..turn(1, 2) };
-        queue.push(turn(1, 1), 1);
-        run_for(2, &mut queue, &mut now);
-        assert!(queue.granted(brief, 1, now).is_brief);
-        run_for(3, &mut queue, &mut now);
-        assert!(!queue.granted(brief, 1, now).is_brief);
+    fn a_job_is_interrupted_for_a_shorter_run_and_not_for_an_equal() {
+        let mut queue = JobQueue::new(1);
+        let begins = [(1, 100), (2, 99), (3, 50)].map(|(analyst, backlog)| {
+            queue.push(turn(analyst, 1, backlog), ());
+            queue.begin().is_some()
+        });
+        assert_eq!(begins, [true, false, true]);
+        assert!(queue.is_outranked(turn(1, 1, 100)) && !queue.is_outranked(turn(3, 1, 50)));
     }
 
     #[test]
     fn one_runs_jobs_go_by_rank_and_then_by_arrival() {
-        let mut queue = FairQueue::new();
+        let mut queue = JobQueue::new(4);
         for (rank, job) in [(7, 'c'), (3, 'a'), (7, 'd'), (3, 'b')] {
-            queue.push(Turn { rank, ..turn(1, 1) }, job);
+            queue.push(Turn { rank, ..turn(1, 1, 1) }, job);
         }
-        let order: String = std::iter::from_fn(|| queue.begin(false, Duration::ZERO)).map(|(_, job)| job).collect();
+        let order: String = std::iter::from_fn(|| queue.begin()).map(|(_, job)| job).collect();
         assert_eq!(order, "abcd");
     }
 }

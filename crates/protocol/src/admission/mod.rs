@@ -6,8 +6,12 @@
 //! stops. So no crash can leak a reservation, and a new scheduler knows all that the old one did within seconds. The
 //! runs' records tell it whom to wait for (`reconciliation`). Two
 //! schedulers at once admit too much, which costs time and nothing else.
+//!
+//! All runs are in one order, by their **backlogs** (`queue`). Memory alone decides which are admitted (`pass`), and the
+//! workers give their threads and their network to the admitted ones in that same order.
 
 mod occupancy;
+mod pass;
 mod placements;
 mod queue;
 mod reconciliation;
@@ -16,21 +20,26 @@ mod scheduler;
 mod speed_probes;
 #[cfg(test)]
 mod tests;
+mod work;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{placements::WorkerRing, scheduler::Scheduler};
+pub use self::{
+    placements::WorkerRing,
+    scheduler::Scheduler,
+    work::{Horizon, Work},
+};
 use crate::{Digest, Epoch, checkpoint::RunKey};
 
 /// Applicants and coordinators repeat themselves at least this often.
 pub const RENEWAL_GAP: Duration = Duration::from_secs(1);
 
-/// They pause this long after a scheduler that does not answer. So a run that has waited as long has applied before.
+/// They pause this long after a scheduler that does not answer.
 pub const RETRY_GAP: Duration = Duration::from_millis(10);
 
-/// From this size on, a fleet has workers enough to keep some for small runs, and to pass over slow ones.
+/// From this size on, a fleet has workers enough to pass over slow ones.
 pub const CHOOSY_FROM_WORKERS: usize = 16;
 
 /// What a run needs.
@@ -46,18 +55,13 @@ pub struct Demand {
     pub bytes: u64,
     /// How many workers it would like.
     pub workers: usize,
-    /// How many it makes do with in a crowded fleet. On fewer it takes longer, but far less of the fleet's time.
-    pub lean_workers: usize,
+    /// What it has left to do.
+    #[serde(default)]
+    pub work: Work,
 }
 
-/// The workers that a run is given.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// Their names, in order.
-    pub workers: Vec<String>,
-    /// Whether they are fewer than it would like because the fleet is crowded, so that it must not look for more.
-    pub is_lean: bool,
-}
+/// The names of a run's workers, in order.
+pub type Placement = Vec<String>;
 
 /// Asks for a reservation, or to keep one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +89,6 @@ pub enum Standing {
         placement: Placement,
         /// Whether its tables are made.
         is_prepared: bool,
-        /// Whether at its pace it is within a few turns of its end.
-        ends_soon: bool,
     },
 }
 
@@ -103,12 +105,20 @@ pub enum Verdict {
         coordinator: String,
     },
     /// Go on.
-    Stay {
-        /// So many runs have a reservation.
-        admitted: usize,
-        /// It has had its turn, and another run needs its memory, or it could be wider: it should go back to the queue.
-        must_yield: bool,
-    },
+    Stay(Outlook),
+}
+
+/// What an admitted run is told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outlook {
+    /// So many runs have a reservation.
+    pub admitted: usize,
+    /// It has had its turn, and another run needs its memory: it should go back to the queue.
+    pub must_yield: bool,
+    /// The work that is left of it, and of its analyst's shorter runs. Workers serve the least first.
+    pub backlog: Duration,
+    /// For how long the runs before it will keep one of its workers busy.
+    pub delay: Duration,
 }
 
 /// Where a run stands in the queue.
@@ -116,28 +126,29 @@ pub enum Verdict {
 pub struct Place {
     /// Its id.
     pub id: String,
-    /// From 1. Small runs have a queue of their own.
+    /// From 1.
     pub place: usize,
     /// What it is waiting for, in words for its analyst.
     pub reason: String,
+    /// What it has to do.
+    pub work: Work,
+    /// How long it is expected to wait and then to take.
+    pub ends_in: Duration,
 }
 
 /// The sizes that a scheduler goes by.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Policy {
-    /// A run whose tables take no more is small. Small runs never wait for large ones, nor large for small.
+    /// An operator's limit on the large runs that a worker takes at once. Each then counts for more memory.
+    pub large_runs: Option<usize>,
+    /// For that limit, a run is large if its tables take more than this.
     pub small_bytes: u64,
-    /// How many small runs a worker takes at once.
-    pub small_slots: usize,
-    /// How many large ones. A few fill each other's waits; more only make all of them end late.
-    pub large_slots: usize,
-    /// After this long a run holds no slot, unless it ends soon; and must give its memory to one that has waited as
-    /// long.
+    /// After this long a run must give its memory to one that has waited as long.
     pub turn: Duration,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { small_bytes: 64 << 20, small_slots: 16, large_slots: 3, turn: Duration::from_secs(30) }
+        Self { large_runs: None, small_bytes: 64 << 20, turn: Duration::from_secs(30) }
     }
 }

@@ -1,203 +1,181 @@
-//! The workers, what the admitted runs of one size take of each, and where one more would go.
+//! The workers, what the admitted runs take of each, and where one more would go.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use super::{CHOOSY_FROM_WORKERS, Demand, Placement, Policy, WorkerRing};
+use super::{Demand, Placement, Policy, WorkerRing, queue::Obstacle};
 use crate::{Digest, copies::Member};
 
-/// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least,
-/// so that the number of runs on a worker has a bound.
+/// Beside the tables that it shares, a run is taken to need this part of their size for itself.
 const WORKING_DIVISOR: u64 = 8;
+/// It needs so much at least, and this part of a worker, so that the number of runs there has a bound.
 const LEAST_WORKING_BYTES: u64 = 1 << 20;
-/// How busy a worker counts as, for the run that is being placed and for each other of its size.
-const RUN_WEIGHT: usize = 8;
-/// A small run's coordinator does most of its work.
-const FOLLOWER_WEIGHT: usize = 4;
-/// A large run gives way on the threads, but its bytes do not; and before its loop it moves a great many.
-const LARGE_WEIGHT: usize = 6;
-const PREPARING_WEIGHT: usize = 12;
-/// Every run waits for the scheduler, so small runs leave it alone.
-const SCHEDULER_WEIGHT: usize = 24;
-/// A small run has made its tables before another would have got out of its way.
-const SMALL_COLD_WEIGHT: usize = 1;
+const MOST_RUNS: u64 = 64;
+/// A run must leave as much of a worker free as its analyst then has there, up to this part. So neither large runs nor
+/// one analyst's many can keep another analyst's small run out.
+const HEADROOM_DIVISOR: u64 = 8;
+/// A run weighs so much more on its coordinator than on its other workers.
+const COORDINATOR_WEIGHT: f64 = 1.5;
 
-/// Stands for a run's tables on one worker group, which is given in the order of its names.
-pub(super) fn tables_on(demand: &Demand, worker_group: &[String]) -> Digest {
-    demand.tables.then(Digest::of_parts(worker_group))
-}
-
-/// Why a run cannot begin on a placement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lack {
-    Slots,
-    Memory,
+/// Stand for what a run leaves in the caches of these workers: its input's columns, and its prepared tables.
+pub(super) fn cache_keys(demand: &Demand, placement: &[String]) -> [Digest; 2] {
+    let workers = Digest::of_parts(placement);
+    [workers.then(demand.data), demand.tables.then(workers)]
 }
 
 /// The placement that suits a run best.
+#[derive(Default)]
 pub(super) struct Choice {
     pub placement: Placement,
-    pub lack: Option<Lack>,
+    pub lacks_room: bool,
+    /// Whether it takes more of some worker than other runs must leave free.
+    pub is_large: bool,
 }
 
 pub(super) struct Occupancy<'a> {
     /// By name.
     members: &'a [Member],
     workers: Vec<Worker>,
-    is_small: bool,
-    slots: usize,
-    /// The analysts who have a slot.
-    served: BTreeSet<String>,
-    /// The tables that are counted already.
+    policy: Policy,
+    /// What each analyst's runs take, by worker.
+    analysts: BTreeMap<String, Vec<u64>>,
+    /// The [`cache_keys`] of the runs that are counted.
     counted: BTreeSet<Digest>,
 }
 
+#[derive(Default)]
 struct Worker {
     is_available: bool,
-    room_bytes: u64,
-    taken_bytes: u64,
-    taken_slots: usize,
-    runs: usize,
-    coordinated: usize,
     slowness: usize,
-    /// How much a small run should shun it, for the large ones that it has.
-    large_weight: usize,
+    taken_bytes: u64,
+    /// What the promised run will need, and what the runs have taken that were let past it.
+    promised_bytes: u64,
+    passed_bytes: u64,
+    /// For each run, the seconds for which it will keep the worker busy, and its weight.
+    runs: Vec<(f64, f64)>,
 }
 
 impl<'a> Occupancy<'a> {
-    /// For the small runs, which have a quarter of the memory, or for the large. `members` are by name.
-    pub fn new(
-        members: &'a [Member],
-        absent: &BTreeSet<String>,
-        slowness: &[usize],
-        policy: &Policy,
-        is_small: bool,
-    ) -> Self {
-        let (slots, quarters) = if is_small { (policy.small_slots, 1) } else { (policy.large_slots, 3) };
+    /// `members` are by name.
+    pub fn new(members: &'a [Member], absent: &BTreeSet<String>, slowness: &[usize], policy: Policy) -> Self {
         let worker = |(member, &slowness): (&Member, &usize)| Worker {
             is_available: !member.draining && !absent.contains(&member.name),
-            room_bytes: member.table_bytes / 4 * quarters,
-            taken_bytes: 0,
-            taken_slots: 0,
-            runs: 0,
-            coordinated: 0,
             slowness,
-            large_weight: 0,
+            ..Worker::default()
         };
-        Self {
-            members,
-            workers: members.iter().zip(slowness).map(worker).collect(),
-            is_small,
-            slots,
-            served: BTreeSet::new(),
-            counted: BTreeSet::new(),
+        let workers = members.iter().zip(slowness).map(worker).collect();
+        Self { members, workers, policy, analysts: BTreeMap::new(), counted: BTreeSet::new() }
+    }
+
+    /// Counts a run against its workers. Gives for how long the runs that were counted before keep one of those busy.
+    pub fn reserve(&mut self, demand: &Demand, placement: &[String], coordinator: &str, has_passed: bool) -> Duration {
+        let [_, is_shared] = cache_keys(demand, placement).map(|key| !self.counted.insert(key));
+        let (positions, mut delay) = (self.positions(placement), 0.0);
+        let seconds = demand.work.time_on(self.threads(&positions)).as_secs_f64();
+        let mut own = self.analysts.remove(&demand.analyst).unwrap_or_else(|| vec![0; self.members.len()]);
+        for position in positions {
+            let bytes = self.charge(demand, placement.len(), is_shared, position);
+            let (worker, coordinates) = (&mut self.workers[position], self.members[position].name == coordinator);
+            own[position] += bytes;
+            worker.taken_bytes += bytes;
+            worker.passed_bytes += if has_passed { bytes } else { 0 };
+            delay = f64::max(delay, worker.runs.iter().map(|(seconds, _)| seconds).sum());
+            worker.runs.push((seconds, if coordinates { COORDINATOR_WEIGHT } else { 1.0 }));
+        }
+        self.analysts.insert(demand.analyst.clone(), own);
+        Duration::from_secs_f64(delay)
+    }
+
+    /// From now on runs may pass this one only if it will still fit beside them, once the earlier ones have left.
+    pub fn promise(&mut self, demand: &Demand, placement: &[String]) {
+        for position in self.positions(placement) {
+            let bytes = self.charge(demand, placement.len(), false, position);
+            self.workers[position].promised_bytes = bytes + self.members[position].table_bytes / HEADROOM_DIVISOR;
         }
     }
 
-    /// Counts a run against its worker group.
-    pub fn reserve(&mut self, demand: &Demand, worker_group: &[String], coordinator: &str, takes_a_slot: bool) {
-        let is_shared = !self.counted.insert(tables_on(demand, worker_group));
-        self.served.extend(takes_a_slot.then(|| demand.analyst.clone()));
-        for name in worker_group {
-            if let Ok(position) = self.members.binary_search_by(|member| member.name.cmp(name)) {
-                let worker = &mut self.workers[position];
-                worker.taken_bytes += bytes_each(demand, worker_group.len(), is_shared);
-                worker.taken_slots += usize::from(takes_a_slot);
-                worker.runs += 1;
-                worker.coordinated += usize::from(name == coordinator);
+    /// The placement with room on which the least time is lost, by this run and by others; or else the emptiest.
+    pub fn choose(&self, demand: &Demand, is_cached: impl Fn(&Digest) -> bool) -> Choice {
+        let own = self.analysts.get(&demand.analyst);
+        let rate = |positions: Vec<usize>| {
+            let placement = Vec::from_iter(positions.iter().map(|&position| self.members[position].name.clone()));
+            let (keys, threads) = (cache_keys(demand, &placement), self.threads(&positions));
+            let cold = keys.iter().filter(|key| !self.counted.contains(key) && !is_cached(key)).count();
+            // Twice the time to prepare, if all is cold, as one more copy also pushes others out of the caches.
+            let warming = demand.work.preparing.as_secs_f64() * cold as f64 / threads as f64;
+            let (seconds, is_shared) = (demand.work.time_on(threads).as_secs_f64(), self.counted.contains(&keys[1]));
+            let (mut choice, mut cost, mut fullness) = (Choice { placement, ..Choice::default() }, 0.0, (0, 0));
+            for &position in &positions {
+                let Worker { taken_bytes, promised_bytes, passed_bytes, .. } = self.workers[position];
+                let bytes = self.charge(demand, positions.len(), is_shared, position);
+                let room = self.members[position].table_bytes;
+                let headroom = (bytes + own.map_or(0, |own| own[position])).min(room / HEADROOM_DIVISOR);
+                choice.lacks_room |= bytes + u64::max(taken_bytes + headroom, passed_bytes + promised_bytes) > room;
+                choice.is_large |= bytes > room / HEADROOM_DIVISOR;
+                fullness = fullness.max((passed_bytes, taken_bytes));
+                // Squared, as a run goes at the pace of its slowest worker.
+                cost += self.cost(position, seconds, warming).powi(2);
             }
-        }
-    }
-
-    /// Such an analyst must leave a third of each worker's slots to those who have none.
-    pub fn has_a_slot(&self, analyst: &str) -> bool {
-        self.served.contains(analyst)
-    }
-
-    /// Has small runs shun the worker group of a large one.
-    pub fn note_large(&mut self, worker_group: &[String], is_prepared: bool) {
-        let weight = if is_prepared { LARGE_WEIGHT } else { PREPARING_WEIGHT };
-        for name in worker_group {
-            if let Ok(position) = self.members.binary_search_by(|member| member.name.cmp(name)) {
-                let worker = &mut self.workers[position];
-                worker.large_weight = worker.large_weight.max(weight);
-            }
-        }
-    }
-
-    /// How many workers can take a run.
-    pub fn available(&self) -> usize {
-        self.workers.iter().filter(|worker| worker.is_available).count()
-    }
-
-    /// The placement that has room and would be quickest. For a large run, one that has its tables or is making them
-    /// may be busier by one run.
-    pub fn choose(&self, demand: &Demand, is_crowded: bool, prepared: impl Fn(Digest) -> bool) -> Choice {
-        let slots = self.slots - if self.has_a_slot(&demand.analyst) { self.slots / 3 } else { 0 };
-        let (ring, is_available) =
-            (WorkerRing::new(self.members, demand.data), |it: usize| self.workers[it].is_available);
-        let mut placements = Vec::new();
-        if is_crowded && demand.lean_workers < demand.workers {
-            placements = ring.lean_placements(demand.lean_workers, demand.workers, is_available);
-        }
-        let is_lean =
-            placements.first().is_some_and(|placement| placement.len() < demand.workers.min(self.available()));
-        if placements.is_empty() {
-            placements = ring.placements(demand.workers, is_available);
-        }
-        if self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS {
-            placements.extend(ring.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
-        }
-        let cold_weight = if self.is_small { SMALL_COLD_WEIGHT } else { RUN_WEIGHT };
-        let rate = |placement: Vec<usize>| {
-            let worker_group: Vec<_> = placement.iter().map(|&worker| self.members[worker].name.clone()).collect();
-            let workers = || placement.iter().map(|&worker| &self.workers[worker]);
-            let tables = tables_on(demand, &worker_group);
-            let bytes = bytes_each(demand, placement.len(), self.counted.contains(&tables));
-            let lack = workers().map(|worker| worker.lack(bytes, slots)).max().flatten();
-            let is_cold = !self.counted.contains(&tables) && !prepared(tables);
-            let cost: usize =
-                placement.iter().map(|&worker| self.cost(worker, usize::from(is_cold) * cold_weight)).sum();
-            ((lack, cost, is_cold), worker_group)
+            ((choice.lacks_room.then_some(fullness), cost, cold), choice)
         };
-        let best = placements.into_iter().map(rate).min_by_key(|(rating, _)| *rating);
-        let (lack, workers) = best.map_or((None, Vec::new()), |((lack, ..), worker_group)| (lack, worker_group));
-        Choice { placement: Placement { workers, is_lean }, lack }
+        let ring = WorkerRing::new(self.members, demand.data);
+        let rated = ring.placements(demand.workers, |it| self.workers[it].is_available).into_iter().map(rate);
+        let best = rated.min_by(|(a, _), (b, _)| a.partial_cmp(b).expect("costs are numbers"));
+        best.map(|(_, choice)| choice).unwrap_or_default()
     }
 
-    /// The quickest of a worker group; among equals the one that coordinates the fewest runs, and then the applicant.
-    pub fn coordinator_for(&self, worker_group: &[String], applicant: &str) -> String {
-        let burden = |name: &&String| {
-            let worker = self.members.binary_search_by(|member| member.name.cmp(name)).expect("it is a member");
-            (self.cost(worker, 0), self.workers[worker].coordinated, *name != applicant)
-        };
-        worker_group.iter().min_by_key(burden).map_or(applicant, String::as_str).into()
+    /// The quickest of a placement, and among equals the applicant.
+    pub fn coordinator_for(&self, demand: &Demand, placement: &[String], applicant: &str) -> String {
+        let positions = self.positions(placement);
+        let seconds = demand.work.time_on(self.threads(&positions)).as_secs_f64();
+        let burden =
+            |at: usize| (Duration::from_secs_f64(self.cost(at, seconds, 0.0)), self.members[at].name != applicant);
+        positions.into_iter().min_by_key(|&at| burden(at)).map_or(applicant, |at| &self.members[at].name).into()
     }
 
-    /// Stands for the time that one more run would take on this worker.
-    fn cost(&self, worker: usize, more_weight: usize) -> usize {
-        let Worker { runs, coordinated, slowness, large_weight, .. } = self.workers[worker];
-        let others = if self.is_small {
-            coordinated * RUN_WEIGHT + (runs - coordinated) * FOLLOWER_WEIGHT
-        } else {
-            runs * RUN_WEIGHT
-        };
-        let is_scheduler = self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS && worker == 0;
-        (RUN_WEIGHT + others + large_weight + usize::from(is_scheduler) * SCHEDULER_WEIGHT + more_weight) * slowness
+    /// What to tell a run that lacks room on this placement, and how long it will take there.
+    pub fn shortage(&self, demand: &Demand, placement: &[String]) -> (Obstacle, Duration) {
+        let (positions, workers) = (self.positions(placement), placement.len());
+        let charge = positions.first().map_or(0, |&first| self.charge(demand, workers, false, first));
+        let bytes_each = charge.max(bytes_each(demand, workers, false));
+        (Obstacle::Memory { bytes_each, workers }, demand.work.time_on(self.threads(&positions)))
+    }
+
+    /// For how long the runs that are counted keep the busiest worker of a placement busy.
+    pub fn busy_time(&self, placement: &[String]) -> Duration {
+        let seconds = |position: usize| self.workers[position].runs.iter().map(|(seconds, _)| seconds).sum();
+        Duration::from_secs_f64(self.positions(placement).into_iter().map(seconds).fold(0.0, f64::max))
+    }
+
+    /// The time that goes by on a worker for a run of so many `seconds`. Of two runs, one waits for the shorter.
+    fn cost(&self, position: usize, seconds: f64, warming: f64) -> f64 {
+        let Worker { runs, slowness, .. } = &self.workers[position];
+        let waits: f64 = runs.iter().map(|(other, weight)| seconds.min(*other) * weight).sum();
+        // The first worker is mostly the scheduler, which has as much to do as for a run if the fleet is large.
+        let scheduling = if position == 0 && self.members.len() >= super::CHOOSY_FROM_WORKERS { seconds } else { 0.0 };
+        (seconds + warming + waits + scheduling) * *slowness as f64
+    }
+
+    /// The memory that a run counts for on one of its workers. One that is too large spills, and leaves a quarter.
+    fn charge(&self, demand: &Demand, workers: usize, is_shared: bool, position: usize) -> u64 {
+        let room = self.members[position].table_bytes;
+        let limit = self.policy.large_runs.filter(|_| demand.bytes > self.policy.small_bytes);
+        let least = room / limit.map_or(MOST_RUNS, |runs| MOST_RUNS.min((runs as u64).saturating_add(1)));
+        bytes_each(demand, workers, is_shared).max(least).min(room / 4 * 3)
+    }
+
+    fn positions(&self, placement: &[String]) -> Vec<usize> {
+        placement.iter().filter_map(|name| self.members.binary_search_by(|it| it.name.cmp(name)).ok()).collect()
+    }
+
+    fn threads(&self, positions: &[usize]) -> usize {
+        positions.iter().map(|&position| self.members[position].threads).sum::<usize>().max(1)
     }
 }
 
-impl Worker {
-    /// A run that is too large for any worker goes alone, and spills.
-    fn lack(&self, bytes: u64, slots: usize) -> Option<Lack> {
-        if self.runs > 0 && self.taken_bytes.saturating_add(bytes) > self.room_bytes {
-            Some(Lack::Memory)
-        } else {
-            (self.taken_slots >= slots).then_some(Lack::Slots)
-        }
-    }
-}
-
-pub(super) fn bytes_each(demand: &Demand, workers: usize, is_shared: bool) -> u64 {
+fn bytes_each(demand: &Demand, workers: usize, is_shared: bool) -> u64 {
     let tables = demand.bytes / workers.max(1) as u64;
-    LEAST_WORKING_BYTES.max(tables / WORKING_DIVISOR) + if is_shared { 0 } else { tables }
+    LEAST_WORKING_BYTES.max(tables / WORKING_DIVISOR).saturating_add(if is_shared { 0 } else { tables })
 }

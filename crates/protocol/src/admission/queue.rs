@@ -2,27 +2,21 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-/// Puts runs, each given with its analyst and its arrival, in the order of their turns.
+use super::run::Run;
+
+/// Gives each run its backlog: the work that is left of it, and of those of its analyst's runs that have less left.
 ///
-/// Analysts take turns: everyone's first run comes before anyone's second. An analyst has stood in line since their
-/// first waiting run arrived or, if that is later, since they were last served. So a hundred runs of one analyst hold
-/// up another's by one, and no run is passed for ever.
-pub(super) fn in_turn<'a, T: Ord>(
-    runs: impl Iterator<Item = (T, &'a str, Duration)>,
-    served: impl Fn(&str) -> Option<Duration>,
-) -> Vec<T> {
-    let mut lines = BTreeMap::<_, Vec<_>>::new();
-    for (run, analyst, arrived) in runs {
-        lines.entry(analyst).or_default().push((arrived, run));
+/// If analysts shared the fleet equally, and each did their shortest run first, runs would end in the order of their
+/// backlogs. So a hundred runs of one analyst hold up another's like run by one.
+pub(super) fn note_backlogs<'a>(runs: impl Iterator<Item = &'a mut Run>) {
+    let mut runs = Vec::from_iter(runs);
+    runs.sort_by_cached_key(|run| (run.demand.work.total(), run.arrived));
+    let mut sums = BTreeMap::<&str, Duration>::new();
+    for Run { demand, backlog, .. } in runs {
+        let sum = sums.entry(&demand.analyst).or_default();
+        *sum += demand.work.total();
+        *backlog = *sum;
     }
-    let mut order = Vec::new();
-    for (analyst, mut line) in lines {
-        line.sort();
-        let since = (line[0].0.max(served(analyst).unwrap_or_default()), served(analyst));
-        order.extend(line.into_iter().enumerate().map(|(round, (_, run))| (round, since, run)));
-    }
-    order.sort();
-    order.into_iter().map(|(_, _, run)| run).collect()
 }
 
 /// What a run is waiting for.
@@ -32,7 +26,6 @@ pub(super) enum Obstacle {
     NewScheduler,
     /// The run with this id is making the same tables.
     Preparing(String),
-    Slots,
     Memory {
         bytes_each: u64,
         workers: usize,
@@ -44,7 +37,6 @@ impl Obstacle {
         let cause = match self {
             Self::NewScheduler => "the queue has just moved to another worker".into(),
             Self::Preparing(id) => format!("run {id} is preparing the tables that it will share"),
-            Self::Slots => "its workers are busy with the runs before it".into(),
             Self::Memory { bytes_each, workers } => format!(
                 "it needs about {} MiB of memory on each of {workers} workers, which the runs before it have",
                 bytes_each.div_ceil(1 << 20)

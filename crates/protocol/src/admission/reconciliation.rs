@@ -1,8 +1,8 @@
 //! What a scheduler does that may have had a predecessor.
 //!
 //! No one tells a worker that it has become the scheduler, or that another was for a while. But every run calls the
-//! scheduler each second. So after a silence it has the catalog read, and admits nothing until each run that has a
-//! reservation there has called. In an idle cluster there is none, and that costs only the read.
+//! scheduler each second. So after a silence it has the catalog read, and admits no large run until each run that is under way
+//! or queued there has called. In an idle cluster there is none, and that costs only the read.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -19,7 +19,7 @@ const LONGEST_WAIT: Duration = RENEWAL_GAP.saturating_mul(3);
 pub(super) struct Reconciliation {
     called_at: Option<Duration>,
     ends_at: Duration,
-    /// The runs that have a reservation by the catalog, once that has been read.
+    /// The runs that are under way or queued by the catalog, once that has been read.
     holders: Option<BTreeSet<RunKey>>,
     /// Those that have called since the silence.
     callers: BTreeSet<RunKey>,
@@ -49,11 +49,7 @@ impl Reconciliation {
         self.holders = Some(holders);
     }
 
-    pub fn awaits_catalog(&self, now: Duration) -> bool {
-        now < self.ends_at && self.holders.is_none()
-    }
-
-    pub fn awaits_holders(&self, now: Duration) -> bool {
-        now < self.ends_at && self.holders.as_ref().is_some_and(|holders| !holders.is_subset(&self.callers))
+    pub fn is_under_way(&self, now: Duration) -> bool {
+        now < self.ends_at && self.holders.as_ref().is_none_or(|holders| !holders.is_subset(&self.callers))
     }
 }

@@ -2,19 +2,24 @@
 
 use std::time::Duration;
 
-use super::{Demand, Placement, occupancy::tables_on, queue::Obstacle};
+use super::{Demand, Placement, occupancy::cache_keys, queue::Obstacle};
 use crate::{Digest, Epoch};
 
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
 const WORTH_PREPARING: u32 = 4;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
-pub(super) const TURNS_TO_OVERSTAY: u32 = 10;
+const TURNS_TO_OVERSTAY: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Run {
     pub epoch: Epoch,
     pub from: String,
     pub demand: Demand,
+    /// When it joined the queue.
+    pub arrived: Duration,
+    /// The same, or when its analyst was last admitted on a promise.
+    pub in_line_since: Duration,
+    pub backlog: Duration,
     pub heard_at: Duration,
     pub is_reported_silent: bool,
     pub state: State,
@@ -22,20 +27,27 @@ pub(super) struct Run {
 
 #[derive(Debug)]
 pub(super) enum State {
-    Waiting { arrived: Duration, place: Option<(usize, Obstacle)> },
+    /// With nothing, until the queue has been gone through.
+    Waiting(Option<Wait>),
     Admitted(Reservation),
+}
+
+#[derive(Debug)]
+pub(super) struct Wait {
+    pub place: usize,
+    pub obstacle: Obstacle,
+    pub ends_in: Duration,
 }
 
 #[derive(Debug)]
 pub(super) struct Reservation {
     pub placement: Placement,
     pub coordinator: String,
-    pub tables: Digest,
+    pub cache_keys: [Digest; 2],
     pub since: Duration,
     pub prepared_at: Option<Duration>,
-    /// Whether it had to make its tables.
-    pub is_cold: bool,
-    pub ends_soon: bool,
+    /// See [`Outlook::delay`](super::Outlook::delay).
+    pub delay: Duration,
     pub must_yield: bool,
     /// Since when another run has been waiting for it to yield.
     pub asked_at: Option<Duration>,
@@ -46,21 +58,29 @@ impl Run {
         if let State::Admitted(reservation) = &self.state { Some(reservation) } else { None }
     }
 
-    pub fn arrived(&self) -> Option<Duration> {
-        if let State::Waiting { arrived, .. } = self.state { Some(arrived) } else { None }
+    pub fn wait(&self) -> Option<&Wait> {
+        if let State::Waiting(wait) = &self.state { wait.as_ref() } else { None }
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.wait().is_some_and(|wait| matches!(wait.obstacle, Obstacle::Memory { .. }))
+    }
+
+    /// Whether it waits for the tables of the run with this id.
+    pub fn waits_for(&self, id: &str) -> bool {
+        self.wait().is_some_and(|wait| matches!(&wait.obstacle, Obstacle::Preparing(preparer) if preparer == id))
     }
 }
 
 impl Reservation {
     pub fn new(now: Duration, demand: &Demand, placement: Placement, coordinator: String) -> Self {
         Self {
-            tables: tables_on(demand, &placement.workers),
+            cache_keys: cache_keys(demand, &placement),
             placement,
             coordinator,
             since: now,
             prepared_at: None,
-            is_cold: true,
-            ends_soon: false,
+            delay: Duration::ZERO,
             must_yield: false,
             asked_at: None,
         }

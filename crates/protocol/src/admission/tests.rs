@@ -6,7 +6,7 @@ use super::*;
 use crate::copies::Member;
 
 const MIB: u64 = 1 << 20;
-/// Each worker has room for 300 MiB of large runs.
+/// Runs leave up to 50 MiB of that free, and none counts for more than 300.
 const TABLE_BYTES: u64 = 400 * MIB;
 
 /// A scheduler, and applicants and coordinators that do as they are told.
@@ -17,9 +17,8 @@ struct Hall {
     now: Duration,
     /// With the moment when each began to wait.
     runs: BTreeMap<String, (Application, Duration)>,
+    catalog: BTreeSet<RunKey>,
     prepares_at_once: bool,
-    /// New runs make do with this part of their width.
-    lean_divisor: usize,
     /// What must hold after every step.
     check: fn(&Hall),
     yields: usize,
@@ -47,32 +46,29 @@ impl Hall {
             absent: BTreeSet::new(),
             now: Duration::from_secs(1000),
             runs: BTreeMap::new(),
+            catalog: BTreeSet::new(),
             prepares_at_once: true,
-            lean_divisor: 1,
             check: |_| {},
             yields: 0,
             stuck: "",
         }
     }
 
-    /// The analyst is the id's first letter.
+    /// The analyst is the id's first letter. A run has a second's work for each MiB.
     fn submit(&mut self, id: &str, data: u128, mib_each: u64, workers: usize) {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
-        let demand = Demand {
-            analyst: id[..1].into(),
-            data,
-            tables: data,
-            bytes,
-            workers,
-            lean_workers: workers / self.lean_divisor,
-        };
+        let half = Duration::from_millis(500) * (bytes / MIB) as u32;
+        let work = Work { preparing: half, iteration: half, iterations: 1, ..Work::default() };
+        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, work };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
+        self.catalog.insert(run.clone());
         self.runs.insert(id.into(), (Application { run, epoch: 1, from: "w000".into(), demand, standing }, self.now));
         self.step(Duration::from_millis(1));
     }
 
     fn end(&mut self, id: &str) {
         let (application, _) = self.runs.remove(id).unwrap();
+        self.catalog.remove(&application.run);
         self.scheduler.leave(&application.run, application.epoch);
         self.step(Duration::from_millis(1));
     }
@@ -102,35 +98,43 @@ impl Hall {
                 Standing::Waiting(waited) => *waited = self.now - *since,
                 Standing::Running { is_prepared, .. } => *is_prepared |= self.prepares_at_once,
             }
+            self.scheduler.note_call(self.now, &application.run);
             self.scheduler.hear(self.now, application.clone());
         }
+        self.scheduler.expect(self.catalog.clone());
         self.scheduler.expire(self.now);
         self.scheduler.admit(self.now, &self.members, &self.absent);
         for (application, since) in self.runs.values_mut() {
             match self.scheduler.verdict(application) {
                 Verdict::Go { placement, .. } => {
-                    application.standing = Standing::Running { placement, is_prepared: false, ends_soon: false }
+                    application.standing = Standing::Running { placement, is_prepared: false }
                 }
-                Verdict::Stay { must_yield: true, .. } if application.run.id != self.stuck => {
+                Verdict::Stay(Outlook { must_yield: true, .. }) if application.run.id != self.stuck => {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
                     application.epoch += 1;
                     self.yields += 1;
                 }
-                Verdict::Stay { .. } | Verdict::Wait => {}
+                Verdict::Stay(_) | Verdict::Wait => {}
             }
         }
     }
 
     fn worker_group(&self, id: &str) -> Option<Vec<String>> {
-        if let Standing::Running { placement, .. } = &self.runs[id].0.standing {
-            Some(placement.workers.clone())
-        } else {
-            None
-        }
+        if let Standing::Running { placement, .. } = &self.runs[id].0.standing { Some(placement.clone()) } else { None }
     }
 
     fn running(&self) -> String {
         Vec::from_iter(self.runs.keys().filter(|id| self.worker_group(id).is_some()).cloned()).join(" ")
+    }
+
+    fn outlook(&self, id: &str) -> Option<Outlook> {
+        if let Verdict::Stay(outlook) = self.scheduler.verdict(&self.runs[id].0) { Some(outlook) } else { None }
+    }
+
+    /// The order in which the workers serve the admitted runs.
+    fn served(&self) -> String {
+        let ranked = BTreeSet::from_iter(self.runs.keys().filter_map(|id| Some((self.outlook(id)?.backlog, &**id))));
+        Vec::from_iter(ranked.into_iter().map(|(_, id)| id)).join(" ")
     }
 
     fn queue(&self) -> String {
@@ -158,8 +162,7 @@ fn many_small_runs_spread_over_the_fleet() {
     hall.wait(1);
     let places: Vec<_> = hall.runs.keys().flat_map(|id| hall.worker_group(id).unwrap()).collect();
     let runs = |member: &Member| places.iter().filter(|name| **name == member.name).count();
-    assert_eq!(runs(&hall.members[0]), 0, "the scheduler is spared");
-    assert!(hall.members[1..].iter().all(|member| (2..=3).contains(&runs(member))));
+    assert!(hall.members.iter().all(|member| (1..=3).contains(&runs(member))));
 }
 
 #[test]
@@ -175,40 +178,49 @@ fn a_death_changes_only_the_placement_that_it_hits() {
 }
 
 #[test]
-fn a_crowded_fleet_gives_lean_placements_and_a_run_that_outlasts_the_crowd_gets_its_width() {
-    let mut hall = Hall::new(20);
-    hall.lean_divisor = 4;
-    ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
-    assert_eq!(["a", "b", "c", "d"].map(|id| hall.worker_group(id).unwrap().len()), [20, 20, 6, 6]);
-    ["a", "b", "c"].into_iter().for_each(|id| hall.end(id));
-    hall.wait(20);
-    assert_eq!(hall.worker_group("d").unwrap().len(), 6);
-    hall.wait(20);
-    assert_eq!(hall.worker_group("d").unwrap().len(), 20);
+fn short_runs_are_served_first_and_an_analysts_runs_add_up() {
+    let mut hall = Hall::new(2);
+    for ((id, mib_each), data) in
+        [("g", 100), ("a1", 10), ("a2", 10), ("a3", 10), ("b", 15), ("g2", 1)].into_iter().zip(1..)
+    {
+        hall.submit(id, data, mib_each, 2);
+    }
+    hall.wait(1);
+    assert_eq!(hall.served(), "g2 a1 b a2 a3 g");
+    assert_eq!(hall.outlook("b").unwrap().delay, Duration::from_secs(11));
 }
 
 #[test]
-fn small_runs_go_where_no_lean_run_does() {
-    let mut hall = Hall::new(20);
-    hall.lean_divisor = 4;
-    let large = ["a", "b", "c", "d", "e"];
-    large.into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
-    ["a", "b"].into_iter().for_each(|id| hall.end(id));
-    let taken = BTreeSet::from_iter(large[2..].iter().flat_map(|id| hall.worker_group(id).unwrap()));
-    assert_eq!(taken.len(), 12);
-    hall.submit("s", 2, 1, 2);
-    assert!(hall.worker_group("s").unwrap().iter().all(|worker| !taken.contains(worker)));
+fn a_run_takes_the_rank_of_one_that_waits_for_its_tables() {
+    let mut hall = Hall::new(2);
+    hall.prepares_at_once = false;
+    hall.submit("a", 1, 100, 2);
+    hall.submit("b", 2, 10, 2);
+    assert_eq!(hall.served(), "b a");
+    hall.submit("c", 1, 1, 2);
+    assert_eq!((&*hall.served(), &*hall.queue()), ("a b", "c"));
 }
 
 #[test]
-fn a_small_run_shuns_slow_workers() {
+fn a_run_goes_where_its_data_is_warm() {
     let mut hall = Hall::new(20);
-    let is_fast = |name: &str| name.ends_with(['1', '2', '3', '4']);
+    ["a", "b"].into_iter().for_each(|id| hall.submit(id, 1, 1, 2));
+    hall.end("a");
+    hall.scheduler = Scheduler::new(Policy::default());
+    hall.wait(1);
+    let warm = hall.worker_group("b");
+    hall.end("b");
+    hall.submit("c", 1, 1, 2);
+    assert_eq!(hall.worker_group("c"), warm);
+}
+
+#[test]
+fn a_run_shuns_slow_workers() {
+    let mut hall = Hall::new(20);
+    let is_fast = |name: &str| !name.ends_with(['1', '2']);
     for member in &hall.members {
-        hall.scheduler.note_speed_probe(
-            member.name.clone(),
-            Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 }),
-        );
+        let speed_probe = Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 });
+        hall.scheduler.note_speed_probe(member.name.clone(), speed_probe);
     }
     for id in ["a", "b", "c", "d"] {
         hall.submit(id, 1, 1, 2);
@@ -217,39 +229,45 @@ fn a_small_run_shuns_slow_workers() {
 }
 
 #[test]
-fn a_run_that_ends_soon_keeps_its_slot() {
-    let mut hall = Hall::new(2);
-    ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 40, 2));
-    for (application, _) in hall.runs.values_mut() {
-        if let Standing::Running { ends_soon, .. } = &mut application.standing {
-            *ends_soon = true;
-        }
-    }
-    hall.wait(200);
-    assert_eq!(hall.running(), "a b c");
-    hall.wait(100);
-    assert_eq!(hall.running(), "a b c d", "but not for ever, whatever it says");
-}
-
-#[test]
 fn analysts_take_turns() {
     let mut hall = Hall::new(2);
     for (id, data) in ["a1", "a2", "a3", "a4", "b1", "b2", "c1"].into_iter().zip(1..) {
         hall.submit(id, data, 200, 2);
     }
-    assert_eq!((&*hall.running(), &*hall.queue()), ("a1", "a2 b1 c1 a3 b2 a4"));
+    assert_eq!((&*hall.running(), &*hall.queue()), ("a1", "a2 b1 c1 b2 a3 a4"));
     hall.end("a1");
     hall.wait(1);
     assert_eq!((&*hall.running(), &*hall.queue()), ("a2", "b1 c1 a3 b2 a4"));
 }
 
 #[test]
-fn one_analyst_cannot_take_every_slot() {
+fn two_hundred_runs_of_one_analyst_leave_room_for_others() {
     let mut hall = Hall::new(2);
-    for (id, data) in ["a1", "a2", "a3", "a4", "b1"].into_iter().zip(1..) {
-        hall.submit(id, data, 40, 2);
+    (0..200).for_each(|number| hall.submit(&format!("a{number}"), 1, 1, 2));
+    hall.submit("b", 2, 10, 2);
+    assert!(hall.worker_group("b").is_some() && hall.worker_group("a199").is_none());
+}
+
+#[test]
+fn an_operator_can_limit_the_large_runs() {
+    let mut hall = Hall::new(2);
+    hall.scheduler = Scheduler::new(Policy { large_runs: Some(3), ..Policy::default() });
+    ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 40, 2));
+    hall.submit("s", 2, 1, 2);
+    assert_eq!(hall.running(), "a b c s");
+}
+
+#[test]
+fn smaller_runs_that_keep_coming_do_not_keep_a_large_one_out() {
+    let mut hall = Hall::new(2);
+    (0..4).for_each(|number| hall.submit(&format!("{number}"), number, 20, 2));
+    hall.submit("giant", 99, 5000, 2);
+    for number in 4..8 {
+        assert!(hall.worker_group("giant").is_none());
+        hall.submit(&format!("{number}"), number, 20, 2);
+        hall.end(&format!("{}", number - 4));
     }
-    assert_eq!(hall.running(), "a1 a2 b1");
+    assert_eq!(hall.running(), "4 5 6 giant");
 }
 
 #[test]
@@ -265,19 +283,17 @@ fn a_small_run_passes_large_ones_and_a_large_one_is_not_passed_for_ever() {
 }
 
 #[test]
-fn an_endless_run_gives_up_its_slot_and_takes_turns_with_its_memory() {
+fn an_endless_run_takes_turns_with_its_memory() {
     let mut hall = Hall::new(2);
     for (id, data) in ["a", "b", "c", "d"].into_iter().zip(1..) {
         hall.submit(id, data, 40, 2);
     }
-    assert_eq!(hall.running(), "a b c");
-    hall.wait(30);
     assert_eq!(hall.running(), "a b c d");
     hall.submit("e", 9, 250, 2);
     hall.wait(40);
-    assert_eq!(hall.running(), "e");
+    assert_eq!(hall.running(), "a e");
     hall.wait(35);
-    assert_eq!(hall.running(), "a b c");
+    assert_eq!(hall.running(), "a b c d");
 }
 
 #[test]
@@ -309,11 +325,11 @@ fn a_new_scheduler_hears_everyone_first_and_keeps_the_order() {
 }
 
 #[test]
-fn a_queued_small_run_that_reaches_a_new_scheduler_first_stays_queued() {
+fn a_queued_run_that_reaches_a_new_scheduler_first_stays_queued() {
     for waited in [2 * RENEWAL_GAP, RETRY_GAP] {
         let mut hall = Hall::new(1);
-        hall.submit("a", 1, 60, 1);
-        hall.submit("b", 2, 60, 1);
+        hall.submit("a", 1, 200, 1);
+        hall.submit("b", 2, 200, 1);
         hall.step(waited);
         hall.scheduler = Scheduler::new(Policy::default());
         let late = hall.runs.remove("a").unwrap();
@@ -329,9 +345,9 @@ fn a_new_small_run_does_not_wait_for_a_new_scheduler() {
     let mut hall = Hall::new(2);
     hall.submit("a", 1, 1, 2);
     hall.scheduler = Scheduler::new(Policy::default());
-    hall.step(Duration::ZERO);
+    hall.runs.remove("a");
     hall.submit("b", 2, 1, 2);
-    assert_eq!(hall.running(), "a b");
+    assert_eq!(hall.running(), "b");
 }
 
 #[test]
@@ -355,8 +371,8 @@ proptest! {
         hall.check = |hall| {
             for member in &hall.members {
                 let here = hall.runs.iter().filter(|(id, _)| hall.worker_group(id).is_some_and(|worker_group| worker_group.contains(&member.name)));
-                let bytes: Vec<_> = here.map(|(_, (run, _))| run.demand.bytes / run.demand.workers as u64).collect();
-                assert!(bytes.len() == 1 || bytes.iter().sum::<u64>() <= TABLE_BYTES / 4 * 3);
+                let bytes: Vec<_> = here.map(|(_, (run, _))| (run.demand.bytes / run.demand.workers as u64).min(TABLE_BYTES / 4 * 3)).collect();
+                assert!(bytes.iter().sum::<u64>() <= TABLE_BYTES);
             }
         };
         for (number, &(analyst, mib_each, workers, event)) in runs.iter().enumerate() {

@@ -65,6 +65,21 @@ impl BusyTime {
 }
 
 impl Executor {
+    /// For how long a version has kept all of this worker's threads busy on average, once one has ended.
+    pub fn time_per_version(&self) -> Option<Duration> {
+        let Effort { versions, busy, .. } = self.busy_time.state.lock().effort;
+        (versions > 0).then(|| busy.div_f64(versions as f64))
+    }
+
+    /// Gives the run's later jobs and messages another rank among those of other runs.
+    pub fn set_backlog(&self, backlog: Duration) {
+        *self.backlog.lock() = backlog;
+    }
+
+    pub(super) fn backlog(&self) -> Duration {
+        *self.backlog.lock()
+    }
+
     pub(super) fn effort(&self) -> Effort {
         let is_movable = |key: &Key| matches!(key.extent, Extent::Shard(..) | Extent::Split(_));
         let movable = self.movable.lock();

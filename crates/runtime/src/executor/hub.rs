@@ -96,7 +96,7 @@ impl Executor {
                 Ok(heartbeats) => {
                     passed_on = heartbeats;
                     let has_joined = *self.hub.has_joined.lock();
-                    fan_out::heartbeat(&self.fleet, worker_group, to, *fence, has_joined).await
+                    fan_out::heartbeat(&self.fleet, worker_group, to, *fence, self.backlog(), has_joined).await
                 }
                 Err(_) => {
                     let answer = self.fleet.call(&worker_group[to], &Request::IsRunning(*fence)).await;

@@ -67,7 +67,7 @@ impl Executor {
 
     pub(super) fn link(self: &Arc<Self>, to: Rank) -> &Link {
         self.links[to].get_or_init(|| {
-            let link = self.fleet.link(&self.start.worker_group[to]);
+            let link = self.fleet.link(&self.start.worker_group[to]).ranked_by(self.backlog.clone());
             let (executor, watched) = (self.clone(), link.clone());
             self.spawn(async move {
                 let error = watched.broken().await;

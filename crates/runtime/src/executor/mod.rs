@@ -60,7 +60,7 @@ use std::{
 };
 
 use baton_cluster::Fleet;
-use baton_host::{Host, Shared, crash::attribute_future};
+use baton_host::{Host, Shared, Turn, crash::attribute_future};
 use baton_inputs::{DataRoot, SavedCopy};
 use baton_net::Link;
 use baton_operators::{KeyCache, Program};
@@ -68,7 +68,6 @@ use baton_plan::{EvalError, Plan, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version};
 use baton_sandbox::Account;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::{
@@ -97,9 +96,6 @@ pub use self::{
     feedback::{Feedback, LoopLedger},
     until::evaluate_until,
 };
-
-/// A small run's jobs count as brief for so long.
-const BRIEF_TIME: Duration = Duration::from_secs(10);
 
 /// See [`Executor::compute_unless_quick`].
 const QUICK_BYTES: usize = 32 << 10;
@@ -151,7 +147,8 @@ pub struct Executor {
     /// Whether it has reached no copy of some file of the checkpoint.
     needs_relay: AtomicBool,
     busy_time: BusyTime,
-    joined_at: Instant,
+    /// See [`Start::backlog`]. The links go by it too.
+    backlog: Arc<Mutex<Duration>>,
     statistics: Statistics,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
@@ -233,7 +230,7 @@ impl Executor {
             rules: memory.rules_for(&start, &plan.graph),
             busy_time: BusyTime::new(host.runtime.threads()),
             statistics: Statistics::default(),
-            joined_at: Instant::now(),
+            backlog: Arc::new(Mutex::new(start.backlog)),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
             account,
@@ -424,8 +421,8 @@ impl Executor {
             let _permit = permit;
             (meter.time(version, stage, work), runtime.job_time())
         };
-        let mut turn = self.start.turn(if matches!(purpose, Purpose::Binding) { 0 } else { rank });
-        turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
+        let rank = if matches!(purpose, Purpose::Binding) { 0 } else { rank };
+        let turn = Turn { backlog: Some(self.backlog()), ..self.start.turn(rank) };
         let (result, on_a_thread) = self.host.compute(turn, job).await;
         self.busy_time.add_job(purpose, on_a_thread);
         result

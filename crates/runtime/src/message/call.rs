@@ -33,9 +33,9 @@ pub enum Request {
     PlanAhead(Box<Forecast>),
     /// Join an epoch. Gets [`Reply::Started`].
     Start(Box<Start>),
-    /// The coordinator is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else
-    /// [`Reply::No`].
-    Heartbeat(Fence),
+    /// The coordinator is alive, and this is now the run's [backlog](Start::backlog). Gets [`Reply::Alive`] from a worker
+    /// that is still in the epoch, and else [`Reply::No`].
+    Heartbeat(Fence, Duration),
     /// To the coordinator, or from a hub to its row, when heartbeats are overdue. Gets [`Reply::Yes`] from a worker that
     /// is still in the epoch.
     IsRunning(Fence),
@@ -193,6 +193,8 @@ pub struct Start {
     pub copies_of: RunKey,
     /// What the run was admitted with.
     pub demand: Demand,
+    /// Its [rank among the runs](baton_protocol::admission::Outlook::backlog), until a heartbeat brings another.
+    pub backlog: Duration,
     /// What the planner is told of the workers.
     pub sizing: Sizing,
     /// What the planner is told of the rows that earlier epochs have counted.
@@ -239,7 +241,7 @@ impl Start {
     pub fn turn(&self, rank: u64) -> Turn {
         Turn {
             workers: self.worker_group.len() as u32,
-            is_brief: self.demand.bytes <= self.tuning.admission.small_bytes,
+            backlog: Some(self.backlog),
             rank,
             ..Turn::brief(&self.demand.analyst, &self.run.id)
         }

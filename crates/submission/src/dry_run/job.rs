@@ -79,6 +79,8 @@ pub struct Summary {
     pub largest_input: Digest,
     /// See [`baton_optimizer::footprint_bytes`].
     pub footprint_bytes: u64,
+    /// See [`demand::work`].
+    pub work: baton_protocol::admission::Work,
     /// See [`demand::prepared_tables`].
     pub prepared_tables: Digest,
     /// For each input, the names of the columns that no plan of the workflow reads.
@@ -212,6 +214,7 @@ impl Summary {
             rows: rows.fold(0, u64::saturating_add),
             largest_input: Digest(largest_input.map_or(0, |input| input.fingerprint)),
             footprint_bytes,
+            work: demand::work(graph),
             columns: EmptyTables {
                 state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
                 sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),

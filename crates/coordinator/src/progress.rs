@@ -1,0 +1,62 @@
+//! Measures what an epoch has left to do. The scheduler ranks the run by that, and its status says when it should end.
+
+use std::{collections::VecDeque, convert::Infallible, time::Duration};
+
+use baton_protocol::admission::{Horizon, Work};
+use baton_runtime::Executor;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    lease::{Lease, RENEWAL_GAP},
+    loop_end::LoopEnd,
+};
+
+/// A wrong guess should soon be put right. Later looks are rarer.
+const FIRST_GAP: Duration = Duration::from_millis(100);
+/// The pace is that since so many looks at which the loop had moved.
+const PACE_LOOKS: usize = 12;
+/// A loop that stands still is taken to have used this part of its threads' time, and to need as much again. A job is
+/// measured only when it ends, and some never do.
+const STANDSTILL_DIVISOR: u32 = 8;
+
+pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executor) -> Infallible {
+    let (start, iterations, began) = (&executor.start, lease.record().facts.iterations, Instant::now());
+    let threads: usize = start.worker_group.iter().map(|member| member.threads).sum();
+    let guess = start.demand.work;
+    // When the loop was seen to have moved, and the version that was then complete.
+    let (mut moves, mut newest) = (VecDeque::new(), (began, start.first - 1));
+    let mut stretch_from = if guess.horizon == Horizon::Batch { newest.1 } else { 0 };
+    loop {
+        sleep(began.elapsed().clamp(FIRST_GAP, RENEWAL_GAP)).await;
+        let complete = loop_end.ledger.peek(|ledger| ledger.complete_through());
+        if loop_end.batches.absent.lock().as_ref().is_some_and(|batch| batch.version == complete + 1) {
+            (newest, stretch_from) = ((Instant::now(), complete), complete);
+        } else if complete > newest.1 {
+            newest = (Instant::now(), complete);
+            moves.truncate(PACE_LOOKS);
+            moves.push_front(newest);
+        }
+        let preparing = if executor.is_prepared() { Duration::ZERO } else { guess.preparing };
+        let work = Work {
+            preparing: preparing.max(newest.0.elapsed() * threads as u32 / STANDSTILL_DIVISOR),
+            iteration: executor.time_per_version().map_or(guess.iteration, |time| time * threads as u32),
+            ..guess.after(complete.saturating_sub(stretch_from), iterations.saturating_sub(complete))
+        };
+        lease.reservation.note_work(work);
+        let outlook = lease.reservation.outlook();
+        executor.set_backlog(outlook.backlog);
+
+        // The pace includes the waits for markers. But while other runs have the threads, it says little of what is to come.
+        let own_time = work.time_on(threads);
+        let time_left = match moves.back().filter(|oldest| oldest.1 < newest.1 && outlook.delay < own_time / 4) {
+            Some((then, version)) => Work {
+                iteration: then.elapsed().div_f64((newest.1 - version) as f64),
+                preparing: Duration::ZERO,
+                ..work
+            }
+            .total(),
+            None => outlook.delay + own_time,
+        };
+        *lease.expected_end_ms.lock() = work.end_ms(lease.service.fleet.host.now_ms(), time_left);
+    }
+}

@@ -1,0 +1,144 @@
+//! One pass through the queue, in which every run that has room is admitted.
+//!
+//! Smaller runs could keep a large one out for ever. So one waiting run at a time has a **promise**: others pass it only
+//! as far as they leave it its room, and after a turn those in its way must yield. Analysts get the promise in turns.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    Placement, Scheduler,
+    occupancy::{Choice, Occupancy, cache_keys},
+    queue::{Obstacle, note_backlogs},
+    run::{Reservation, Run, State, Wait},
+};
+use crate::{checkpoint::RunKey, copies::Member};
+
+impl Scheduler {
+    /// Admits every run that can begin. `members` are by name.
+    pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
+        note_backlogs(self.runs.values_mut());
+        self.promise.take_if(|(key, _)| self.runs.get(key).is_none_or(|run| run.reservation().is_some()));
+        let mut order = Vec::from_iter(self.runs.keys().cloned());
+        order.sort_by_cached_key(|key| (!self.is_promised(key), self.runs[key].backlog, self.runs[key].arrived));
+
+        let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
+        order.retain(|key| !self.count_if_admitted(now, key, &mut occupancy));
+
+        let (mut place, mut queue_time) = (0, Duration::ZERO);
+        // An analyst may have hundreds of runs waiting. Once one lacks room, those that are no smaller are not tried.
+        let mut refused = BTreeMap::<(String, usize), (u64, Placement)>::new();
+        for key in order {
+            let demand = self.runs[&key].demand.clone();
+            let kind = (demand.analyst.clone(), demand.workers);
+            let (placement, obstacle) = match refused.get(&kind).filter(|(bytes, _)| *bytes <= demand.bytes) {
+                Some((_, placement)) => (placement.clone(), None),
+                None => match self.try_to_admit(now, &key, &mut occupancy) {
+                    Ok(()) => continue,
+                    Err(refusal) => refusal,
+                },
+            };
+            let (shortage, own_time) = occupancy.shortage(&demand, &placement);
+            let mut ends_in = occupancy.busy_time(&placement).min(self.policy.turn) + own_time;
+            if obstacle.is_none() {
+                (ends_in, queue_time) = (ends_in + queue_time, queue_time + own_time);
+                refused.entry(kind).or_insert((demand.bytes, placement));
+            }
+            place += 1;
+            let wait = Wait { place, obstacle: obstacle.unwrap_or(shortage), ends_in };
+            self.runs.get_mut(&key).expect("it waits").state = State::Waiting(Some(wait));
+        }
+        if self.promise.is_none() {
+            let next = self.runs.iter().filter(|(_, run)| run.lacks_room());
+            self.promise =
+                next.min_by_key(|(_, run)| (run.in_line_since, run.arrived)).map(|(key, _)| (key.clone(), now));
+        }
+    }
+
+    fn is_promised(&self, key: &RunKey) -> bool {
+        self.promise.as_ref().is_some_and(|(promised, _)| promised == key)
+    }
+
+    /// Gives whether the run is admitted.
+    fn count_if_admitted(&mut self, now: Duration, key: &RunKey, occupancy: &mut Occupancy) -> bool {
+        let Some(Run { demand, state: State::Admitted(reservation), .. }) = self.runs.get_mut(key) else {
+            return false;
+        };
+        if !std::mem::take(&mut reservation.must_yield) {
+            reservation.asked_at = None;
+        }
+        if !reservation.has_overstayed(now, self.policy.turn) {
+            let has_passed = self.promise.as_ref().is_some_and(|(_, since)| reservation.since > *since);
+            reservation.delay = occupancy.reserve(demand, &reservation.placement, &reservation.coordinator, has_passed);
+        }
+        true
+    }
+
+    /// Or gives where the run would go, and what it waits for if that is not room.
+    fn try_to_admit(
+        &mut self,
+        now: Duration,
+        key: &RunKey,
+        occupancy: &mut Occupancy,
+    ) -> Result<(), (Placement, Option<Obstacle>)> {
+        let Run { demand, from, arrived, .. } = &self.runs[key];
+        let Choice { placement, lacks_room, is_large } = occupancy.choose(demand, |key| self.cached.contains_key(key));
+        if is_large && self.reconciliation.is_under_way(now) {
+            return Err((placement, Some(Obstacle::NewScheduler)));
+        } else if lacks_room {
+            if self.is_promised(key) {
+                occupancy.promise(demand, &placement);
+                if now >= *arrived + self.policy.turn {
+                    self.ask_to_yield(now, &placement);
+                }
+            }
+            return Err((placement, None));
+        }
+        // One that only waits for the tables keeps its room, or all that want them would choose this one placement.
+        let coordinator = occupancy.coordinator_for(demand, &placement, from);
+        let has_passed = self.promise.is_some() && !self.is_promised(key);
+        let delay = occupancy.reserve(demand, &placement, &coordinator, has_passed);
+        if let Some(preparer) = self.preparer(now, key, &placement) {
+            return Err((placement, Some(Obstacle::Preparing(preparer))));
+        }
+        let reservation = Reservation { delay, ..Reservation::new(now, demand, placement, coordinator) };
+        if self.is_promised(key) {
+            let analyst = demand.analyst.clone();
+            self.runs.values_mut().filter(|run| run.demand.analyst == analyst).for_each(|run| run.in_line_since = now);
+            self.promise = None;
+        }
+        self.runs.get_mut(key).expect("it waits").state = State::Admitted(reservation);
+        Ok(())
+    }
+
+    /// The run that is making this one's tables there, unless they are made or it takes too long.
+    fn preparer(&self, now: Duration, key: &RunKey, placement: &[String]) -> Option<String> {
+        let [_, tables] = cache_keys(&self.runs[key].demand, placement);
+        let prepares = |it: &Reservation| {
+            it.cache_keys[1] == tables && it.prepared_at.is_none() && now < it.since + self.policy.turn
+        };
+        let (key, _) = self.runs.iter().find(|(_, run)| run.reservation().is_some_and(prepares))?;
+        (!self.cached.contains_key(&tables)).then(|| key.id.clone())
+    }
+
+    /// Picks the largest run on any of these workers that has had its turn, and of equals the one that has sat longest.
+    /// Those that have overstayed are still asked, but no longer counted on.
+    fn ask_to_yield(&mut self, now: Duration, placement: &[String]) {
+        let turn = self.policy.turn;
+        let reservations = self.runs.values_mut().filter_map(|run| match &mut run.state {
+            State::Admitted(reservation) => Some((run.demand.bytes, reservation)),
+            State::Waiting(_) => None,
+        });
+        let in_the_way = reservations.filter(|(_, it)| {
+            it.has_had_its_turn(now, turn) && it.placement.iter().any(|name| placement.binary_search(name).is_ok())
+        });
+        let (overstayed, others): (Vec<_>, Vec<_>) = in_the_way.partition(|(_, it)| it.has_overstayed(now, turn));
+        let largest = others.into_iter().min_by_key(|(bytes, it)| (bytes.leading_zeros(), it.since));
+        for (_, reservation) in overstayed.into_iter().chain(largest) {
+            reservation.must_yield = true;
+            reservation.asked_at.get_or_insert(now);
+        }
+    }
+}
