@@ -70,7 +70,8 @@ impl Client {
                 let _ = pages.send(*page).await;
             }
         };
-        drop(pages);
+        // The writer waits for both, also if no page has come.
+        drop((pages, sender));
         let fetched = match (fetched, asking) {
             (Ok(()), Some(asking)) => join(asking).await,
             (fetched, _) => fetched,
