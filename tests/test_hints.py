@@ -112,4 +112,4 @@ def test_formula_for_a_missing_function(function, data, cluster, tmp_path):
 
 def test_formula_for_an_interval_that_varies(data, cluster, tmp_path):
     [formula] = formulas_recommended_for("date + INTERVAL days DAY", data, tmp_path)
-    assert_means(formula, "(date + INTERVAL (days) DAY)::DATE", data, cluster, tmp_path / "out")
+    assert_means(formula, "date + INTERVAL (days) DAY", data, cluster, tmp_path / "out")

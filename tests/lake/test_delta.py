@@ -176,7 +176,7 @@ def test_a_submission_needs_only_the_log(seaweed, readers, tmp_path):
 def test_a_table_that_changes_in_mid_run_gives_the_pinned_rows_or_a_stop(change, lake, tmp_path):
     table = Table(lake)
     table.write(claims(0, 100))
-    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0", **lake.environment) as fleet:
+    with Fleet(tmp_path, 3, members=1, BATON_CACHE_DISK="0", BATON_COPY_BYTES="0", **lake.environment) as fleet:
         lake.cluster = fleet
         run = lake.begin("t/", "SELECT sum(id) AS total FROM t")
         kill(fleet.workers)

@@ -74,7 +74,7 @@ def test_a_column_that_was_added_is_null_in_older_files_and_does_not_stop_a_stre
 def test_a_partition_that_changes_in_mid_run_gives_the_pinned_rows_or_a_stop(change, tmp_path):
     table = tmp_path / "data/t"
     pq.write_to_dataset(pa.table({"id": [1, 2], "year": [2025, 2026]}), table, ["year"])
-    with Fleet(tmp_path, 2, members=1, BATON_CACHE_DISK="0") as fleet:
+    with Fleet(tmp_path, 2, members=1, BATON_CACHE_DISK="0", BATON_COPY_BYTES="0") as fleet:
         lake = Lake(fleet, tmp_path)
         run = lake.begin("t/", "SELECT sum(id * year) AS total FROM t")
         kill(fleet.workers)

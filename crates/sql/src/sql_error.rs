@@ -130,7 +130,7 @@ impl From<&DataFusionError> for SqlError {
         let mut sql_error = match error.find_root() {
             DataFusionError::SchemaError(error, _) => from_schema_error(error),
             DataFusionError::NotImplemented(what) if what.starts_with("Unsupported interval argument") => {
-                Self::new("an INTERVAL must be a constant", "multiply one, as in `days * INTERVAL '1 day'`")
+                Self::new("an INTERVAL must be a constant", "multiply one, as in `date + days * INTERVAL '1 day'`")
                     .near("interval")
             }
             DataFusionError::NotImplemented(what) if what.starts_with("Operator DIV ") => {
