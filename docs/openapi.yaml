@@ -415,17 +415,18 @@ components:
         unread_columns: {type: array, items: {type: string}, description: The digests of large Parquet files leave these out.}
         rows: {type: integer}
         bytes: {type: integer}
-        digest: {type: string, description: "Of all its files, and of a Delta table's id and version."}
+        digest: {type: string, description: "Of the files that are read, and of a Delta table's id and version."}
         file_count: {type: integer}
         files: {type: array, items: {$ref: "#/components/schemas/FixedFile"}, description: "The first ones: at most 1,000 in all inputs."}
     FixedFile:
       type: object
-      required: [input, path, bytes, digest, etag, version_id]
+      required: [input, path, bytes, digest, pruned, etag, version_id]
       properties:
         input: {type: string}
         path: {type: string}
         bytes: {type: integer}
         digest: {type: string, description: "Of its path and size, and outside a Delta table of its contents or ETag."}
+        pruned: {type: boolean, description: "Whether the workflow's filters have excluded it. In a folder, its digest then need not cover its contents."}
         etag: {type: [string, "null"], description: In S3.}
         version_id: {type: [string, "null"], description: In a bucket that keeps versions.}
     FileList:

@@ -64,6 +64,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [a-cold-start](a-cold-start.md): Fewer bytes are touched, unread texts are not pinned, and flat Parquet columns have a decoder of our own.
 - [pins-by-column](pins-by-column.md): Only readable columns are digested, and each is cached by its own contents.
+- [manifests](manifests.md): Every source gives a list of files, and a Delta table's log is replayed by its own library, in a sandbox.
+- [pruning](pruning.md): Inputs are surveyed before the dry run and pinned after it, by filters that no plan has a say in.
+- [caches-by-file](caches-by-file.md): A split is named by its own files, and a run cuts its files as the caches have them.
 - [who-lists](who-lists.md): Most reference machines confirm a plain folder, and one that is down counts for no view.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
 - [sources-and-sinks](sources-and-sinks.md): A format, a store and a database are each one folder behind a trait, and a new format is sandboxed by default.

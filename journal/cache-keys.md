@@ -62,8 +62,8 @@ way is taken, and not the rows.
 
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
-| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split; but see "Still open" |
-| columns of inputs (the same file) | the same | the input's fingerprint, the whole split, and the column's position, name, type and [own fingerprint](pins-by-column.md) | exact |
+| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, or the worker group and the build. For a split: the same with the input's [lineage](caches-by-file.md) in place of its contents, and the split's own contents in the columns that the table depends on | **fixed**, in the fingerprint and in the split; but see "Still open" |
+| columns of inputs (the same file) | the same | the input's lineage; the split's files with their contents, partitions, deleted rows and kept row groups; the column's position, name, type and [own bytes](pins-by-column.md) | exact |
 | fetched matches (`runtime/src/memory/cache/matches.rs`) | the process | the fingerprints of the table's rows, of its key and of each column; the digest of a batch's keys | exact |
 | waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |
@@ -71,7 +71,7 @@ way is taken, and not the rows.
 | a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
 | rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow, parameters and inputs | **fixed** |
 | DataFusion's computed columns | a query | their names | **fixed**, but see below |
-| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow, parameters and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the columns' fingerprints, which are added when it is planned | exact |
+| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow, parameters and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the inputs' fingerprints, which are added when it is planned | exact |
 | a workflow's input paths, and the result of its dry run (the same file) | the process | digest of its text; the same key as its graph | exact |
 | submissions (`submission/src/cache.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
 | equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
@@ -92,7 +92,7 @@ way is taken, and not the rows.
 | S3 clients and read-ahead (`connectors/src/store/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
 | group counts, trials and the Bloom filters of joins (`operators/src/aggregate/`, `join/bloom_filter.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
 | row counts and skews (`optimizer/src/replan.rs`) | a run | the node, and 64 bits of the key | speed only |
-| which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints | speed only |
+| which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints, with each input's affinity in place of its contents | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
 
 Fingerprints and digests had 128 bits of XXH3, which an attacker could forge. They are now [BLAKE3](digests.md). The

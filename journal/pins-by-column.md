@@ -26,8 +26,8 @@ new one. So on a large input, a workflow that adds one column reads only that co
 | option | verdict |
 | --- | --- |
 | One digest for each column chunk, in place of blocks | Readers check whole blocks before they use a byte, and a large chunk is read a page at a time. Not built. |
-| Pin the footers, make the dry run, and then pin exactly the readable columns | It needs no guess. But every submission would take two votes and read all footers twice, warm ones too. Not built. |
-| Guess from the names in the workflow's text, and pin again if the dry run finds more | **Kept.** A workflow that reaches a column only through `*` pays the second round. |
+| Pin the footers, make the dry run, and then pin exactly the readable columns | It needs no guess. But every submission would take two votes and read all footers twice, warm ones too. [Chosen later](pruning.md), when both costs proved avoidable. |
+| Guess from the names in the workflow's text, and pin again if the dry run finds more | Kept until then. A workflow that reaches a column only through `*` pays the second round. |
 
 ## Results
 

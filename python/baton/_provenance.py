@@ -28,6 +28,8 @@ class InputFile:
     path: str
     bytes: int
     digest: str
+    pruned: bool
+    """Whether the workflow's filters have excluded it."""
     etag: str | None
     version_id: str | None
 

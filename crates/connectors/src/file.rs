@@ -1,13 +1,18 @@
 //! What is known about a file of an input. The list of those is the input's manifest.
 
-use std::{fs::Metadata, hash::Hash, ops::Range, os::unix::fs::MetadataExt};
+use std::{fs::Metadata, hash::Hash, os::unix::fs::MetadataExt};
 
 use baton_digest::{Digest, Digester};
 use bytes::Bytes;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use crate::{by_column::BlockColumns, store::folder::Digests};
+use crate::{
+    InputError,
+    by_column::BlockColumns,
+    split::scale,
+    store::folder::{ByColumn, Digests},
+};
 
 /// A smaller file is read whole in the time that it takes to make sense of its footer.
 const LEAST_BYTES_TO_OMIT: u64 = 1 << 20;
@@ -34,6 +39,31 @@ pub(crate) struct Part {
     /// How many rows it stores, with the deleted ones.
     pub rows: Option<u64>,
     pub deleted: Option<Deleted>,
+    pub selection: Selection,
+}
+
+/// What a run reads of a file, once its input has been [pruned](crate::prune).
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Selection {
+    #[default]
+    All,
+    Groups(Box<KeptGroups>),
+    Nothing,
+    /// The survey has found this damage. The input is refused unless the file's partition is pruned.
+    Unreadable(String),
+}
+
+/// Some of the row groups of a Parquet file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct KeptGroups {
+    /// Of the footer whose statistics have excluded the others. It was read before the file was pinned, so a reader checks this.
+    pub footer: Digest,
+    /// Ascending.
+    pub positions: Vec<usize>,
+    /// How many rows they store.
+    pub rows: u64,
+    pub all_groups: usize,
+    pub all_rows: u64,
 }
 
 /// The rows of a file that its table has deleted. They are part of the manifest, so no later change to the table reaches them.
@@ -63,6 +93,16 @@ impl Part {
     pub fn partition_columns(&self) -> impl Iterator<Item = &str> {
         self.partition.iter().map(|(name, _)| name.as_str())
     }
+
+    /// How many of its `stored` rows are not deleted.
+    pub fn live(&self, stored: u64) -> u64 {
+        stored.saturating_sub(self.deleted.as_ref().map_or(0, |deleted| deleted.rows))
+    }
+
+    /// The positions of the row groups that are read, if some are not.
+    pub fn kept_groups(&self) -> Option<&[usize]> {
+        if let Selection::Groups(kept) = &self.selection { Some(&kept.positions) } else { None }
+    }
 }
 
 impl File {
@@ -90,7 +130,45 @@ impl File {
 
     /// Whether it has only been listed, and cannot be read before it has been through [`crate::digest`].
     pub fn needs_digest(&self) -> bool {
-        matches!(self.revision, Revision::Listed(_))
+        matches!(self.revision, Revision::Listed(_)) && !self.is_pruned()
+    }
+
+    /// Whether that must come before its survey. Readers check what a survey has found in a footer, but not where it has found records.
+    pub fn needs_early_digest(&self) -> bool {
+        self.needs_digest() && !matches!(self.layout, Layout::RowGroups { .. })
+    }
+
+    /// Whether none of it is read.
+    pub fn is_pruned(&self) -> bool {
+        self.part.selection == Selection::Nothing
+    }
+
+    /// Undoes [`crate::prune`].
+    pub fn unprune(&mut self) {
+        self.part.selection = Selection::All;
+    }
+
+    /// About the size of what is not pruned of it.
+    pub fn read_bytes(&self) -> u64 {
+        match &self.part.selection {
+            Selection::All | Selection::Unreadable(_) => self.bytes,
+            Selection::Groups(kept) => scale(self.bytes, kept.rows, kept.all_rows).max(1),
+            Selection::Nothing => 0,
+        }
+    }
+
+    /// For a run that inherits it, and may read other row groups or `more_columns`. If its pin lacks those, it is again
+    /// as it was listed, so that [`crate::digest`] takes it only if it has not been written since.
+    pub fn unpin_if_too_narrow(&mut self, more_columns: bool) -> Result<(), InputError> {
+        let Revision::Contents(digests) = &self.revision else { return Ok(()) };
+        let more_groups = self.by_column().and_then(|it| it.groups.as_ref()).is_some_and(|pinned| {
+            self.part.kept_groups().is_none_or(|kept| kept.iter().any(|group| pinned.binary_search(group).is_err()))
+        });
+        if (more_columns || more_groups) && !self.is_pruned() && digests.omits_any() {
+            let stamp = self.by_column().and_then(|it| it.stamp);
+            self.revision = Revision::Listed(stamp.ok_or_else(|| InputError::path(&self.path, "was pinned in part"))?);
+        }
+        Ok(())
     }
 
     /// Whether it is a listed file that is worth pinning only in part.
@@ -98,16 +176,15 @@ impl File {
         self.needs_digest() && self.bytes >= LEAST_BYTES_TO_OMIT
     }
 
-    /// The size of its blocks, if it is a pinned file of which some may have been left out.
-    pub(crate) fn omissible_block_bytes(&self) -> Option<u64> {
-        let Revision::Contents(digests) = &self.revision else { return None };
-        (self.bytes >= LEAST_BYTES_TO_OMIT).then(|| digests.block_bytes())
+    pub(crate) fn by_column(&self) -> Option<&ByColumn> {
+        if let Revision::Contents(digests) = &self.revision { digests.by_column.as_deref() } else { None }
     }
 
-    /// Tells the pinned bytes in these ranges from any others. It does not depend on what else has been pinned.
-    pub(crate) fn fingerprint_of(&self, ranges: &[Range<u64>]) -> u128 {
-        let Revision::Contents(digests) = &self.revision else { return fingerprint(&self.revision) };
-        fingerprint((digests.block_bytes(), Vec::from_iter(ranges.iter().map(|range| digests.of_range(range)))))
+    /// All that its rows depend on, but for the bytes of [single columns](ByColumn::columns).
+    pub(crate) fn name_of_rows(&self) -> impl Hash {
+        let footer = self.by_column().map(|it| it.footer);
+        let whole = (footer.is_none() && !self.needs_digest()).then_some(&self.revision);
+        (&self.path, self.bytes, &self.part, footer, whole)
     }
 }
 
@@ -135,7 +212,7 @@ pub fn identity(files: &[File]) -> u128 {
 /// What tells one write of a file from another.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Revision {
-    /// In a folder, between listing and pinning.
+    /// In a folder, between listing and pinning. One that is pruned stays so.
     Listed(Stamp),
     /// In a folder, once it is pinned.
     Contents(Digests),

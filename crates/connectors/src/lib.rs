@@ -1,7 +1,7 @@
 //! Reads a run's inputs: Parquet and CSV files and Delta tables in a folder or in S3, streams of files, and synthetic claims.
 //!
-//! An input is first *pinned*, which fixes its files and their contents. That has three steps, so that a fleet can share
-//! the second: [`list`], [`digest`] and [`survey`]. [`pin`] does all three. The pinned files are cut into splits
+//! An input is first *pinned*, which fixes its files and their contents. That has four steps: [`list`] and [`survey`] come before
+//! the workflow is compiled, and then [`prune`] and [`digest`], which a fleet can share. The pinned files are cut into splits
 //! ([`split`]), and any worker can [`read`] any split. It gets the pinned bytes or an error, never other rows.
 //!
 //! Everything here blocks, so it belongs on a compute thread.
@@ -33,6 +33,7 @@ mod listing;
 mod mapping;
 mod parallel;
 mod probe;
+mod prune;
 mod reader;
 mod root;
 mod snapshot;
@@ -48,14 +49,15 @@ pub use format::DECODE_TASK;
 pub use listing::{ListedBytes, limit_listings};
 pub use mapping::ColumnMapping;
 pub use probe::Probe;
+pub use prune::prune;
 pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, needs_confirmation, poll_gap, resolve_root};
 pub use snapshot::{
-    Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches,
+    Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, look_at,
     omissible_columns, pin, preview, survey,
 };
 pub use source::delta::DELTA_LOG_TASK;
-pub use split::{Split, split};
+pub use split::{Cut, Split, split, split_like};
 pub use store::{
     copy::{InputCopy, read_pinned},
     folder::{block_bytes, watch_mounts},

@@ -1,9 +1,10 @@
 //! Pinning: fixing which files an input has, and what is in them.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use baton_types::{CsvOptions, Doubt, map_leaves};
+use baton_digest::{Digest, Digester};
+use baton_types::{CsvOptions, Doubt, Pruned, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,8 +13,8 @@ use crate::{
     file::{Layout, fingerprint},
     format, is_bucket, parallel,
     root::inside,
-    source::{self, Fingerprints, Survey},
-    store::{Coverage, Found, folder::on_one_helper},
+    source::{self, Survey},
+    store::{Found, folder::on_one_helper},
 };
 
 /// In the path of a stream, this stands for the number of a batch.
@@ -27,10 +28,13 @@ const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 /// but for those that its doubts quote until the workflow has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// Its manifest: its files, by name.
+    /// Its manifest: its files, by name, with those that are pruned.
     pub files: Vec<File>,
-    /// How many rows they have. For a batch of a synthetic stream this is an estimate.
+    /// About how many rows are read of them.
     pub rows: u64,
+    /// What is not read.
+    #[serde(default)]
+    pub pruned: Pruned,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
     pub variety: Vec<Option<u64>>,
     /// For each column of integers, decimals, dates or times, two numbers that its stored values seem to lie between.
@@ -38,7 +42,14 @@ pub struct Snapshot {
     pub ranges: Vec<Option<(i64, i64)>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
-    /// Tells these files from any others by their paths and contents, but for what is in `column_fingerprints`.
+    /// It is 0 in disk format 8.
+    #[serde(default)]
+    lineage: u128,
+    /// Inputs with the same affinity are likely to have most of their files in common, so they are best read by the same workers.
+    #[serde(default)]
+    pub affinity: u128,
+    /// Tells the files that are read from any others by their paths and contents, but for what is in `column_fingerprints`.
+    /// Both are set by [`Self::with_files`].
     pub fingerprint: u128,
     /// For each column, a digest of its own bytes. It is the same whichever other columns are pinned. The list is empty
     /// if the format does not store columns apart.
@@ -75,24 +86,56 @@ impl Snapshot {
     pub fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
+
+    /// Covers all that decides what rows a file gives, and no file. So it stays as files come and go.
+    pub fn lineage(&self) -> u128 {
+        if self.lineage == 0 { self.fingerprint } else { self.lineage }
+    }
+
+    /// Puts its affinity in the place of its fingerprints.
+    pub fn forget_contents(&mut self) {
+        (self.lineage, self.fingerprint, self.column_fingerprints) = (self.lineage(), self.affinity, Vec::new());
+    }
+
+    /// With its `files` as [`digest`] has pinned them, and their fingerprints.
+    pub fn with_files(self, files: Vec<File>) -> Self {
+        let (read, mut columns) = (files.iter().filter(|file| !file.is_pruned()), BTreeMap::<_, Digester>::new());
+        for (name, digest) in read.clone().filter_map(File::by_column).flat_map(|it| &it.columns) {
+            columns.entry(name).or_default().add(&digest.0.to_le_bytes());
+        }
+        let of_column = |field: &Arc<Field>| columns.get(field.name()).map_or(Digest(0), Digester::digest).0;
+        let column_fingerprints = self.schema.fields().iter().filter(|_| !columns.is_empty()).map(of_column).collect();
+        let fingerprint = fingerprint((self.lineage(), Vec::from_iter(read.map(File::name_of_rows))));
+        Self { files, lineage: self.lineage(), fingerprint, column_fingerprints, ..self }
+    }
 }
 
 /// Pins the input, or its first batch if it is a stream, on this machine alone.
 pub fn pin(root: &str, spec: &InputSpec) -> Result<Snapshot, InputError> {
-    let listed = list(root, spec)?;
-    survey(root, spec, digest(root, &listed, block_bytes(&listed), &[])?)
+    let snapshot = look_at(root, spec)?;
+    let files = digest(root, &snapshot.files, block_bytes(&snapshot.files), &[])?;
+    Ok(snapshot.with_files(files))
 }
 
-/// What pinning the input on this machine would give, without its files and its column fingerprints. It reads little
-/// more than footers, and gives `None` where that is not enough, or on any error.
+/// The [`survey`] of the input on this machine alone.
+pub fn look_at(root: &str, spec: &InputSpec) -> Result<Snapshot, InputError> {
+    survey_listed(root, spec, list(root, spec)?)
+}
+
+fn survey_listed(root: &str, spec: &InputSpec, listed: Vec<File>) -> Result<Snapshot> {
+    match listed.iter().any(File::needs_early_digest) {
+        true => survey(root, spec, digest(root, &listed, block_bytes(&listed), &[])?),
+        false => survey(root, spec, listed),
+    }
+}
+
+/// [`look_at`], without the files. It gives `None` where that would read much more than a few footers, or on any error.
 pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
     (!is_bucket(root)).then_some(())?;
     let listed = list(root, spec).ok().filter(|listed| (1..=MOST_PREVIEWED_FILES).contains(&listed.len()))?;
-    let omitted = omissible_columns(root, &listed);
-    let read_whole = listed.iter().filter(|it| it.needs_digest() && (omitted.is_empty() || !it.may_omit_columns()));
+    let read_whole = listed.iter().filter(|file| file.needs_early_digest());
     (read_whole.map(|file| file.bytes).sum::<u64>() <= MOST_PREVIEWED_BYTES).then_some(())?;
-    let snapshot = survey(root, spec, digest(root, &listed, block_bytes(&listed), &omitted).ok()?).ok()?;
-    Some(Snapshot { files: Vec::new(), column_fingerprints: Vec::new(), ..snapshot })
+    Some(Snapshot { files: Vec::new(), ..survey_listed(root, spec, listed).ok()? })
 }
 
 /// The files of the input, or of its first batch if it is a stream. There are none only for a table with a log, whose
@@ -168,7 +211,7 @@ fn stream_folder(path: &str) -> Option<String> {
 pub fn omissible_columns(root: &str, listed: &[File]) -> Vec<String> {
     let columns = || {
         let largest = listed.iter().max_by_key(|file| file.bytes).filter(|file| file.may_omit_columns())?;
-        let file = source::open(root).ok()?.store()?.open_listed(largest)?;
+        let file = source::open(root).ok()?.store()?.open_listed(largest).ok()?;
         format::of(&largest.path)?.omissible_columns(&file).ok()
     };
     columns().unwrap_or_default()
@@ -181,16 +224,18 @@ pub fn omissible_columns(root: &str, listed: &[File]) -> Vec<String> {
 pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) -> Result<Vec<File>, InputError> {
     let source = source::open(root)?;
     let Some(store) = source.store() else { return Ok(files.into()) };
-    let ranges = |file: &File| {
-        let format = format::of(&file.path).filter(|_| !omitted.is_empty() && file.may_omit_columns())?;
-        format.ranges_without(&store.open_listed(file)?, omitted)
+    let coverage = |file: &File| {
+        let format = file.may_omit_columns().then(|| format::of(&file.path))??;
+        format.coverage(&store.open_listed(file).ok()?, omitted, file.part.kept_groups(), block_bytes)
     };
-    let covered = |file: &File| (file.clone(), Coverage { ranges: ranges(file) });
-    store.digest(&parallel::map(files, 32, covered), block_bytes)
+    let listed = Vec::from_iter(files.iter().filter(|file| file.needs_digest()));
+    let covered = parallel::map(&listed, 32, |&file| (file.clone(), coverage(file)));
+    let mut pinned = store.digest(&covered, block_bytes)?.into_iter();
+    Ok(files.iter().filter_map(|file| if file.needs_digest() { pinned.next() } else { Some(file.clone()) }).collect())
 }
 
-/// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
-/// CSV file.
+/// Finds the columns and rows of an input with these `files`, of which none [needs a digest](File::needs_early_digest) for that.
+/// Every Parquet footer is read, and all of a CSV file.
 pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
     let mut survey = source::open(root)?.survey(spec, &mut files)?;
     let has_texts = |file: &File| matches!(file.layout, Layout::Records { .. }) || !file.part.partition.is_empty();
@@ -198,7 +243,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         return Err(InputError::path(&spec.path, "has no CSV file; remove `csv`"));
     }
     format::declare(&mut survey, spec)?;
-    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints, doubts, mapping, table } = survey;
+    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -206,32 +251,20 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let whole = || Fingerprints {
-        rows: fingerprint(Vec::from_iter(files.iter().map(|file| &file.revision))),
-        columns: Vec::new(),
-    };
-    let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
-    let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout, &file.part)));
-    let InputSpec { path, version, columns, csv, is_literal: _ } = spec;
-    let fingerprint = fingerprint((
-        root,
-        path.contains(ITERATION).then_some(path),
-        version,
-        columns,
-        csv,
-        &mapping,
-        table.as_ref().map(|table| &table.id),
-        outlines,
-        contents,
-    ));
+    let InputSpec { path, columns, csv, version: _, is_literal: _, filter: _ } = spec;
+    let (stream, table_id) = (path.contains(ITERATION).then_some(path), table.as_ref().map(|table| &table.id));
+    let lineage = fingerprint((root, stream, columns, csv, &schema, &mapping, table_id));
     Ok(Snapshot {
         files,
         rows,
+        pruned: Pruned::default(),
         variety,
         ranges,
         sorted_columns,
-        fingerprint,
-        column_fingerprints,
+        lineage,
+        affinity: fingerprint((lineage, path.trim_end_matches('/'))),
+        fingerprint: 0,
+        column_fingerprints: Vec::new(),
         doubts,
         knows_writers: true,
         schema,

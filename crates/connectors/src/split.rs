@@ -1,19 +1,44 @@
 //! Cuts files into splits of about one size.
 
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
+
+use baton_digest::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{File, file::Layout};
+use crate::{
+    File,
+    file::{Layout, Revision, Selection},
+};
+
+/// A known cut is not followed if its splits are more than so many times the size that is wanted.
+const MOST_EXCESS: u64 = 3;
+/// Nor if less than this part of a file's pieces is known.
+const LEAST_KNOWN_DIVISOR: u64 = 4;
 
 /// Work for one thread: part of a large file, or several small files.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Split {
     pub(crate) pieces: Vec<Piece>,
-    /// What [`split`] was asked for. With the same size it gives this split again.
-    pub target_bytes: u64,
+    /// How to come to it again.
+    pub cut: Cut,
+}
+
+/// One way to make splits: of one file in several pieces, or of several files together. Cached rows are named by their split,
+/// so a later run must cut those files alike, whichever others it has. It is only a hint, as any cut gives every row once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cut {
+    /// The [`tag`] of the first file, and of the last.
+    first: u32,
+    last: u32,
+    files: usize,
+    pieces: u64,
 }
 
 /// The part `start..end` of a file. With [`Layout::Records`] these are offsets. Otherwise they stand for that fraction
-/// of the rows.
+/// of the rows that are not pruned, of which the whole is [`File::read_bytes`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub file: File,
@@ -29,63 +54,122 @@ impl Split {
         self.pieces.iter().map(|piece| piece.end.saturating_sub(piece.start)).sum()
     }
 
-    /// Tells it from the other splits of its input. The files' contents are left to the input's fingerprints.
-    pub fn place(&self) -> impl std::hash::Hash {
-        let pieces = self.pieces.iter().map(|Piece { file, start, end, count }| (&file.path, start, end, count));
-        (self.target_bytes, Vec::from_iter(pieces))
+    /// Tells its rows from any others of inputs with the same [lineage](crate::Snapshot::lineage), together with the
+    /// [`Self::column_digests`] of the columns that are read.
+    pub fn digest(&self) -> Digest {
+        let pieces =
+            self.pieces.iter().map(|Piece { file, start, end, count }| (file.name_of_rows(), start, end, count));
+        Digest::of_value(Vec::from_iter(pieces))
+    }
+
+    /// Of a column's own bytes, in each of the files that are pinned column by column.
+    pub fn column_digests(&self, column: &str) -> impl Iterator<Item = Digest> {
+        self.pieces.iter().filter_map(move |piece| piece.file.by_column()?.columns.get(column).copied())
     }
 }
 
 /// Splits of about `target_bytes` that together hold every row once. The result depends on the arguments alone.
 pub fn split(files: &[File], target_bytes: u64) -> Vec<Split> {
-    let target_bytes = target_bytes.max(1);
-    let mut splits: Vec<Split> = Vec::new();
-    let mut room = None;
-    for file in files {
-        let pieces = cut(file, target_bytes);
-        match (splits.last_mut(), room) {
-            (Some(last), Some(bytes)) if file.bytes <= bytes => {
-                last.pieces.extend(pieces);
-                room = Some(bytes - file.bytes);
-            }
-            _ => {
-                splits.extend(pieces.into_iter().map(|piece| Split { pieces: vec![piece], target_bytes }));
-                room = target_bytes.checked_sub(file.bytes);
-            }
+    split_like(files, target_bytes, &[])
+}
+
+/// The same, but files are cut as they have been before, where that is possible. Each of the `known` lists has a cut for each
+/// split that someone has kept, and the earlier lists count for more.
+pub fn split_like(files: &[File], target_bytes: u64, known: &[Vec<Cut>]) -> Vec<Split> {
+    let (known, target_bytes) = (Vec::from_iter(known.iter().map(|cuts| Known::of(cuts))), target_bytes.max(1));
+    let mut files = Vec::from_iter(files.iter().filter(|file| !file.is_pruned()));
+    // A table's files have random names. In the order of their age, new ones do not come between those of a split.
+    files.sort_by_key(|file| match file.revision {
+        Revision::Logged { modified_ms, .. } => Some((&file.part.partition, modified_ms)),
+        _ => None,
+    });
+    let known_cut = |files: &[&File]| known.iter().find_map(|known| known.best(files, target_bytes));
+    let (mut splits, mut rest) = (Vec::new(), &files[..]);
+    while let Some(first) = rest.first() {
+        let (count, pieces) = known_cut(rest).map_or_else(
+            || {
+                let mut bytes = first.read_bytes();
+                let ends_it = |&next: &usize| {
+                    bytes += rest[next].read_bytes();
+                    bytes > target_bytes || known_cut(&rest[next..]).is_some()
+                };
+                ((1..rest.len()).find(ends_it).unwrap_or(rest.len()), piece_count(first, target_bytes))
+            },
+            |cut| (cut.files, cut.pieces),
+        );
+        let group = rest.split_off(..count).expect("a cut fits its files");
+        let cut = Cut { first: tag(group[0]), last: tag(group[count - 1]), files: count, pieces };
+        match group {
+            [file] => splits.extend(pieces_of(file, pieces).into_iter().map(|it| Split { pieces: vec![it], cut })),
+            _ => splits.push(Split { pieces: group.iter().flat_map(|file| pieces_of(file, 1)).collect(), cut }),
         }
     }
     splits
 }
 
-fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
-    let wanted = ((file.bytes + target_bytes / 2) / target_bytes).max(1);
-    let evenly = |count: u64| (0..count).map(|part| scale(file.bytes, part, count)).collect();
-    let mut starts: Vec<u64> = match &file.layout {
-        Layout::RowGroups { count: Some(groups), .. } if wanted >= *groups && file.is_object() => evenly(*groups),
+/// How many splits of each cut there are.
+struct Known(BTreeMap<Cut, u64>);
+
+impl Known {
+    fn of(cuts: &[Cut]) -> Self {
+        let mut counts = BTreeMap::new();
+        cuts.iter().for_each(|&cut| *counts.entry(cut).or_default() += 1);
+        Self(counts)
+    }
+
+    /// Of those that begin with these `files`, the one that saves the most.
+    fn best(&self, files: &[&File], target_bytes: u64) -> Option<Cut> {
+        let first = (!self.0.is_empty()).then(|| tag(files[0]))?;
+        let saved_bytes = |(cut, &count): (&Cut, &u64)| {
+            let group = files.get(..cut.files).filter(|group| group.last().map(|it| tag(it)) == Some(cut.last))?;
+            let bytes_each = group.iter().map(|file| file.read_bytes()).sum::<u64>().checked_div(cut.pieces)?;
+            let suits = bytes_each <= MOST_EXCESS * target_bytes && count * LEAST_KNOWN_DIVISOR >= cut.pieces;
+            suits.then_some((bytes_each * count.min(cut.pieces), *cut))
+        };
+        let cuts = self.0.range(Cut { first, ..Cut::default() }..).take_while(|(cut, _)| cut.first == first);
+        cuts.filter_map(saved_bytes).max().map(|(_, cut)| cut)
+    }
+}
+
+fn tag(file: &File) -> u32 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((&file.path, file.read_bytes())) as u32
+}
+
+fn piece_count(file: &File, target_bytes: u64) -> u64 {
+    let wanted = ((file.read_bytes() + target_bytes / 2) / target_bytes).max(1);
+    let groups = match (&file.part.selection, &file.layout) {
+        (Selection::Groups(kept), _) => kept.positions.len() as u64,
+        (_, Layout::RowGroups { count: Some(groups), .. }) => *groups,
+        _ => return wanted,
+    };
+    match wanted >= groups {
+        true if file.is_object() => groups,
         // Each piece of a row group decompresses much of what the others do, so it is cut only if it is far too large.
-        Layout::RowGroups { count: Some(groups), .. } if wanted >= *groups => evenly(wanted / groups * groups),
-        Layout::RowGroups { count: Some(groups), .. } => evenly(groups.div_ceil(groups.div_ceil(wanted))),
-        Layout::RowGroups { count: None, .. } | Layout::Rows => evenly(wanted),
+        true => wanted / groups * groups,
+        false => groups.div_ceil(groups.div_ceil(wanted)),
+    }
+}
+
+fn pieces_of(file: &File, most: u64) -> Vec<Piece> {
+    let bytes = file.read_bytes();
+    let evenly = (0..most).map(|part| scale(bytes, part, most));
+    let (mut starts, layout): (Vec<u64>, _) = match &file.layout {
         Layout::Records { cuts } => {
             let next_cut = |offset| cuts.get(cuts.partition_point(|&cut| cut < offset)).copied();
-            let evenly: Vec<u64> = evenly(wanted);
-            [0].into_iter().chain(evenly.into_iter().skip(1).filter_map(next_cut)).collect()
+            let starts = [0].into_iter().chain(evenly.skip(1).filter_map(next_cut));
+            (starts.collect(), Layout::Records { cuts: Vec::new() })
         }
+        Layout::RowGroups { count, .. } => {
+            (evenly.collect(), Layout::RowGroups { count: *count, block_columns: Vec::new() })
+        }
+        Layout::Rows => (evenly.collect(), Layout::Rows),
     };
     starts.dedup();
-    let layout = match &file.layout {
-        Layout::Records { .. } => Layout::Records { cuts: Vec::new() },
-        Layout::RowGroups { count, .. } => Layout::RowGroups { count: *count, block_columns: Vec::new() },
-        Layout::Rows => Layout::Rows,
+    let piece = |(&start, &end)| {
+        let bare = File::new(file.path.clone(), file.bytes, file.revision.clone(), layout.clone());
+        Piece { file: File { part: file.part.clone(), ..bare }, start, end, count: starts.len() as u64 }
     };
-    let file =
-        File { part: file.part.clone(), ..File::new(file.path.clone(), file.bytes, file.revision.clone(), layout) };
-    let ends = starts.iter().skip(1).chain([&file.bytes]);
-    starts
-        .iter()
-        .zip(ends)
-        .map(|(&start, &end)| Piece { file: file.clone(), start, end, count: starts.len() as u64 })
-        .collect()
+    starts.iter().zip(starts.iter().skip(1).chain([&bytes])).map(piece).collect()
 }
 
 /// `total * part / whole`, without overflow.

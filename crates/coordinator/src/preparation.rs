@@ -116,10 +116,10 @@ impl Preparation<'_> {
         let assignment =
             Scan { plan, start, submission, holdings, stage, inputs, wanted, shards: &self.common.shards }.assign();
         for split in &assignment.splits {
-            for &table in &split.kept_in {
+            for &(table, key) in &split.kept_in {
                 let supply = self.own[split.rank].tables.entry(table).or_insert(Supply::Splits(Vec::new()));
                 let Supply::Splits(kept) = supply else { unreachable!("a worker's own tables are split-wise") };
-                kept.push(split.key);
+                kept.push(key);
             }
         }
         let is_all_kept = assignment.splits.iter().all(|split| split.kept_in.len() == wanted.len());

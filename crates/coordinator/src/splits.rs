@@ -6,7 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use baton_connectors::Split;
+use baton_connectors::{Cut, File, Split, split_like};
 use baton_plan::{Plan, Route, Scope, Source, Stage, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Rank,
@@ -48,10 +48,12 @@ pub(crate) struct Assigned {
     pub input: usize,
     pub split: Split,
     pub key: SplitKey,
+    /// Its key in each of the wanted tables that are kept split by split.
+    pub in_tables: Vec<(TableId, SplitKey)>,
     pub wave: usize,
     pub rank: Rank,
     /// The tables for which that worker has its rows.
-    pub kept_in: Vec<TableId>,
+    pub kept_in: Vec<(TableId, SplitKey)>,
     /// Whether the worker has anything of it, so that no other should read it.
     pub is_cached: bool,
 }
@@ -61,8 +63,6 @@ pub(crate) struct Assignment {
     pub splits: Vec<Assigned>,
     /// For each shuffle that can be resumed, if the splits are divided into waves.
     pub waves: BTreeMap<Target, Waves>,
-    /// The wanted tables that are kept split by split.
-    pub tables: Vec<TableId>,
     /// Whether some rows stay where they are read. Those are the reader's for the whole run, so shares must be even.
     pub stays: bool,
 }
@@ -80,17 +80,20 @@ impl Scan<'_> {
 
         let (mut splits, least_bytes) = (Vec::new(), self.all_scanned_bytes() / MOST_SPLITS);
         for &input in self.inputs {
-            let split_bytes = self.split_bytes(input, &tables).max(least_bytes);
-            for split in baton_connectors::split(&self.submission.inputs[input].files, split_bytes) {
-                let key = SplitKey::in_table(self.plan, input, &split);
-                splits.push(Assigned { input, split, key, wave: 0, rank: 0, kept_in: Vec::new(), is_cached: false });
+            let files = &self.submission.inputs[input].files;
+            let split_bytes = self.ideal_split_bytes(files.iter().map(File::read_bytes).sum(), !tables.is_empty());
+            for split in split_like(files, split_bytes.max(least_bytes), &self.known_cuts(input, &tables)) {
+                let (key, kept_in) = (SplitKey::of(&split), Vec::new());
+                let in_table = |&table: &TableId| Some((table, key.in_table(self.plan, table, input, &split)?));
+                let in_tables = tables.iter().filter_map(in_table).collect();
+                splits.push(Assigned { input, split, key, in_tables, wave: 0, rank: 0, kept_in, is_cached: false });
             }
         }
         let waves = if stays { BTreeMap::new() } else { self.divide_into_waves(&mut splits) };
         let wanted_waves = Vec::from_iter((0..Waves::MOST).map(|wave| self.wants_wave(&waves, wave)));
         splits.retain(|split| wanted_waves[split.wave]);
         self.place(&mut splits, &tables, if stays { Slack::Small } else { Slack::Large });
-        Assignment { splits, waves, tables, stays }
+        Assignment { splits, waves, stays }
     }
 
     /// What all stages read before the loop.
@@ -102,27 +105,24 @@ impl Scan<'_> {
         });
         inputs
             .flat_map(|&input| &self.submission.inputs[input].files)
-            .fold(0, |all, file| all.saturating_add(file.bytes))
+            .fold(0, |all, file| all.saturating_add(file.read_bytes()))
     }
 
     fn place(&self, splits: &mut [Assigned], tables: &[TableId], slack: Slack) {
-        // For each split and each worker that has any of it: in which tables, and how many of its columns.
-        let (mut rows, mut columns) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        // The workers that have a split's rows in a table, and those that have so many of its columns.
+        let (mut rows, mut columns) = (BTreeMap::<_, Vec<Rank>>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
         for (rank, holdings) in self.holdings.iter().enumerate() {
-            for (table, &key) in kept_splits(holdings, tables) {
-                rows.entry(key).or_default().entry(rank).or_default().push(table);
-            }
+            kept_splits(holdings, tables).for_each(|(table, &key)| rows.entry((table, key)).or_default().push(rank));
             for (&key, &count) in self.inputs.iter().filter_map(|input| holdings.columns.get(input)).flatten() {
                 columns.entry(key).or_default().insert(rank, count);
             }
         }
         let worth_of_holders = |split: &Assigned| {
-            let of_columns =
-                (!columns.is_empty()).then(|| columns.get(&SplitKey::of(self.plan, split.input, &split.split)));
-            let mut worth = BTreeMap::from_iter(
-                of_columns.flatten().into_iter().flatten().map(|(&rank, &count)| (rank, (0, count))),
-            );
-            worth.extend(rows.get(&split.key).into_iter().flatten().map(|(&rank, tables)| (rank, (tables.len(), 0))));
+            let of_columns = columns.get(&split.key).into_iter().flatten();
+            let mut worth = BTreeMap::from_iter(of_columns.map(|(&rank, &count)| (rank, (0, count))));
+            for &rank in split.in_tables.iter().filter_map(|key| rows.get(key)).flatten() {
+                worth.entry(rank).and_modify(|worth| *worth = (worth.0 + 1, 0)).or_insert((1, 0));
+            }
             worth
         };
         let worths = Vec::from_iter(splits.iter().map(worth_of_holders));
@@ -134,26 +134,17 @@ impl Scan<'_> {
         let chosen = balance(&Vec::from_iter(splits.iter().zip(&worths).map(job)), &self.start.capacities, slack);
         for ((split, worth), rank) in splits.iter_mut().zip(worths).zip(chosen) {
             split.rank = rank;
-            split.kept_in = rows.get_mut(&split.key).and_then(|holders| holders.remove(&rank)).unwrap_or_default();
+            let is_kept = |key: &(TableId, SplitKey)| rows.get(key).is_some_and(|holders| holders.contains(&rank));
+            split.kept_in = split.in_tables.iter().copied().filter(is_kept).collect();
             split.is_cached = worth.get(&rank).is_some_and(|&worth| worth > (0, 0));
         }
     }
 
-    /// What is kept of an input is named by its splits. So it is cut as it was before, unless little of that is left or
-    /// those splits are far too large for this worker group.
-    fn split_bytes(&self, input: usize, tables: &[TableId]) -> u64 {
-        let bytes: u64 = self.submission.inputs[input].files.iter().map(|file| file.bytes).sum();
-        let ideal = self.ideal_split_bytes(bytes, !tables.is_empty());
-        let mut kept_bytes = BTreeMap::<u64, u64>::new();
-        for holdings in self.holdings {
-            // A table does not tell which input a split is of.
-            let of_tables = kept_splits(holdings, tables).map(|(_, key)| key).filter(|_| self.inputs.len() == 1);
-            for key in holdings.columns.get(&input).into_iter().flat_map(BTreeMap::keys).chain(of_tables) {
-                *kept_bytes.entry(key.target_bytes).or_default() += key.target_bytes;
-            }
-        }
-        kept_bytes.retain(|&size, kept| size <= 3 * ideal && *kept >= bytes / 4);
-        kept_bytes.into_iter().max_by_key(|&(size, kept)| (kept, size == ideal)).map_or(ideal, |(size, _)| size)
+    /// Those of the splits whose prepared rows are kept, and of those whose columns are.
+    fn known_cuts(&self, input: usize, tables: &[TableId]) -> [Vec<Cut>; 2] {
+        let prepared = self.holdings.iter().flat_map(|holdings| kept_splits(holdings, tables));
+        let read = self.holdings.iter().filter_map(|holdings| holdings.columns.get(&input)).flat_map(BTreeMap::keys);
+        [prepared.map(|(_, key)| key.cut).collect(), read.map(|key| key.cut).collect()]
     }
 
     /// It goes by the workers that the run was planned for, so that all its epochs have the same splits.

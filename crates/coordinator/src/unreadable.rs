@@ -26,7 +26,8 @@ pub(crate) const INPUT_FOUND_AFTER: Duration = Duration::from_secs(15);
 pub(crate) fn among_known_files(probe: Probe, submission: &Submission, version: Version) -> Probe {
     let streams = submission.inputs.iter().map(|input| &input.scope.path).filter(|path| path.contains("{iteration}"));
     let marks = Vec::from_iter(streams.map(|path| path.replace("{iteration}", &version.to_string()) + "/_SUCCESS"));
-    let files = submission.inputs.iter().flat_map(|input| &input.files).map(|file| &file.path);
+    let files =
+        submission.inputs.iter().flat_map(|input| input.files.iter().chain(&input.pruned)).map(|file| &file.path);
     probe.among(marks.iter().chain(files).map(String::as_str))
 }
 

@@ -19,15 +19,16 @@ use crate::splits::Assignment;
 #[derive(Default)]
 pub(crate) struct SplitPool(Mutex<BTreeMap<StageId, Pool>>);
 
+/// The worker of a split, its key in each table that keeps its rows, and its size.
+type Owned = (Rank, Vec<(TableId, SplitKey)>, u64);
+
 /// Of one stage.
 struct Pool {
-    /// The worker of each split, its key, and its size.
-    splits: Vec<(Rank, SplitKey, u64)>,
+    splits: Vec<Owned>,
     /// By wave and rank, each with its position in `splits`. The next is the last.
     held_back: BTreeMap<(usize, Rank), Vec<(usize, Piece)>>,
     /// By rank, if rows stay where they are read.
     shares: Option<Vec<Share>>,
-    tables: Vec<TableId>,
 }
 
 /// Rows that stay are worked on in every iteration, so an uneven share costs more than the wait that it saves. Only a
@@ -51,8 +52,9 @@ impl SplitPool {
         wanted: usize,
         own: &mut [Work],
     ) -> bool {
-        let Assignment { splits, waves, tables, stays } = assignment;
-        let owners = Vec::from_iter(splits.iter().map(|split| (split.rank, split.key, split.split.bytes())));
+        let Assignment { splits, waves, stays } = assignment;
+        let owners =
+            Vec::from_iter(splits.iter().map(|split| (split.rank, split.in_tables.clone(), split.split.bytes())));
         let mut lists = BTreeMap::<(usize, Rank), (Vec<Piece>, Vec<(usize, Piece)>)>::new();
         for (position, split) in splits.into_iter().enumerate().filter(|(_, split)| split.kept_in.len() < wanted) {
             let (cached, uncached) = lists.entry((split.wave, split.rank)).or_default();
@@ -75,7 +77,7 @@ impl SplitPool {
             }
         }
         let (is_holding_back, shares) = (!held_back.is_empty(), stays.then(|| shares(start, &owners)));
-        self.0.lock().insert(stage, Pool { splits: owners, held_back, shares, tables });
+        self.0.lock().insert(stage, Pool { splits: owners, held_back, shares });
         is_holding_back
     }
 
@@ -89,11 +91,11 @@ impl SplitPool {
         let mut moves = Vec::new();
         for pool in self.0.lock().values() {
             let jobs = pool.splits.iter().map(|&(owner, _, weight)| Job { weight, holders: vec![owner] });
-            for (&(from, key, _), to) in
+            for ((from, keys, _), to) in
                 pool.splits.iter().zip(balance(&Vec::from_iter(jobs), capacities, Slack::Small))
             {
-                let moved = pool.tables.iter().filter(|table| from != to && tables.contains(table));
-                moves.extend(moved.map(|&table| (from, to, Movable::Split(table, key))));
+                let moved = keys.iter().filter(|(table, _)| *from != to && tables.contains(table));
+                moves.extend(moved.map(|&(table, key)| (*from, to, Movable::Split(table, key))));
             }
         }
         moves
@@ -127,7 +129,7 @@ impl Pool {
     }
 }
 
-fn shares(start: &Start, splits: &[(Rank, SplitKey, u64)]) -> Vec<Share> {
+fn shares(start: &Start, splits: &[Owned]) -> Vec<Share> {
     let (all_bytes, all_capacity) =
         (splits.iter().map(|split| split.2).sum::<u64>(), start.capacities.iter().sum::<u64>());
     let share = |&capacity: &u64| {
@@ -149,10 +151,9 @@ mod tests {
     fn after_stealing(held_back: usize, stays: bool) -> [usize; 3] {
         let share = |_| Share { tolerated: 2, most_bytes: 18, bytes: 16 };
         let mut pool = Pool {
-            splits: (0..48).map(|split| (split / 16, SplitKey::default(), 1)).collect(),
+            splits: (0..48).map(|split| (split / 16, Vec::new(), 1)).collect(),
             held_back: [((0, 0), (0..held_back).map(|split| (split, Piece::EndOfWave)).collect())].into(),
             shares: stays.then(|| (0..3).map(share).collect()),
-            tables: Vec::new(),
         };
         while pool.take(0, 1).is_some() | pool.take(0, 2).is_some() {}
         [0, 1, 2].map(|rank| pool.splits.iter().filter(|split| split.0 == rank).count())

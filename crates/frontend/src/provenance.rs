@@ -41,7 +41,8 @@ impl Worker {
         self.with_submission(id, move |run, submission| {
             let names = submission.definition.input_names();
             let all = names.iter().zip(&submission.inputs);
-            let all = all.flat_map(|(name, input)| input.files.iter().map(move |file| (name, file)));
+            let all =
+                all.flat_map(|(name, input)| input.files.iter().chain(&input.pruned).map(move |file| (name, file)));
             let files = all.clone().skip(offset).take(MAX_LISTED_FILES).map(|(name, file)| fixed_file(name, file));
             FileList { uid: run.uid, files: files.collect(), total: all.count() }
         })
@@ -63,7 +64,7 @@ impl Worker {
 }
 
 fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapshot, listed: usize) -> FixedInput {
-    let (PinnedInput { scope, files, .. }, schema) = (pinned, snapshot.schema());
+    let (PinnedInput { scope, files, pruned, .. }, schema) = (pinned, snapshot.schema());
     // Two versions of a table may have the same files, with other rows deleted.
     let table = snapshot.table.as_ref().map(|table| format!("{} {}", table.id, table.version));
     FixedInput {
@@ -71,11 +72,11 @@ fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapshot, listed: 
         version: snapshot.table.as_ref().map(|table| table.version),
         columns: schema.fields().iter().map(|field| (field.name().clone(), field.data_type().to_string())).collect(),
         unread_columns: scope.omitted.clone(),
-        rows: snapshot.rows,
-        bytes: files.iter().map(|file| file.bytes).sum(),
+        rows: snapshot.rows + snapshot.pruned.rows,
+        bytes: files.iter().chain(pruned).map(|file| file.bytes).sum(),
         digest: Digest::of_parts([Digest(identity(files)).to_string(), table.unwrap_or_default()]).to_string(),
-        file_count: files.len(),
-        files: files.iter().take(listed).map(|file| fixed_file(&name, file)).collect(),
+        file_count: files.len() + pruned.len(),
+        files: files.iter().chain(pruned).take(listed).map(|file| fixed_file(&name, file)).collect(),
         name,
     }
 }
@@ -87,6 +88,7 @@ fn fixed_file(input: &str, file: &File) -> FixedFile {
         path: file.path.clone(),
         bytes: file.bytes,
         digest: Digest(identity(std::slice::from_ref(file))).to_string(),
+        pruned: file.is_pruned(),
         etag: etag.map(str::to_owned),
         version_id: version_id.flatten().map(str::to_owned),
     }

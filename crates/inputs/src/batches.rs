@@ -125,9 +125,7 @@ async fn confirm_and_pin(
 
 /// This worker's listing, if most machines see those very files. Such batches are read together, and not listed again.
 fn shared_files<'a>(root: DataRoot<'_>, vote: &'a Vote<'_>) -> Option<&'a [File]> {
-    let winners = vote.winners(root);
-    let is_shared = !winners.is_empty() && winners.iter().all(|(_, listing)| *listing == vote.own.digest);
-    vote.own.files.as_ref().ok()?.as_deref().filter(|_| is_shared)
+    vote.own.files.as_ref().ok()?.as_deref().filter(|_| vote.is_shared(root))
 }
 
 async fn outcome(root: DataRoot<'_>, vote: &Vote<'_>, asking: Asking) -> Result<Arrival, InputError> {

@@ -30,11 +30,24 @@ fn bytes_of(files: &[File]) -> u64 {
 /// The `listed` files, pinned. Only a worker that sees those very files can help, and this one reads what is left.
 pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, omitted: &[String]) -> Result<Vec<File>, InputError> {
     let block_bytes = baton_connectors::block_bytes(&listed);
-    if !listed.iter().any(File::needs_digest) {
-        return Ok(listed);
-    } else if is_small(&listed) {
-        return digest_here(root, listed, block_bytes, omitted).await;
+    let (listed, mut others): (Vec<_>, Vec<_>) = listed.into_iter().partition(File::needs_digest);
+    if listed.is_empty() {
+        return Ok(others);
     }
+    others.extend(match is_small(&listed) {
+        true => digest_here(root, listed, block_bytes, omitted).await?,
+        false => digest_with_help(root, listed, block_bytes, omitted).await?,
+    });
+    others.sort_by(|a, b| a.path.cmp(&b.path));
+    Ok(others)
+}
+
+async fn digest_with_help(
+    root: DataRoot<'_>,
+    listed: Vec<File>,
+    block_bytes: u64,
+    omitted: &[String],
+) -> Result<Vec<File>, InputError> {
     let fleet = &root.inputs.fleet;
     let mut helpers = fleet.known().to_vec();
     helpers.retain(|member| !member.draining && !baton_store::LocalStores::is_suspect(&**fleet, member));
@@ -62,7 +75,6 @@ pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, omitted: &[Str
         }
     }
     pinned.extend(digest_here(root, left, block_bytes, omitted).await?);
-    pinned.sort_unstable_by(|a, b| a.path.cmp(&b.path));
     Ok(pinned)
 }
 

@@ -46,7 +46,7 @@ pub use crate::{
     batches::{Arrival, Asking, pin_batches},
     copies::{SavedCopy, make_copy},
     inquiry::{Doubt, Verdict, inquire},
-    pin::{InputScope, pin_input},
+    pin::{InputScope, Origin, Surveyed, pin_input, survey_input},
 };
 
 /// One worker's view of the inputs.

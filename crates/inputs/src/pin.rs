@@ -2,9 +2,13 @@
 //!
 //! One worker lists it. That is enough in a bucket, and for a table with a log. Of a plain folder this worker may have
 //! a partial or stale copy, or none. So a worker pins it whose view most reference machines have.
+//!
+//! Only the compiled workflow can tell what is read of an input, and compiling takes the input's columns. So there are two steps:
+//! [`survey_input`] reads little more than footers, and [`pin_input`] prunes the input and digests what is left.
 
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
+use baton_types::Filter;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,8 +21,8 @@ use crate::{
 const CHANGED: &str = "it changed while it was being pinned";
 pub(crate) const SENSELESS: &str = "another worker gave a senseless answer";
 
-/// Where an input is, and which of its columns the run will never read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Where an input is, and what of it the run will never read.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct InputScope {
     /// As the workflow gives it.
     pub path: String,
@@ -27,6 +31,23 @@ pub struct InputScope {
     /// Whether it is a stream whose first batch too few machines have seen. That is pinned with all its columns, and most
     /// machines must confirm it before it is read.
     pub is_provisional: bool,
+    /// What it has been pruned by.
+    #[serde(default)]
+    pub filter: Filter,
+}
+
+/// An input between the two steps.
+pub type Surveyed = (Snapshot, InputScope, Origin);
+
+/// Where a snapshot comes from that is about to be [pinned](pin_input).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// This worker has listed it, and all that have confirmed that see the very same files.
+    Here,
+    /// Machines have their own copies, or this one has none. One of them has pinned what they have compared, which its scope says.
+    Copies,
+    /// It is another run's, with that run's scope.
+    Inherited,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,35 +57,60 @@ pub(crate) enum Pinned {
     Batch(Option<Vec<File>>),
 }
 
-/// Pins an input of a submission. If its files are large, columns are left out unless they `may_be_read`. The
-/// scope has those that were.
-pub async fn pin_input(
-    root: DataRoot<'_>,
-    spec: &InputSpec,
-    may_be_read: impl Fn(&str) -> bool,
-) -> Result<(Snapshot, InputScope), InputError> {
+/// Finds the files and the columns of an input of a submission.
+pub async fn survey_input(root: DataRoot<'_>, spec: &InputSpec) -> Result<Surveyed, InputError> {
     // A root that this worker may not read is refused here, whatever others may.
     baton_connectors::is_folder(root.name)?;
     let mut source = Source { spec: spec.clone(), batch: None, omitted: Vec::new() };
     let own = list_one(root, &source).await;
     if let Ok(Some(files)) = &own.files
-        && files.iter().any(File::may_omit_columns)
+        && let Some(largest) = files.iter().filter(|file| file.may_omit_columns()).max_by_key(|file| file.bytes)
     {
-        let files = files.clone();
-        source.omitted = root.with(move |root| baton_connectors::omissible_columns(root, &files)).await;
-        source.omitted.retain(|column| !may_be_read(column));
+        let largest = [largest.clone()];
+        source.omitted = root.with(move |root| baton_connectors::omissible_columns(root, &largest)).await;
     }
-    let (pinned, is_provisional) = confirm_and_pin(root, &mut source, own).await?;
-    let Pinned::Input(snapshot) = pinned else { return Err(InputError::unsettled(&spec.path, SENSELESS)) };
-    Ok((*snapshot, InputScope { path: source.spec.path, omitted: source.omitted, is_provisional }))
+    confirm(root, &source, own).await
 }
 
-/// Also gives whether the pin is [provisional](InputScope::is_provisional).
-async fn confirm_and_pin(root: DataRoot<'_>, source: &mut Source, own: Listing) -> Result<(Pinned, bool), InputError> {
+/// Prunes a snapshot by the `spec`'s filter, and pins all of the rest but the `unread` columns.
+pub async fn pin_input(
+    root: DataRoot<'_>,
+    spec: InputSpec,
+    unread: &[String],
+    (mut snapshot, scope, origin): Surveyed,
+) -> Result<(Snapshot, InputScope), InputError> {
+    let more_columns = !scope.omitted.iter().all(|column| unread.contains(column));
+    let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
+    let source = Source { spec, batch: None, omitted: unread.into() };
+    match origin {
+        Origin::Copies | Origin::Inherited if !more_columns && wanted.filter == scope.filter => {
+            return Ok((snapshot, wanted));
+        }
+        Origin::Inherited => {
+            if !wanted.filter.implies(&scope.filter) {
+                snapshot.files.iter_mut().for_each(File::unprune);
+            }
+            return Ok((narrow(root, &source, snapshot, more_columns).await?, wanted));
+        }
+        Origin::Here => match narrow(root, &source, snapshot, false).await {
+            // A file may have been replaced meanwhile, or only this machine may fail to read it.
+            Err(error) if error.is_local() && baton_connectors::needs_confirmation(root.name, &source.spec) => {}
+            pinned => return Ok((pinned?, wanted)),
+        },
+        Origin::Copies => {}
+    }
+    let (snapshot, scope, origin) = confirm(root, &source, list_one(root, &source).await).await?;
+    let snapshot = if origin == Origin::Here { narrow(root, &source, snapshot, false).await? } else { snapshot };
+    Ok((snapshot, InputScope { is_provisional: scope.is_provisional, ..wanted }))
+}
+
+async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -> Result<Surveyed, InputError> {
+    let (path, omitted, filter) = (source.spec.path.clone(), source.omitted.clone(), source.spec.filter.clone());
+    let scope = InputScope { path, omitted, filter, is_provisional: false };
     let spec = source.spec.clone();
     let needs_confirmation = root.with(move |root| baton_connectors::needs_confirmation(root, &spec)).await;
     if !needs_confirmation && own.is_view(root) {
-        return Ok((complete(root, source, own).await?, false));
+        return Ok((survey(root, source, own.files?.unwrap_or_default()).await?, scope, Origin::Here));
     }
     // A worker that has just started may know of only some of the others.
     root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(&source.spec.path, error))?;
@@ -74,18 +120,28 @@ async fn confirm_and_pin(root: DataRoot<'_>, source: &mut Source, own: Listing) 
         vote.tally = vote.tally.content_with_one();
     }
     vote::hold(root, &references, std::slice::from_mut(&mut vote)).await;
+    if let (true, Ok(Some(files))) = (vote.is_shared(root), &mut vote.own.files) {
+        match survey(root, source, std::mem::take(files)).await {
+            Err(error) if error.is_local() => {}
+            surveyed => return Ok((surveyed?, scope, Origin::Here)),
+        }
+    }
     let (tally, is_stream) = (&vote.tally, source.spec.path.contains("{iteration}"));
     match &vote.own.files {
-        _ if tally.winner().is_some() => Ok((pin(root, &vote).await?, false)),
+        _ if tally.winner().is_some() => match pin(root, &vote).await? {
+            Pinned::Input(snapshot) => Ok((*snapshot, scope, Origin::Copies)),
+            Pinned::Batch(_) => Err(InputError::unsettled(&source.spec.path, SENSELESS)),
+        },
         Err(error) if tally.support() == 0 && (tally.is_absent() || !needs_confirmation) => Err(error.clone()),
         Err(error) if tally.support() == 0 => {
             let cause = format!("{}. On {}, {error}", vote.explain(root), root.inputs.fleet.me.name);
             Err(InputError::unsettled(&source.folder(), cause))
         }
         // A stream's run waits for its batches in any case, so it can wait for the vote on its first.
-        Ok(_) if is_stream && tally.support() >= DURABLE_COPIES && tally.is_unopposed(&View::Same) => {
-            source.omitted.clear();
-            Ok((complete(root, source, vote.own).await?, true))
+        Ok(Some(files)) if is_stream && tally.support() >= DURABLE_COPIES && tally.is_unopposed(&View::Same) => {
+            let whole = Source { omitted: Vec::new(), ..source.clone() };
+            let scope = InputScope { omitted: Vec::new(), is_provisional: true, ..scope };
+            Ok((pin_listed(root, &whole, files.clone()).await?, scope, Origin::Copies))
         }
         _ => Err(InputError::unsettled(&source.folder(), vote.explain(root))),
     }
@@ -125,13 +181,41 @@ async fn list_one(root: DataRoot<'_>, source: &Source) -> Listing {
 
 async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Result<Pinned, InputError> {
     let Some(listed) = listing.files? else { return Ok(Pinned::Batch(None)) };
-    let files = digests::digest(root, listed, &source.omitted).await?;
-    if source.batch.is_some() {
-        return Ok(Pinned::Batch(Some(files)));
+    Ok(match source.batch {
+        Some(_) => Pinned::Batch(Some(digests::digest(root, listed, &source.omitted).await?)),
+        None => Pinned::Input(pin_listed(root, source, listed).await?.into()),
+    })
+}
+
+/// Both steps at once.
+pub(crate) async fn pin_listed(root: DataRoot<'_>, source: &Source, listed: Vec<File>) -> Result<Snapshot, InputError> {
+    narrow(root, source, survey(root, source, listed).await?, false).await
+}
+
+async fn survey(root: DataRoot<'_>, source: &Source, mut files: Vec<File>) -> Result<Snapshot, InputError> {
+    if files.iter().any(File::needs_early_digest) {
+        files = digests::digest(root, files, &[]).await?;
     }
-    let spec = source.spec.clone();
+    let spec = InputSpec { filter: Filter::ALWAYS, ..source.spec.clone() };
     match root.with(move |root| baton_connectors::survey(root, &spec, files)).await {
         Err(InputError::Changed { path, .. }) => Err(InputError::unsettled(&path, CHANGED)),
-        surveyed => surveyed.map(|snapshot| Pinned::Input(snapshot.into())),
+        surveyed => surveyed,
     }
+}
+
+/// See [`File::unpin_if_too_narrow`] for `more_columns`.
+async fn narrow(
+    root: DataRoot<'_>,
+    source: &Source,
+    mut snapshot: Snapshot,
+    more_columns: bool,
+) -> Result<Snapshot, InputError> {
+    let spec = source.spec.clone();
+    let prune = move |root: &str| {
+        baton_connectors::prune(root, &spec, &mut snapshot)?;
+        snapshot.files.iter_mut().try_for_each(|file| file.unpin_if_too_narrow(more_columns)).map(|()| snapshot)
+    };
+    let mut snapshot = root.with(prune).await?;
+    let files = digests::digest(root, std::mem::take(&mut snapshot.files), &source.omitted).await?;
+    Ok(root.with(move |_| snapshot.with_files(files)).await)
 }

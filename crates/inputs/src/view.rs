@@ -2,10 +2,11 @@
 
 use baton_connectors::{File, InputError, InputSpec};
 use baton_protocol::{Digest, Version, codec};
+use baton_types::Filter;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{DataRoot, digests, tally::Lack};
+use crate::{DataRoot, digests, pin::pin_listed, tally::Lack};
 
 const COPIES_READ_AT_ONCE: usize = 8;
 
@@ -65,7 +66,14 @@ impl Listing {
         match &self.files {
             _ if self.is_view(root) && self.digest == theirs => Ok(View::Same),
             Ok(Some(files)) => {
-                let pinned = digests::digest(root, files.clone(), &source.omitted).await.map_err(|_| Lack::Unable)?;
+                let pinned = match source.spec.filter == Filter::ALWAYS || !files.iter().any(File::needs_digest) {
+                    true => digests::digest(root, files.clone(), &source.omitted).await,
+                    false => pin_listed(root, source, files.clone()).await.map(|snapshot| snapshot.files),
+                };
+                let pinned = match pinned {
+                    Err(error) if !error.is_local() => return Ok(View::Refused(error)),
+                    pinned => pinned.map_err(|_| Lack::Unable)?,
+                };
                 Ok(View::Files(Digest(baton_connectors::identity(&pinned))))
             }
             Err(error) if self.is_view(root) => Ok(View::Refused(error.clone())),

@@ -48,6 +48,12 @@ impl<'a> Vote<'a> {
         me.into_iter().chain(others).collect()
     }
 
+    /// Whether it is decided, and all winners see the very files that this worker has listed.
+    pub fn is_shared(&self, root: DataRoot<'a>) -> bool {
+        let winners = self.winners(root);
+        !winners.is_empty() && winners.iter().all(|(_, listing)| *listing == self.own.digest)
+    }
+
     /// Says who is waited for.
     pub fn explain(&self, root: DataRoot<'_>) -> String {
         self.tally.explain(&self.source.folder(), !root.inputs.reference_machines.is_empty())

@@ -18,8 +18,8 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::SimpleScalarUDF;
 
 use crate::{
-    AggregateCall, Aggregation, Constant, Edge, Expr, ExprKind, Input, Join, JoinKind, Operator, Pipe, Plan, Route,
-    Scope, SortKey, Source, Stage, StageId, Table, Target, Top, Window, WindowCall,
+    AggregateCall, Aggregation, Constant, Edge, Expr, ExprKind, Input, Join, JoinKind, Operator, Pipe, Placement, Plan,
+    Role, Route, Scope, SortKey, Source, Stage, StageId, Table, TableId, Target, Top, Window, WindowCall,
 };
 
 /// Stands for some rows.
@@ -31,20 +31,29 @@ struct Print {
     columns: Vec<u128>,
 }
 
-/// Gives each prepared table its fingerprint.
+/// Names the rows that one split gives to a table, together with the digests of that split. It does not depend on the
+/// input's other files, so those rows still serve once files have come or gone.
+#[derive(Clone, Debug)]
+pub struct SplitFingerprint {
+    /// Like [`Table::fingerprint`], but with the [`Input::lineage`] of the scanned inputs in place of their contents.
+    pub fingerprint: u128,
+    /// Those inputs.
+    pub inputs: Vec<usize>,
+    /// The positions of their columns that the rows depend on.
+    pub columns: Vec<usize>,
+}
+
+/// With more columns than this in a scan, it takes too long to find those that a table does not depend on.
+const MOST_TRIED_COLUMNS: usize = 64;
+
+/// Gives each prepared table its fingerprints.
 pub fn fingerprint_tables(plan: &mut Plan) {
     let printer = Printer::of(plan);
     let prepared = (0..plan.tables.len()).filter(|table| plan.tables[*table].scope == Scope::Once);
-    let prints: Vec<_> = prepared.map(|table| (table, printer.arrived(Target::Table(table)))).collect();
-    for (table, print) in prints {
-        let Table { role, scope, placement, schema, fingerprint } = &mut plan.tables[table];
-        *fingerprint = hash((print, role, scope, placement, each(schema.fields(), |field| hash(field.data_type()))));
+    let prints: Vec<_> = prepared.map(|table| (table, printer.table(table), printer.by_split(table))).collect();
+    for (table, fingerprint, by_split) in prints {
+        (plan.tables[table].fingerprint, plan.tables[table].by_split) = (fingerprint, by_split);
     }
-}
-
-/// Tells a column from all others of inputs with the same [`Input::fingerprint`].
-pub fn fingerprint_column(input: &Input, column: usize) -> u128 {
-    hash((column, input.schema.field(column), input.column_fingerprints.get(column)))
 }
 
 /// Names what a join can fetch from a table. It does not depend on which other columns the table has.
@@ -70,6 +79,7 @@ pub fn fingerprint_fetches(plan: &Plan, stage: StageId) -> Vec<FetchFingerprint>
     plan.stages[stage].operators().into_iter().filter_map(fingerprint).collect()
 }
 
+#[derive(Clone)]
 struct Printer<'a> {
     plan: &'a Plan,
     /// What goes down each edge of the stages so far.
@@ -88,33 +98,74 @@ impl<'a> Printer<'a> {
         printer
     }
 
+    fn table(&self, table: TableId) -> u128 {
+        let Table { role, scope, placement, schema, fingerprint: _, by_split: _ } = &self.plan.tables[table];
+        let types = each(schema.fields(), |field| hash(field.data_type()));
+        hash((self.arrived(Target::Table(table)), role, scope, placement, types))
+    }
+
+    fn by_split(&self, table: TableId) -> Option<SplitFingerprint> {
+        let Plan { graph, tables, edges, stages, .. } = self.plan;
+        let [edge] = Vec::from_iter(edges.iter().filter(|edge| edge.to == Target::Table(table)))[..] else {
+            return None;
+        };
+        let (stage, Table { role, placement, .. }) = (&stages[edge.from], &tables[table]);
+        let Source::Inputs { inputs, columns, checked } = &stage.source else { return None };
+        (*role == Role::Rows && *placement == Placement::Scattered && edge.route == Route::Local).then_some(())?;
+        let mut printer = self.clone();
+        let mut with_changed = |changed: Option<usize>| {
+            let contents =
+                |input: &Input, column: Option<usize>| column.map_or(input.lineage, |_| (column == changed).into());
+            printer.pipes(&stage.pipes, &self.scanned(inputs, columns, checked, contents));
+            printer.table(table)
+        };
+        let fingerprint = with_changed(None);
+        let has_other_readers = edges.iter().any(|other| other.from == edge.from && other.to != edge.to);
+        let tells_columns_apart = inputs.iter().any(|&input| !graph.inputs[input].column_fingerprints.is_empty());
+        let tries = has_other_readers && tells_columns_apart && columns.len() <= MOST_TRIED_COLUMNS;
+        let columns = columns.iter().copied().filter(|&column| !tries || with_changed(Some(column)) != fingerprint);
+        Some(SplitFingerprint { fingerprint, inputs: inputs.clone(), columns: columns.collect() })
+    }
+
+    /// `contents` stands for an input's rows, or for the values in one of its columns.
+    fn scanned(
+        &self,
+        inputs: &[usize],
+        columns: &[usize],
+        checked: &[usize],
+        contents: impl Fn(&Input, Option<usize>) -> u128,
+    ) -> Print {
+        let inputs = Vec::from_iter(inputs.iter().map(|&input| &self.plan.graph.inputs[input]));
+        let files = each(&inputs, |input| hash((contents(input, None), input.is_stream)));
+        let fields = |&at: &usize| each(&inputs, |input| hash((at, input.schema.field(at), contents(input, Some(at)))));
+        // No row depends on the checked columns. But a run that finds the table does not decode them, so the
+        // table must also stand for their being sound.
+        let checked = Vec::from_iter(checked.iter().map(fields));
+        Print::new(("inputs", files, checked), columns.iter().map(fields))
+    }
+
     fn source(&self, stage: StageId, source: &Source) -> Print {
         let graph = &self.plan.graph;
         match source {
-            Source::Inputs { inputs, columns, checked } => {
-                let files = each(inputs, |input| {
-                    // The columns that are read are hashed below. The estimates only choose among plans.
-                    let Input {
-                        fingerprint,
-                        is_stream,
-                        name: _,
-                        schema: _,
-                        spec: _,
-                        column_fingerprints: _,
-                        rows: _,
-                        variety: _,
-                        ranges: _,
-                        sorted_columns: _,
-                        checked_columns: _,
-                    } = &graph.inputs[*input];
-                    hash((fingerprint, is_stream))
-                });
-                let fields = |column: &usize| each(inputs, |input| fingerprint_column(&graph.inputs[*input], *column));
-                // No row depends on the checked columns. But a run that finds the table does not decode them, so the
-                // table must also stand for their being sound.
-                let checked = Vec::from_iter(checked.iter().map(fields));
-                Print::new(("inputs", files, checked), columns.iter().map(fields))
-            }
+            Source::Inputs { inputs, columns, checked } => self.scanned(inputs, columns, checked, |input, column| {
+                // The estimates only choose among plans.
+                let Input {
+                    fingerprint,
+                    column_fingerprints,
+                    lineage: _,
+                    is_stream: _,
+                    name: _,
+                    schema: _,
+                    spec: _,
+                    rows: _,
+                    pruned: _,
+                    variety: _,
+                    ranges: _,
+                    sorted_columns: _,
+                    checked_columns: _,
+                } = input;
+                column.map_or(*fingerprint, |column| hash(column_fingerprints.get(column)))
+            }),
             Source::Table(table) => self.arrived(Target::Table(*table)),
             Source::Edges => self.arrived(Target::Stage(stage)),
             Source::Values(schema, rows) => {

@@ -62,6 +62,10 @@ pub struct Input {
     pub sorted_columns: Vec<usize>,
     /// The columns that a scan decodes even if no operator reads them, because damage in them must fail the run.
     pub checked_columns: Vec<usize>,
+    /// What its constant filters have excluded. Nothing else here covers that.
+    pub pruned: baton_types::Pruned,
+    /// Inputs with the same lineage get the same rows from the same file, whichever other files they have.
+    pub lineage: u128,
     /// Tells these files from any others, so that what is prepared from them can be shared between runs.
     pub fingerprint: u128,
     /// For each column, tells its contents from any others, as far as `fingerprint` does not. It may be empty.

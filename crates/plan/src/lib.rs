@@ -22,7 +22,7 @@ mod validate;
 pub use baton_expr::*;
 pub use baton_functions::AggregateFunction;
 pub use fallibility::Fallibility;
-pub use fingerprint::{FetchFingerprint, fingerprint_column, fingerprint_fetches, fingerprint_tables};
+pub use fingerprint::{FetchFingerprint, SplitFingerprint, fingerprint_fetches, fingerprint_tables};
 pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};
 pub use replan::*;

@@ -322,6 +322,8 @@ pub struct Table {
     /// For a prepared table: two with the same fingerprint have the same rows, in whatever run. If they are sharded,
     /// they have the same key too.
     pub fingerprint: u128,
+    /// For a prepared table each of whose rows comes from one split, on the worker that has read it.
+    pub by_split: Option<crate::SplitFingerprint>,
 }
 
 /// What a table is for. The numbers are positions in the lists of [`Graph`].

@@ -51,11 +51,11 @@ pub struct FixedInput {
     pub rows: u64,
     /// The size of all its files.
     pub bytes: u64,
-    /// Of all its files, and of a Delta table's id and version.
+    /// Of the files that are read, and of a Delta table's id and version.
     pub digest: String,
     /// How many files it has.
     pub file_count: usize,
-    /// The first of them, by path.
+    /// The first of them, by path, with the pruned ones last.
     pub files: Vec<FixedFile>,
 }
 
@@ -70,6 +70,8 @@ pub struct FixedFile {
     pub bytes: u64,
     /// Of its path and size, and of its contents or ETag.
     pub digest: String,
+    /// Whether the workflow's filters have excluded it. In a folder, its digest then need not cover its contents.
+    pub pruned: bool,
     /// Its ETag, if it was listed in S3.
     pub etag: Option<String>,
     /// Its version, if its bucket keeps them.
@@ -83,7 +85,7 @@ pub struct FileList {
     pub uid: String,
     /// How many there are in all.
     pub total: usize,
-    /// By input, and then by path.
+    /// By input, and then by path, with the pruned ones last.
     pub files: Vec<FixedFile>,
 }
 

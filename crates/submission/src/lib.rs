@@ -9,6 +9,7 @@
 //! | `cache` | the submissions that this worker has used lately |
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
+//! | `pinning`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand` | how many workers and how much memory a run is taken to need |
 //! | `tuning` | the sizes that change how a run goes, and never what it gives |
@@ -17,6 +18,7 @@ mod cache;
 mod copies;
 pub mod demand;
 mod dry_run;
+mod filters;
 mod outline;
 mod pinning;
 mod plans;

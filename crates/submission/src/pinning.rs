@@ -1,21 +1,20 @@
-//! Pins a submission's inputs, without reading the columns that its workflow cannot read.
+//! Pins a submission's inputs, without reading the files, row groups and columns that its workflow cannot read.
 //!
-//! Only the dry run can tell which columns those are, and it needs the inputs' schemas. So the first pin leaves out the
-//! columns that the workflow's text does not mention. If one may be read all the same, by way of a `*`, that input
-//! is pinned again. Both happen before the submission is accepted.
+//! Only the dry run can tell which those are, and it needs the inputs' schemas. So the inputs are surveyed before it, and
+//! pinned after it. Both happen before the submission is accepted.
 
-use std::collections::BTreeMap;
+use std::mem::take;
 
-use baton_connectors::{InputError, Snapshot};
-use baton_inputs::{DataRoot, InputScope, pin_input};
+use baton_connectors::{File, InputError, InputSpec, Snapshot};
+use baton_inputs::{DataRoot, InputScope, Origin, pin_input, survey_input};
 use baton_protocol::{
     codec,
     view::{Diagnostic, Refusal},
 };
 use baton_sql::InputPath;
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 
-use crate::{Definition, PinnedInput, Summary};
+use crate::{Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled};
 
 const INPUTS_AT_ONCE: usize = 8;
 
@@ -24,91 +23,137 @@ const INPUTS_AT_ONCE: usize = 8;
 const LISTS_DIVISOR: u64 = 8;
 const LEAST_LISTS_BYTES: u64 = 32 << 20;
 
-/// Each input's pin, and its scope unless it has failed. A worker has `table_bytes` of memory for tables.
-pub(crate) async fn pin_likely_columns(
+/// Each input's snapshot, and unless it has failed, how far it is pinned. A worker has `table_bytes` of memory for tables.
+pub(crate) async fn survey(
     root: DataRoot<'_>,
     paths: &[InputPath],
-    workflow: &str,
     table_bytes: u64,
-) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<InputScope>), Refusal> {
-    let text = workflow.to_lowercase();
-    let is_mentioned = |column: &str| text.contains(&column.to_lowercase());
-    let (mut pins, mut bytes, most_bytes) = (Vec::new(), 0, LEAST_LISTS_BYTES.max(table_bytes / LISTS_DIVISOR));
-    for paths in paths.chunks(INPUTS_AT_ONCE) {
-        let pinned = join_all(Vec::from_iter(paths.iter().map(|it| pin_input(root, &it.spec, is_mentioned)))).await;
-        for (input, pin) in paths.iter().zip(pinned) {
-            bytes += pin.as_ref().map_or(0, |(snapshot, _)| codec::encode(snapshot).len() as u64);
-            if bytes > most_bytes {
-                return Err(too_many_files(input, most_bytes));
-            }
-            pins.push(pin);
+) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<(InputScope, Origin)>), Refusal> {
+    let surveys = Vec::from_iter(paths.iter().map(|input| survey_input(root, &input.spec)));
+    let (mut surveys, mut room) = (stream::iter(surveys).buffered(INPUTS_AT_ONCE), Room::new(table_bytes));
+    let (mut snapshots, mut scopes) = (Vec::new(), Vec::new());
+    while let Some(surveyed) = surveys.next().await {
+        if let Ok((snapshot, scope, origin)) = &surveyed {
+            room.take(&paths[snapshots.len()], snapshot)?;
+            scopes.push((scope.clone(), *origin));
         }
+        snapshots.push(surveyed.map(|(snapshot, ..)| snapshot));
     }
-    let scopes = pins.iter().flatten().map(|(_, scope)| scope.clone()).collect();
-    Ok((pins.into_iter().map(|pin| pin.map(|(snapshot, _)| snapshot)).collect(), scopes))
+    Ok((snapshots, scopes))
 }
 
-fn too_many_files(InputPath { name, line, column, .. }: &InputPath, most_bytes: u64) -> Refusal {
-    let cause = format!("input `{name}`: the lists of the inputs' files take over {} MiB in all", most_bytes >> 20);
-    let hint = "name each folder only once, merge small files, or give the workers more memory".into();
-    Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause, hint }])
+/// The second step, for a workflow with these inputs.
+pub(crate) struct Pinning<'a> {
+    pub plans: &'a Plans,
+    pub root: DataRoot<'a>,
+    pub paths: &'a [InputPath],
+    pub table_bytes: u64,
 }
 
-/// Makes sure that all columns that the run may read are pinned, and notes which its streams' batches can do without.
-pub(crate) async fn pin_the_rest(
-    root: DataRoot<'_>,
+impl Pinning<'_> {
+    /// Prunes and pins the `inputs` as the `summary` of the definition's dry run says. Their `scopes` say how far they
+    /// are pinned already. Gives the summary for what is left of them.
+    pub async fn pin(
+        &self,
+        definition: &mut Definition,
+        inputs: &mut [PinnedInput],
+        scopes: Vec<(InputScope, Origin)>,
+        summary: Summary,
+    ) -> Result<Summary, Refusal> {
+        let (checked, mut pins) = (as_compiled(definition), Vec::new());
+        for (position, (input, (scope, origin))) in inputs.iter_mut().zip(scopes).enumerate() {
+            let mut snapshot = definition.inputs[position].clone();
+            snapshot.files = take(&mut input.files);
+            snapshot.files.append(&mut input.pruned);
+            snapshot.files.sort_by(|one, other| one.path.cmp(&other.path));
+            let (path, unread) = (&self.paths[position], &summary.unread_columns[position]);
+            let pin = pin_input(self.root, filtered(self.paths, position, &summary), unread, (snapshot, scope, origin));
+            pins.push(async move { pin.await.map_err(|error| refusal(path, &error, origin, self.root.name)) });
+        }
+        let (mut pins, mut room) =
+            (stream::iter(pins).buffered(INPUTS_AT_ONCE).enumerate(), Room::new(self.table_bytes));
+        while let Some((position, pin)) = pins.next().await {
+            let (input, snapshot) = (&mut inputs[position], &mut definition.inputs[position]);
+            (*snapshot, input.scope) = pin?;
+            room.take(&self.paths[position], snapshot)?;
+            (input.pruned, input.files) = take(&mut snapshot.files).into_iter().partition(File::is_pruned);
+        }
+        drop(pins);
+        // A dry run vouches only for plans that are made from the same facts.
+        if as_compiled(definition).inputs == checked.inputs {
+            return Ok(summary);
+        }
+        let second = self.plans.check(self.root.turn, definition, || ()).await?;
+        let is_covered = second.filters == summary.filters && second.unread_columns == summary.unread_columns;
+        is_covered
+            .then_some(second)
+            .ok_or_else(|| Refusal::Unavailable("an input changed while it was being pinned".into()))
+    }
+}
+
+/// The dry run and the pruning of a submission, on this machine alone.
+pub(crate) fn prune_here(
     paths: &[InputPath],
     definition: &mut Definition,
-    inputs: &mut [PinnedInput],
-    first_scopes: &[InputScope],
-    summary: &Summary,
-) -> Result<(), Refusal> {
-    for (position, (input, checked)) in inputs.iter_mut().zip(&mut definition.inputs).enumerate() {
-        let unread = &summary.unread_columns[position];
-        input.scope = InputScope { omitted: unread.clone(), ..first_scopes[position].clone() };
-        if first_scopes[position].omitted.iter().all(|column| unread.contains(column)) {
-            continue;
-        }
-        let pinned = pin_input(root, &paths[position].spec, |column| !unread.iter().any(|it| it == column)).await;
-        let (mut whole, scope) = pinned.map_err(|error| Refusal::Unavailable(error.to_string()))?;
-        input.scope.is_provisional = scope.is_provisional;
-        input.files = std::mem::take(&mut whole.files);
-        checked.column_fingerprints = whole.column_fingerprints.clone();
-        // The dry run vouches only for plans that are made from the same facts.
-        if whole != *checked {
-            return Err(changed(input));
-        }
+    inputs: Vec<PinnedInput>,
+) -> Result<Summary, Refusal> {
+    let summary = dry_run::check(definition.clone(), || ())?;
+    for (position, (input, snapshot)) in inputs.into_iter().zip(&mut definition.inputs).enumerate() {
+        snapshot.files = input.files;
+        baton_connectors::prune(&definition.data, &filtered(paths, position, &summary), snapshot)
+            .map_err(|error| refusal(&paths[position], &error, Origin::Here, &definition.data))?;
+        snapshot.files.clear();
     }
-    match changed_twin(&definition.inputs, &summary.unread_columns) {
-        Some(twin) => Err(changed(&inputs[twin])),
-        None => Ok(()),
+    let is_pruned = definition.inputs.iter().any(|input| input.pruned.rows > 0);
+    if is_pruned { dry_run::check(definition.clone(), || ()) } else { Ok(summary) }
+}
+
+fn filtered(paths: &[InputPath], position: usize, summary: &Summary) -> InputSpec {
+    InputSpec { filter: summary.filters[position].clone(), ..paths[position].spec.clone() }
+}
+
+fn refusal(input: &InputPath, error: &InputError, origin: Origin, data: &str) -> Refusal {
+    match error {
+        _ if origin == Origin::Inherited && !baton_connectors::is_bucket(data) => Refusal::Invalid(format!(
+            "this reads more of the input `{name}` than its parent has fixed, and that may have changed since ({error}); \
+             give `--refresh {name}` to a fork to fix the input anew",
+            name = input.name
+        )),
+        InputError::Io { transient: true, .. } => Refusal::Unavailable(error.to_string()),
+        _ => Refusal::Diagnostics(vec![diagnostic(input, error, data)]),
     }
 }
 
-fn changed(input: &PinnedInput) -> Refusal {
-    Refusal::Unavailable(format!("{} changed while it was being pinned", input.scope.path))
+pub(crate) fn diagnostic(
+    InputPath { name, line, column, .. }: &InputPath,
+    error: &InputError,
+    data: &str,
+) -> Diagnostic {
+    let hint = format!(
+        "give a Parquet or CSV file, a folder or glob of them, or a Delta table, relative to the data root {data}"
+    );
+    Diagnostic { line: *line, column: *column, cause: format!("input `{name}`: {error}"), hint }
 }
 
-/// An input that has the files and the footers of an earlier one, but other values in a column that both read. The cache
-/// takes the splits of such inputs to be interchangeable.
-fn changed_twin(inputs: &[Snapshot], unread_columns: &[Vec<String>]) -> Option<usize> {
-    let mut seen = BTreeMap::new();
-    inputs.iter().zip(unread_columns).position(|(input, unread)| {
-        let schema = input.schema();
-        let columns = schema.fields().iter().zip(&input.column_fingerprints).enumerate();
-        let mut read = columns.filter(|(_, (field, _))| !unread.contains(field.name()));
-        read.any(|(column, (_, contents))| *seen.entry((input.fingerprint, column)).or_insert(contents) != contents)
-    })
+/// For the lists of the inputs' files.
+struct Room {
+    bytes: u64,
+    most_bytes: u64,
 }
 
-#[test]
-fn two_inputs_over_one_file_must_have_been_pinned_to_the_same_values() {
-    let mut old = baton_connectors::pin("synthetic:claims=10", &"claims/".into()).unwrap();
-    old.column_fingerprints = vec![1, 2];
-    let mut new = old.clone();
-    new.column_fingerprints[1] = 3;
-    let (all_read, second) = ([vec![], vec![]], old.schema().field(1).name().clone());
-    assert_eq!(changed_twin(&[old.clone(), old.clone()], &all_read), None);
-    assert_eq!(changed_twin(&[old.clone(), new.clone()], &all_read), Some(1));
-    assert_eq!(changed_twin(&[old, new], &[vec![second], vec![]]), None);
+impl Room {
+    fn new(table_bytes: u64) -> Self {
+        Self { bytes: 0, most_bytes: LEAST_LISTS_BYTES.max(table_bytes / LISTS_DIVISOR) }
+    }
+
+    fn take(&mut self, InputPath { name, line, column, .. }: &InputPath, snapshot: &Snapshot) -> Result<(), Refusal> {
+        self.bytes += codec::encode(snapshot).len() as u64;
+        if self.bytes <= self.most_bytes {
+            return Ok(());
+        }
+        let cause =
+            format!("input `{name}`: the lists of the inputs' files take over {} MiB in all", self.most_bytes >> 20);
+        let hint = "name each folder only once, merge small files, or give the workers more memory".into();
+        Err(Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause, hint }]))
+    }
 }

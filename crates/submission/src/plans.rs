@@ -138,7 +138,7 @@ impl Plans {
     ) -> Result<Summary, Refusal> {
         let check = self.compiled.get(key_of(&as_compiled(definition)));
         let dry_run = || {
-            let (check, definition) = (check.clone(), without_column_fingerprints(definition));
+            let (check, definition) = (check.clone(), without_contents(definition));
             let compiled = move || check.may_compile.update(|may_compile| *may_compile = true);
             self.dry_runs.run(turn, move || dry_run::check(definition, compiled))
         };
@@ -162,7 +162,7 @@ impl Plans {
         }
     }
 
-    /// The workflow's graph without column fingerprints or ranges.
+    /// The workflow's graph without its inputs' fingerprints or ranges.
     pub async fn graph(
         &self,
         turn: Turn,
@@ -206,6 +206,7 @@ impl Plans {
                 assert_eq!(graph.inputs.len(), pinned.len(), "a graph has its definition's inputs, in order");
                 for (input, pinned) in graph.inputs.iter_mut().zip(pinned) {
                     (input.column_fingerprints, input.ranges) = (pinned.column_fingerprints, pinned.ranges);
+                    input.fingerprint = pinned.fingerprint;
                 }
                 let plan = Arc::new(baton_optimizer::replanned(graph.into(), sizing, revision));
                 (Program::new(plan.clone()), plan)
@@ -228,18 +229,20 @@ impl Plans {
 }
 
 /// A graph does not depend on the ranges or on what doubts quote, which are others after the dry run than before it.
-/// For a dry run they follow from the inputs' fingerprints, which cover the footers.
-fn as_compiled(definition: &Definition) -> Definition {
-    let mut definition = without_column_fingerprints(definition);
+/// A summary that is found by this may have the ranges of earlier files, which only choose among plans.
+pub(crate) fn as_compiled(definition: &Definition) -> Definition {
+    let mut definition = without_contents(definition);
     definition.inputs.iter_mut().for_each(|input| input.ranges.clear());
     definition.drop_quotes();
     definition
 }
 
-/// They make no difference to a dry run or to compiling.
-fn without_column_fingerprints(definition: &Definition) -> Definition {
+/// A dry run comes before the contents are pinned. What it says about tables and placement thus stays as files are added.
+fn without_contents(definition: &Definition) -> Definition {
     let mut definition = definition.clone();
-    definition.inputs.iter_mut().for_each(|input| input.column_fingerprints.clear());
+    for input in &mut definition.inputs {
+        input.forget_contents();
+    }
     definition
 }
 

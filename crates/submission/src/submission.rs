@@ -25,16 +25,17 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Plans, Summary, Tuning, demand,
     dry_run::{self, VettedPredicates},
-    pinning,
+    pinning::{self, Pinning},
 };
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str, settings: &Params) -> Result<Arc<Graph>, Refusal> {
     let needs = dry_run::needs(workflow.into())?;
     let (params, paths) = (needs.params(settings)?, needs.paths);
-    let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.spec)).collect();
-    let (mut definition, _) = Definition::new(workflow, data, params, &paths, pins)?;
-    definition.drop_values(&dry_run::check(definition.clone(), || ())?);
+    let surveys = paths.iter().map(|input| baton_connectors::look_at(data, &input.spec)).collect();
+    let (mut definition, inputs) = Definition::new(workflow, data, params, &paths, surveys)?;
+    let summary = pinning::prune_here(&paths, &mut definition, inputs)?;
+    definition.drop_values(&summary);
     definition.compile().map_err(Refusal::Diagnostics)
 }
 
@@ -66,9 +67,12 @@ pub struct Definition {
 pub struct PinnedInput {
     /// Its path, and the columns that its pins may leave out.
     pub scope: InputScope,
-    /// Each with its digest.
+    /// Those that are read, each with its digest.
     #[serde(with = "baton_connectors::by_column")]
     pub files: Vec<File>,
+    /// Those that its filter has excluded.
+    #[serde(default)]
+    pub pruned: Vec<File>,
     /// The name of the run's own copy of them, if it has one.
     #[serde(default)]
     pub copy: Option<Digest>,
@@ -127,11 +131,7 @@ impl Definition {
             return Err(Refusal::Unavailable(outage.to_string()));
         }
         let diagnostic = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
-            let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
-            let hint = format!(
-                "give a Parquet or CSV file, a folder or glob of them, or a Delta table, relative to the data root {data}"
-            );
-            Some(Diagnostic { line: input.line, column: input.column, cause, hint })
+            Some(pinning::diagnostic(input, pin.as_ref().err()?, data))
         };
         let mut diagnostics: Vec<_> = paths.iter().zip(&pins).filter_map(diagnostic).collect();
         if !diagnostics.is_empty() {
@@ -142,7 +142,8 @@ impl Definition {
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
-            scope: InputScope { path: input.spec.path.clone(), omitted: Vec::new(), is_provisional: false },
+            scope: InputScope { path: input.spec.path.clone(), ..InputScope::default() },
+            pruned: Vec::new(),
             files: std::mem::take(&mut snapshot.files),
             copy: None,
         };
@@ -213,6 +214,7 @@ impl Definition {
             .map_err(|cause| vec![Diagnostic { line: 1, column: 1, cause, hint: "submit it again".into() }])??;
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             Arc::make_mut(&mut input.spec).is_literal = !pinned.knows_writers;
+            (input.lineage, input.pruned) = (pinned.lineage(), pinned.pruned);
         }
         Ok(Arc::new(Graph {
             predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() }, self.edition)),
@@ -258,12 +260,13 @@ impl Submission {
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.spec.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
-        let (pins, scopes) = pinning::pin_likely_columns(root, &paths, &request.workflow, table_bytes).await?;
+        let (pins, scopes) = pinning::survey(root, &paths, table_bytes).await?;
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
-        pinning::pin_the_rest(root, &paths, &mut definition, &mut inputs, &scopes, &summary).await?;
+        let pinning = Pinning { plans, root, paths: &paths, table_bytes };
+        let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary).await?;
         definition.drop_values(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;

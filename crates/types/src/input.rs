@@ -17,6 +17,8 @@ pub struct InputSpec {
     /// For a run that was stored in disk format 8, whose saved versions must stay reproducible. It takes files literally:
     /// commas divide fields, spaces after them count, a row of commas is a row, and no date is in a legacy calendar.
     pub is_literal: bool,
+    /// What it is pruned by. That is set only while it is being pinned, once the workflow has been compiled.
+    pub filter: crate::Filter,
 }
 
 /// An entry of an input's `columns`.

@@ -8,6 +8,7 @@
 mod decimals;
 mod doubt;
 mod file;
+mod filter;
 mod input;
 mod interval_texts;
 mod mapping;
@@ -23,6 +24,7 @@ mod zoned;
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
 pub use doubt::{Comparison, Doubt, Suspicion};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
+pub use filter::{Bounds, Condition, Filter, Pruned, Test, Value};
 pub use input::{CsvOptions, DeclaredColumn, InputSpec};
 pub use interval_texts::{is_text_to_interval, texts_to_intervals};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};

@@ -33,8 +33,9 @@ async fn list_files(client: &Client, id: &str, format: Format) -> Result<()> {
     loop {
         let list = client.input_files(id, offset).await?;
         ensure!(*uid.get_or_insert(list.uid.clone()) == list.uid, "run {id} was deleted, and another has its id");
-        for file @ FixedFile { input, path, bytes, digest, .. } in &list.files {
-            format.answer(file, format_args!("{digest} {bytes:>13}  {input}  {path}"));
+        for file @ FixedFile { input, path, bytes, digest, pruned, .. } in &list.files {
+            let note = if *pruned { "  (pruned)" } else { "" };
+            format.answer(file, format_args!("{digest} {bytes:>13}  {input}  {path}{note}"));
         }
         offset += list.files.len();
         if offset >= list.total {

@@ -7,8 +7,9 @@ use crate::store::folder::Digests;
 struct Stored(#[serde(with = "super")] Vec<File>);
 
 fn any_file() -> impl Strategy<Value = File> {
-    let contents = (any::<u64>(), vec(any::<u8>(), 0..100))
-        .prop_map(|(block_bytes, list)| Revision::Contents(Digests { block_bytes, list: list.into() }));
+    let contents = (any::<u64>(), vec(any::<u8>(), 0..100)).prop_map(|(block_bytes, list)| {
+        Revision::Contents(Digests { block_bytes, list: list.into(), by_column: None })
+    });
     let object = any::<String>().prop_map(|tag| Revision::Object { tag, version: None });
     let revision = prop_oneof![4 => contents, 1 => object, 1 => Just(Revision::Synthetic)];
     let row_groups = (any::<Option<u64>>(), vec((0..3_u16, 0..3_u16), 0..8))

@@ -8,7 +8,7 @@ pub(crate) mod parquet;
 pub(crate) mod sandboxed;
 mod survey;
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 pub use self::sandboxed::DECODE_TASK;
 pub(crate) use self::survey::Opener;
@@ -24,7 +24,7 @@ use crate::{
     file::Layout,
     source::{Decoder, Survey, Wanted},
     split::Piece,
-    store::{OpenFile, Store},
+    store::{Coverage, OpenFile, Store},
 };
 
 /// Every format.
@@ -54,8 +54,15 @@ pub(crate) trait Format: Sync {
         Ok(Vec::new())
     }
 
-    /// All that a survey, or a reader of any columns but the `omitted`, may touch. `None` stands for the whole file.
-    fn ranges_without(&self, _file: &OpenFile, _omitted: &[String]) -> Option<Vec<Range<u64>>> {
+    /// All that a reader of any columns but the `omitted` may touch, in these row `groups` or else in all. `None` stands
+    /// for the whole file.
+    fn coverage(
+        &self,
+        _: &OpenFile,
+        _omitted: &[String],
+        _groups: Option<&[usize]>,
+        _block_bytes: u64,
+    ) -> Option<Coverage> {
         None
     }
 

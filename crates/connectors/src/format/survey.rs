@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::columns::{Union, check_type, completed, names};
 use crate::{
-    File,
+    File, InputError,
     error::Result,
-    file::{Layout, fingerprint},
+    file::{Layout, Selection},
     parallel,
     snapshot::as_flatbuffer,
-    source::{Fingerprints, Survey},
+    source::Survey,
     store::{OpenFile, REQUESTS_AT_ONCE, Store},
 };
 
@@ -29,6 +29,7 @@ pub(crate) enum Opener<'a> {
 impl Opener<'_> {
     pub fn open(&self, file: &File) -> Result<Arc<OpenFile>> {
         match self {
+            Self::Store(store) if file.needs_digest() => store.open_listed(file).map(Arc::new),
             Self::Store(store) => OpenFile::open(*store, file).map(Arc::new),
             Self::Sandbox(file) => Ok(file.clone()),
         }
@@ -57,8 +58,6 @@ pub(super) struct FileSurvey {
     pub schema: SchemaRef,
     pub rows: u64,
     pub layout: Layout,
-    /// See [`Survey::fingerprints`].
-    pub fingerprints: Option<Fingerprints>,
 }
 
 /// Surveys each file by itself, and refuses files whose types disagree. For `grain`, see [`Opener::map`].
@@ -69,32 +68,26 @@ pub(super) fn survey_each(
     survey: impl Fn(&File) -> Result<FileSurvey> + Sync,
 ) -> Result<Survey> {
     let (mut common, mut union) = (Schema::empty(), Union::default());
-    let (mut rows, mut fingerprints) = (0_u64, Some(Fingerprints::default()));
+    let (mut rows, mut damage, mut is_any_sound) = (0_u64, None, false);
     for files in files.chunks_mut(FILES_AT_ONCE) {
         let surveys = opener.map(files, grain, &survey);
         for (file, survey) in files.iter_mut().zip(surveys) {
+            if let (Err(error @ InputError::Damaged { cause, .. }), false) = (&survey, file.part.partition.is_empty()) {
+                file.part.selection = Selection::Unreadable(cause.clone());
+                damage.get_or_insert_with(|| error.clone());
+                continue;
+            }
             let survey = survey?;
-            (file.layout, rows) = (survey.layout, rows.saturating_add(survey.rows));
-            let mut order = Vec::from_iter((0..survey.schema.fields().len()).map(Some));
+            (file.layout, file.part.rows, is_any_sound) = (survey.layout, Some(survey.rows), true);
+            rows = rows.saturating_add(survey.rows);
             if common != *survey.schema {
-                order = union.add(&file.path, &names(&survey.schema))?;
+                let order = union.add(&file.path, &names(&survey.schema))?;
                 common = merge(&file.path, &common, &survey.schema, &order)?;
             }
-            fingerprints = fingerprints.zip(survey.fingerprints).map(|(all, own)| chained(&all, &own, &order));
         }
     }
-    Ok(Survey { fingerprints, mapping: union.into_mapping(), ..Survey::new(common, rows) })
-}
-
-/// The fingerprints of the `earlier` files and one more, in which the input's columns have the positions in `order`.
-fn chained(earlier: &Fingerprints, file: &Fingerprints, order: &[Option<usize>]) -> Fingerprints {
-    let column = |(column, position): (usize, &Option<usize>)| {
-        fingerprint((earlier.columns.get(column), position.map(|it| file.columns[it])))
-    };
-    Fingerprints {
-        rows: fingerprint((earlier.rows, file.rows)),
-        columns: order.iter().enumerate().map(column).collect(),
-    }
+    let survey = Survey { mapping: union.into_mapping(), ..Survey::new(common, rows) };
+    damage.filter(|_| !is_any_sound).map_or(Ok(survey), Err)
 }
 
 /// `order` has the position in `found` of each known column, and then of each new one.

@@ -8,9 +8,8 @@ use arrow::{
     array::RecordBatch,
     datatypes::{Schema, SchemaRef},
 };
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::files::join;
+pub(crate) use self::files::{constant_in, join, position_in};
 use crate::{
     ColumnMapping, File, InputError, InputSpec, TableVersion, confine,
     error::Result,
@@ -62,8 +61,6 @@ pub(crate) struct Survey {
     pub ranges: Vec<Option<(i64, i64)>>,
     /// See [`crate::Snapshot::sorted_columns`].
     pub sorted_columns: Vec<usize>,
-    /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.
-    pub fingerprints: Option<Fingerprints>,
     /// See [`crate::Snapshot::doubts`].
     pub doubts: Vec<baton_types::Doubt>,
     pub mapping: ColumnMapping,
@@ -73,18 +70,9 @@ pub(crate) struct Survey {
 impl Survey {
     /// Of an input of which nothing else is known.
     pub fn new(schema: Schema, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, fingerprints, doubts, mapping, table) = Default::default();
-        Self { schema, rows, variety, ranges, sorted_columns, fingerprints, doubts, mapping, table }
+        let (variety, ranges, sorted_columns, doubts, mapping, table) = Default::default();
+        Self { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table }
     }
-}
-
-/// Digests of the pinned contents of one file, or of several.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Fingerprints {
-    /// Of the bytes that every read depends on.
-    pub rows: u128,
-    /// For each column, of the further bytes that its values depend on.
-    pub columns: Vec<u128>,
 }
 
 /// What to read of an input.

@@ -7,21 +7,32 @@ pub(crate) mod s3;
 
 use std::ops::Range;
 
+use baton_digest::Digest;
 use bytes::Bytes;
 
 pub(crate) use self::{
     open_file::{OpenFile, TAIL_BYTES},
     s3::Pending,
 };
-use crate::{File, error::Result, file::Revision};
+use crate::{File, InputError, by_column::BlockColumns, error::Result, file::Revision};
 
 /// How many requests to a remote store are in flight for one listing or one survey.
 pub(crate) const REQUESTS_AT_ONCE: usize = 128;
 
-/// What is to be pinned of a file.
+/// What is to be pinned of a file whose columns are stored apart.
 pub(crate) struct Coverage {
-    /// `None` stands for all of it.
-    pub ranges: Option<Vec<Range<u64>>>,
+    pub footer: Range<u64>,
+    /// Of the footer as it was read for this.
+    pub footer_digest: Digest,
+    /// For each column that may be read, what its reader may touch.
+    pub columns: Vec<(String, Vec<Range<u64>>)>,
+    pub block_columns: Vec<BlockColumns>,
+}
+
+impl Coverage {
+    pub fn ranges(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.columns.iter().flat_map(|(_, ranges)| ranges).chain([&self.footer])
+    }
 }
 
 /// A data root that has files. Paths are relative to it, and have been checked not to lead out of it.
@@ -66,16 +77,22 @@ pub(crate) trait Store: Send + Sync {
     /// worker may not look at it. An error names `path`, for whose sake it is looked at.
     fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>>;
 
-    /// Pins listed files to their contents. A store whose [`Stat`] does that already gives them as they are.
-    fn digest(&self, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>>;
+    /// Pins files that [need it](File::needs_digest) to their contents: all of each, unless it has a coverage.
+    fn digest(&self, files: &[(File, Option<Coverage>)], _block_bytes: u64) -> Result<Vec<File>> {
+        files.iter().map(|(file, _)| Err(listed_elsewhere(file))).collect()
+    }
 
-    /// Opens a file that [`File::needs_digest`]. Nothing checks what is read from it, so that must not become rows.
-    fn open_listed(&self, _file: &File) -> Option<OpenFile> {
-        None
+    /// Opens such a file. Nothing checks what is read from it, so that must not become rows.
+    fn open_listed(&self, file: &File) -> Result<OpenFile> {
+        Err(listed_elsewhere(file))
     }
 
     /// Opens a pinned file, and reads its `tail`.
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)>;
+}
+
+fn listed_elsewhere(file: &File) -> InputError {
+    InputError::path(&file.path, "was listed in a folder")
 }
 
 /// A file that a store has open. A read gives the pinned bytes or an error, and never other bytes.

@@ -15,6 +15,12 @@ fn flip(path: &PathBuf, offset: u64) {
     file.set_modified(modified).unwrap();
 }
 
+fn pin_without(data: &Data, path: &str, listed: Vec<File>, omitted: &[String]) -> Result<Snapshot, InputError> {
+    let snapshot = survey(data.root(), &path.into(), listed)?;
+    let files = digest(data.root(), &snapshot.files, block_bytes(&snapshot.files), omitted)?;
+    Ok(snapshot.with_files(files))
+}
+
 #[test]
 fn a_change_anywhere_is_an_error_and_gives_another_fingerprint() {
     let plain = WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(9000));
@@ -84,7 +90,7 @@ fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_err
     let pin = || {
         let listed = list(data.root(), &"t.parquet".into())?;
         let omitted = [omissible_columns(data.root(), &listed).remove(1)];
-        survey(data.root(), &"t.parquet".into(), digest(data.root(), &listed, block_bytes(&listed), &omitted)?)
+        pin_without(&data, "t.parquet", listed, &omitted)
     };
     let snapshot = pin().unwrap();
     let read = |columns| {
@@ -117,12 +123,10 @@ fn a_column_has_one_fingerprint_whichever_others_are_pinned_and_another_once_it_
     let path = data.write("t/2.parquet", encode(&[c, a, b], plain()));
     let pin = |omitted: &str| {
         let (listed, omitted) = (list(data.root(), &"t".into()).unwrap(), [omitted.to_owned()]);
-        let pinned = digest(data.root(), &listed, block_bytes(&listed), &omitted).unwrap();
-        survey(data.root(), &"t".into(), pinned).unwrap()
+        pin_without(&data, "t", listed, &omitted).unwrap()
     };
-    let (whole, mut previewed) = (data.pin("t").unwrap(), baton_connectors::preview(data.root(), &"t".into()).unwrap());
-    (previewed.files, previewed.column_fingerprints) = (whole.files.clone(), whole.column_fingerprints.clone());
-    assert_eq!(previewed, whole);
+    let (whole, previewed) = (data.pin("t").unwrap(), baton_connectors::preview(data.root(), &"t".into()).unwrap());
+    assert_eq!(previewed.with_files(whole.files.clone()), whole);
     let equal_columns = |other: &Snapshot| {
         assert_eq!(other.fingerprint, whole.fingerprint);
         [0, 1, 2].map(|column| other.column_fingerprints[column] == whole.column_fingerprints[column])

@@ -17,7 +17,14 @@ use crate::{
 
 fn with_prepared_table(mut plan: Plan, types: &[DataType]) -> Plan {
     let (role, scope, placement) = (Role::Rows, Scope::Once, Placement::Sharded);
-    plan.tables.push(baton_plan::Table { role, scope, placement, schema: schema(types), fingerprint: 0 });
+    plan.tables.push(baton_plan::Table {
+        role,
+        scope,
+        placement,
+        schema: schema(types),
+        fingerprint: 0,
+        by_split: None,
+    });
     plan
 }
 

@@ -41,6 +41,7 @@ impl Stages {
             placement: Placement::Sharded,
             schema: schema(types),
             fingerprint: 0,
+            by_split: None,
         };
         plan.tables = vec![table(Scope::Once), table(right_scope)];
         (plan.stages[0].source, plan.stages[0].placement) = (Source::Table(0), Placement::Sharded);

@@ -23,7 +23,8 @@ fn a_box_counts_with_its_remainder() {
     let mut chain = Chain { types: vec![Int64], ..Chain::new(vec![Operator::Join(1, join)]) };
     let mut plan = chain.plan();
     let placement = Placement::Replicated;
-    let table = |scope| Table { role: Role::Rows, scope, placement, schema: schema(&[Int64]), fingerprint: 0 };
+    let table =
+        |scope| Table { role: Role::Rows, scope, placement, schema: schema(&[Int64]), fingerprint: 0, by_split: None };
     plan.tables = vec![table(Scope::Once), table(Scope::EachVersion)];
     (plan.stages[0].source, plan.stages[0].skips_settled_rows) = (Source::Table(0), true);
     Arc::make_mut(&mut plan.graph).iterations = 100;

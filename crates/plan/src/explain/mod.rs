@@ -7,6 +7,7 @@ mod skipping;
 use std::fmt::{self, Display, Formatter};
 
 use arrow::datatypes::{DataType, SchemaRef};
+use baton_types::Pruned;
 
 use crate::{
     Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target,
@@ -64,7 +65,8 @@ impl Plan {
                 let name = &self.graph.inputs[inputs[0]].name;
                 let others =
                     if inputs.len() > 1 { format!(" and {} more inputs", inputs.len() - 1) } else { String::new() };
-                format!("`{name}`{others} ({})", list(self.source_schema(id).fields().iter().map(|field| field.name())))
+                let columns = list(self.source_schema(id).fields().iter().map(|field| field.name()));
+                format!("`{name}`{others} ({columns}){}", self.describe_pruning(inputs))
             }
             Source::Table(table) => self.table_name(*table),
             Source::Edges => {
@@ -78,6 +80,19 @@ impl Plan {
             }
         };
         format!("stage {id}, {place}, reads {source}")
+    }
+
+    fn describe_pruning(&self, inputs: &[usize]) -> String {
+        let sum = |part: fn(Pruned) -> u64| inputs.iter().map(|&it| part(self.graph.inputs[it].pruned)).sum::<u64>();
+        let (files, all_files, groups) = (sum(|it| it.files), sum(|it| it.all_files), sum(|it| it.row_groups));
+        let percent = 100.0 * sum(|it| it.bytes) as f64 / sum(|it| it.all_bytes) as f64;
+        let groups = match groups {
+            0 if files == 0 => return String::new(),
+            0 => String::new(),
+            1 => " and 1 row group".into(),
+            _ => format!(" and {groups} row groups"),
+        };
+        format!("; pruned: skips {files} of {all_files} files{groups}, {percent:.1}% of the bytes")
     }
 
     /// A stage's tree: one line for each of [`crate::Stage::operators`].

@@ -73,7 +73,8 @@ pub(super) struct Slot {
     /// Before the loop, a stage that reads an input has a slot for each wave; and for each split, if it keeps the rows
     /// of each apart.
     pub wave: usize,
-    pub split: Option<SplitKey>,
+    /// The split's key in the table of each edge that keeps its rows.
+    pub split: BTreeMap<EdgeId, SplitKey>,
     /// What is run in place of the source: one for each lane of a sharded stage, and else one for all. There may be none.
     pub remainders: Vec<Option<Arc<Remainder>>>,
     pub piecemeal: Arc<Piecemeal>,
@@ -185,8 +186,8 @@ impl Slot {
         let plan = &self.opened.executor.plan;
         let own_part = |&edge: &EdgeId| {
             let target @ Target::Table(table) = plan.edges[edge].to else { return None };
-            let key = match (self.split, self.shard(part)) {
-                (Some(split), _) => Key::split(plan, table, split),
+            let key = match (self.split.get(&edge), self.shard(part)) {
+                (Some(&split), _) => Key::split(plan, table, split),
                 (_, Some(shard)) if self.opened.wants(target, shard) => Key::shard(plan, table, shard),
                 _ => return None,
             };

@@ -2,9 +2,10 @@
 
 use baton_columns::Batch;
 use baton_plan::{TableId, Target};
+use baton_protocol::BEFORE_LOOP;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::version::Opened;
+use super::{Executor, version::Opened};
 use crate::{
     memory::{Key, Stored},
     message::{Fault, RetryableFailure, Supply},
@@ -13,6 +14,10 @@ use crate::{
 impl Opened {
     /// Afterwards all kept parts of the tables that this version needs are pinned in memory.
     pub async fn restore(&self) -> Result<(), Fault> {
+        if self.version == BEFORE_LOOP {
+            let Executor { memory, plan, start, pinned, .. } = &*self.executor;
+            memory.cache.pin_work(plan, start, &self.work, &mut pinned.lock());
+        }
         let tables = self.work.tables.keys().copied();
         let tables = tables.filter(|&table| self.executor.topology.hosts(self.executor.plan.tables[table].placement));
         let mut wanted =

@@ -74,11 +74,11 @@ pub(super) async fn open(executor: &Arc<Executor>, stage: StageId, piece: Piece,
     else {
         return Box::new(std::iter::empty());
     };
-    let (read, split_key) = (executor.program.read_without(stage, unwanted), SplitKey::of(plan, input, &split));
+    let (read, split_key) = (executor.program.read_without(stage, unwanted), SplitKey::of(&split));
     let is_on = cache.columns.is_on() && executor.may_use_cache && !executor.start.is_frugal;
     let mut columns = Vec::new();
     for (at, &position) in positions.iter().enumerate() {
-        let (key, mut rest) = (Key::column(plan, input, split_key, position), CachedColumn::default());
+        let (key, mut rest) = (Key::column(plan, input, (split_key, &split), position), CachedColumn::default());
         let origin = if !checked.contains(&position) && read.as_ref().is_some_and(|read| !read.contains(&at)) {
             Origin::Unread
         } else if !is_on {

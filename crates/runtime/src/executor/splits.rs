@@ -3,7 +3,10 @@
 //! A worker begins with the splits that its `Open` lists. It then asks the coordinator for more, always one ahead, so
 //! that no lane waits for the answer.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use baton_host::Shared;
 use baton_plan::{EdgeId, Target};
@@ -71,9 +74,14 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
             }
         };
         let Some(Piece::Split(input, split)) = next else { break };
-        let key = SplitKey::in_table(&executor.plan, input, &split);
-        let is_kept = |edge| kept_splits(edge).is_some_and(|kept| kept.contains(&key));
-        let slot = Arc::new(Slot { split: Some(key), ..slot.without(is_kept) });
+        let key = SplitKey::of(&split);
+        let in_table = |&edge: &EdgeId| {
+            let Target::Table(table) = executor.plan.edges[edge].to else { return None };
+            Some((edge, key.in_table(&executor.plan, table, input, &split)?))
+        };
+        let keys = BTreeMap::from_iter(slot.edges.iter().filter_map(in_table));
+        let is_kept = |edge| kept_splits(edge).is_some_and(|kept| kept.contains(&keys[&edge]));
+        let slot = Arc::new(Slot { split: keys.clone(), ..slot.without(is_kept) });
         running.push(async move {
             let feed = scan::open(executor, slot.stage, Piece::Split(input, split), &slot.unwanted_edges()).await;
             lane::run(&slot, part, Intake::Feed(feed)).await

@@ -74,7 +74,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         edges,
         has_lasting_source,
         wave: 0,
-        split: None,
+        split: Default::default(),
         remainders: Vec::new(),
         piecemeal: Arc::default(),
     };

@@ -58,6 +58,8 @@ impl Compiler<'_> {
             ranges: facts.ranges.clone(),
             sorted_columns: facts.sorted_columns.clone(),
             checked_columns: Vec::new(),
+            pruned: Default::default(),
+            lineage: facts.fingerprint,
             fingerprint: facts.fingerprint,
             column_fingerprints: facts.column_fingerprints.clone(),
         })

@@ -31,7 +31,7 @@ impl Sections {
             version: self.number(version, "version", 0..=i64::MAX as u64),
             columns: self.read_columns(columns),
             csv: self.read_csv(csv),
-            is_literal: false,
+            ..InputSpec::default()
         };
         let is_stream = spec.path.contains("{iteration}");
         // Files that are read without one of their options would only give misleading errors.

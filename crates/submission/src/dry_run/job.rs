@@ -75,7 +75,7 @@ pub struct Summary {
     pub iterations: u64,
     /// About how many rows the run works on at a time.
     pub rows: u64,
-    /// The fingerprint of the input with the most rows.
+    /// The [affinity](Snapshot::affinity) of the input with the most rows.
     pub largest_input: Digest,
     /// See [`baton_optimizer::footprint_bytes`].
     pub footprint_bytes: u64,
@@ -85,6 +85,8 @@ pub struct Summary {
     pub prepared_tables: Digest,
     /// For each input, the names of the columns that no plan of the workflow reads.
     pub unread_columns: Vec<Vec<String>>,
+    /// For each input, what it is pruned by.
+    pub filters: Vec<baton_types::Filter>,
     /// See [`baton_optimizer::needed_ranges`]. The trial plans were made with these.
     pub ranges: Vec<Vec<Option<(i64, i64)>>>,
     /// The state tables and the sinks, without rows.
@@ -208,6 +210,7 @@ impl Summary {
         };
         Self {
             unread_columns: graph.inputs.iter().zip(baton_optimizer::readable_columns(graph)).map(unread).collect(),
+            filters: crate::filters::of_inputs(graph),
             ranges: graph.inputs.iter().map(|input| input.ranges.clone()).collect(),
             name: graph.name.clone(),
             iterations: graph.iterations,

@@ -72,6 +72,7 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
             if let (Layout::Records { cuts }, true) = (&mut file.layout, range.start > 0 && block.rows > 0) {
                 cuts.push(block.bytes.start);
             }
+            *file.part.rows.get_or_insert(0) += block.rows;
             (rows, reached) = (rows + block.rows, block.bytes.end);
         }
     }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use baton_digest::Digest;
+use bytes::Bytes;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
-    ParquetStatisticsPolicy,
+    ParquetStatisticsPolicy, RowGroupMetaData,
 };
 
 use super::{
@@ -29,6 +31,7 @@ pub(crate) struct Footer {
     pub rows: u64,
     /// Its offset in the file.
     pub start: u64,
+    encoded: Bytes,
 }
 
 impl Footer {
@@ -94,8 +97,18 @@ impl Footer {
             let rows = rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?;
             let calendar = LegacyCalendar::of(whole);
             let metadata = Arc::new(with_total(metadata, rows as i64));
-            Ok(Self { calendar, rows, schema, decoded, metadata, start })
+            Ok(Self { calendar, rows, schema, decoded, metadata, start, encoded: encoded.clone() })
         })
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.encoded)
+    }
+
+    /// The row groups at these ascending positions, or else all, each with its position.
+    pub fn groups(&self, kept: Option<&[usize]>) -> impl Iterator<Item = (usize, &RowGroupMetaData)> {
+        let all = self.metadata.row_groups().iter().enumerate();
+        all.filter(move |(position, _)| kept.is_none_or(|kept| kept.binary_search(position).is_ok()))
     }
 
     /// How many row groups it has, where a small one at the end counts for little.

@@ -14,13 +14,18 @@ mod page_counts;
 mod page_layout;
 mod rows;
 mod screen;
+mod statistics;
 mod types;
 mod values;
 mod variety;
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
-pub(crate) use self::{footer::Footer, rows::Rows, variety::with_guesses};
+pub(crate) use self::{
+    footer::Footer,
+    rows::Rows,
+    variety::{guess_from_bounds, with_guesses},
+};
 use super::{Format, Opener, declared::as_declared, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{
     File, InputSpec,
@@ -28,7 +33,7 @@ use crate::{
     file::Layout,
     source::{Decoder, Survey, Wanted},
     split::Piece,
-    store::OpenFile,
+    store::{Coverage, OpenFile},
 };
 
 pub(crate) struct Parquet;
@@ -49,12 +54,9 @@ impl Format for Parquet {
     fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
         let survey = survey_each(opener, files, 32, |file| {
             let footer = Footer::read(&*opener.open(file)?)?;
-            let block_columns =
-                guarded(&file.path, || Ok(column_bytes::block_columns(&footer, file))).unwrap_or_default();
-            let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns };
-            let fingerprints = guarded(&file.path, || Ok(column_bytes::fingerprints(&footer, file))).ok();
+            let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns: Vec::new() };
             let schema = as_declared(&file.path, &footer.schema, spec)?.into();
-            Ok(FileSurvey { schema, rows: footer.rows, layout, fingerprints })
+            Ok(FileSurvey { schema, rows: footer.rows, layout })
         })?;
         Ok(variety::with_guesses(survey, opener, files))
     }
@@ -68,8 +70,15 @@ impl Format for Parquet {
         Ok(Footer::read(file)?.schema.fields().iter().map(|field| field.name().clone()).collect())
     }
 
-    fn ranges_without(&self, file: &OpenFile, omitted: &[String]) -> Option<Vec<Range<u64>>> {
-        guarded(&file.path, || Ok(column_bytes::ranges_without(&Footer::read(file)?, omitted))).ok()
+    fn coverage(
+        &self,
+        file: &OpenFile,
+        omitted: &[String],
+        groups: Option<&[usize]>,
+        block_bytes: u64,
+    ) -> Option<Coverage> {
+        let cover = || Ok(column_bytes::coverage(&Footer::read(file)?, omitted, groups, (file.bytes, block_bytes)));
+        guarded(&file.path, cover).ok()
     }
 
     /// `bounds` checks each footer and `screen` each page. A row group that fails the screen goes to a sandbox.

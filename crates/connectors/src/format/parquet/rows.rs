@@ -15,7 +15,9 @@ use super::{
     values::convert,
 };
 use crate::{
+    InputError,
     error::Result,
+    file::Selection,
     format::{
         Sandboxed,
         columns::{self, check_type},
@@ -32,8 +34,10 @@ const AHEAD_BYTES: u64 = 8 << 20;
 
 /// The rows of one piece.
 pub(crate) struct Rows {
-    /// The position in the file of the piece's first row. The others follow it without a gap.
-    pub first_row: u64,
+    /// The position in the file of the row after the latest batch. A batch has no gaps.
+    pub end_row: u64,
+    /// That of each row group's first row.
+    first_rows: Vec<u64>,
     file: Arc<OpenFile>,
     footer: Footer,
     wanted: Wanted,
@@ -56,12 +60,11 @@ enum Current {
 
 impl Rows {
     pub fn new(file: Arc<OpenFile>, footer: Footer, piece: &Piece, wanted: Wanted) -> Result<Self> {
+        if matches!(&piece.file.part.selection, Selection::Groups(kept) if kept.footer != footer.digest()) {
+            return Err(InputError::damaged(&file.path, "it was written again while the run was being submitted"));
+        }
         let mut rows = Self::without_spans(file, footer, wanted)?;
         rows.spans = spans(&rows.footer, piece);
-        if let Some(Span { group, rows: span }) = rows.spans.front() {
-            let earlier = rows.footer.metadata.row_groups()[..*group].iter().map(|group| group.num_rows() as u64);
-            rows.first_row = earlier.sum::<u64>() + span.start;
-        }
         guarded(&piece.file.path, || rows.fetch_ahead())?;
         Ok(rows)
     }
@@ -84,8 +87,10 @@ impl Rows {
         decoded.sort_unstable();
         decoded.dedup();
         let order = wanted.columns.iter().map(|&column| decoded.binary_search(&positions[column]?).ok()).collect();
+        let sizes = footer.metadata.row_groups().iter().map(|group| group.num_rows() as u64);
         Ok(Self {
-            first_row: 0,
+            end_row: 0,
+            first_rows: sizes.scan(0, |next, rows| Some(std::mem::replace(next, *next + rows))).collect(),
             is_retyped: decoded.iter().any(|&at| declared.field(at) != footer.schema.field(at)),
             file,
             footer,
@@ -148,6 +153,7 @@ impl Rows {
             self.fetch_ahead()?;
             let Some((span, reading)) = self.next.pop_front() else { return Ok(None) };
             self.fetch_ahead()?;
+            self.end_row = self.first_rows[span.group] + span.rows.start;
             self.current = Some(self.open(span, reading)?);
         }
     }
@@ -179,7 +185,9 @@ impl Rows {
 impl Decoder for Rows {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         let file = self.file.clone();
-        guarded(&file.path, || self.advance())
+        let batch = guarded(&file.path, || self.advance())?;
+        self.end_row += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
+        Ok(batch)
     }
 }
 
@@ -196,10 +204,12 @@ fn finish(footer: &Footer, position: usize, array: &ArrayRef, meant: &DataType) 
 /// The rows of a piece. A boundary between pieces moves to the edge of a row group, unless the group is much larger
 /// than a piece. It depends on the boundary and the file alone, so that two pieces agree on the one between them.
 fn spans(footer: &Footer, piece: &Piece) -> VecDeque<Span> {
-    let piece_rows = footer.rows.div_ceil(piece.count.max(1)).max(1);
-    let ours = scale(footer.rows, piece.start, piece.file.bytes)..scale(footer.rows, piece.end, piece.file.bytes);
+    let (groups, bytes) = (|| footer.groups(piece.file.part.kept_groups()), piece.file.read_bytes());
+    let all_rows: u64 = groups().map(|(_, metadata)| metadata.num_rows() as u64).sum();
+    let piece_rows = all_rows.div_ceil(piece.count.max(1)).max(1);
+    let ours = scale(all_rows, piece.start, bytes)..scale(all_rows, piece.end, bytes);
     let (mut spans, mut first) = (VecDeque::new(), 0);
-    for (group, metadata) in footer.metadata.row_groups().iter().enumerate() {
+    for (group, metadata) in groups() {
         let rows = metadata.num_rows() as u64;
         let slices = if piece.file.is_object() { 1 } else { ((rows + piece_rows / 4) / piece_rows).max(1) };
         let mut slices = (0..slices)

@@ -1,15 +1,19 @@
 //! Guesses from a footer how many different values each column has, where they lie, and which columns are sorted. Only
 //! the choice of plan depends on it.
 
-use std::cmp::Ordering;
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
+use baton_types::{Bounds, Value};
 use parquet::file::{
     metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
     statistics::Statistics,
 };
 
 use super::footer::Footer;
-use crate::{File, format::Opener, source::Survey};
+use crate::{File, Snapshot, format::Opener, source::Survey};
 
 /// So many leading bits of a column's span are told.
 const SPAN_BITS: u32 = 4;
@@ -33,7 +37,8 @@ pub(crate) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> S
         groups.flat_map(|group| group.columns()).filter(named).collect::<Vec<_>>()
     };
     let variety = |chunks: &Vec<&ColumnChunkMetaData>| {
-        span(chunks, survey.rows)
+        whole_range(chunks)
+            .map(|range| span(range, survey.rows))
             .or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
     };
     let columns: Vec<_> = survey.schema.fields().iter().map(|field| chunks_of(field.name())).collect();
@@ -42,6 +47,28 @@ pub(crate) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> S
         ranges: columns.iter().map(|chunks| whole_range(chunks).map(rounded_outwards)).collect(),
         sorted_columns: (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect(),
         ..survey
+    }
+}
+
+/// Guesses anew for the columns by which an input has been pruned, from their bounds in the parts that are `kept`. Or the
+/// planner would expect its filters to drop as many rows again.
+pub(crate) fn guess_from_bounds(snapshot: &mut Snapshot, kept: &[BTreeMap<usize, Bounds>]) {
+    let (schema, mut by_column) = (snapshot.schema(), BTreeMap::<usize, BTreeSet<_>>::new());
+    for (&column, bounds) in kept.iter().flatten() {
+        by_column.entry(column).or_default().extend(bounds.least.as_ref().zip(bounds.greatest.as_ref()));
+    }
+    snapshot.variety.resize(schema.fields().len(), None);
+    snapshot.ranges.resize(schema.fields().len(), None);
+    for (column, ends) in by_column.into_iter().filter(|(_, ends)| !ends.is_empty()) {
+        let integer = |value: Option<&Value>| match value? {
+            Value::Number(number) if !schema.field(column).data_type().is_floating() => i64::try_from(*number).ok(),
+            _ => None,
+        };
+        let range = integer(ends.iter().map(|it| it.0).min()).zip(integer(ends.iter().map(|it| it.1).max()));
+        let counted = ends.iter().all(|(least, greatest)| least == greatest).then_some(ends.len() as u64);
+        let variety = counted.or(range.map(|range| span(range, snapshot.rows)));
+        snapshot.variety[column] = variety.or(snapshot.variety[column]);
+        snapshot.ranges[column] = range.map(rounded_outwards);
     }
 }
 
@@ -77,16 +104,15 @@ fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
 
 /// About how many integers lie between the least and the greatest. The exact number would be the greatest value of a
 /// column that starts at 1, so it is told only if it is that of the `rows`.
-fn span(chunks: &[&ColumnChunkMetaData], rows: u64) -> Option<u64> {
-    let (least, greatest) = whole_range(chunks)?;
+fn span((least, greatest): (i64, i64), rows: u64) -> u64 {
     let span = greatest.abs_diff(least).saturating_add(1);
-    Some(match span.cmp(&rows) {
+    match span.cmp(&rows) {
         // Downwards, so that a foreign key does not seem to have more values than the table that it refers to.
         Ordering::Less => span & (u64::MAX << (span.ilog2() + 1).saturating_sub(SPAN_BITS)),
         Ordering::Equal => rows,
         // It counts nothing then, and its order of magnitude is enough.
         Ordering::Greater => span.checked_next_power_of_two().unwrap_or(u64::MAX),
-    })
+    }
 }
 
 /// How many values a chunk's dictionary has.

@@ -3,6 +3,7 @@
 mod engine;
 mod replay;
 mod sandboxed;
+mod statistics;
 
 use arrow::{
     array::ArrayRef,
@@ -43,7 +44,13 @@ pub(super) fn survey(store: &dyn Store, path: &str, spec: &InputSpec) -> Result<
         return Err(InputError::path(path, format!("is a Delta table, whose log gives the types; {advice}")));
     }
     let log = store.sizes(&join(path, LOG))?;
-    let request = Request { path: path.into(), version: spec.version, is_remote: store.is_remote(), log };
+    let request = Request {
+        path: path.into(),
+        version: spec.version,
+        is_remote: store.is_remote(),
+        filter: spec.filter.clone(),
+        log,
+    };
     let read_all = |needed: &[Needed]| {
         let threads = if store.is_remote() { needed.len() } else { 1 };
         parallel::map_on(threads, needed, |needed| read(store, path, needed)).into_iter().collect()
@@ -92,10 +99,7 @@ fn estimate_rows(files: &[File]) -> u64 {
     const USUAL_ROW_BYTES: f64 = 50.0;
     let counted = files.iter().filter_map(|file| Some((file.part.rows? as f64, file.bytes as f64)));
     let (rows, bytes) = counted.fold((1.0, USUAL_ROW_BYTES), |all, one| (all.0 + one.0, all.1 + one.1));
-    let live = |file: &File| {
-        let stored = file.part.rows.unwrap_or((file.bytes as f64 * rows / bytes) as u64);
-        stored.saturating_sub(file.part.deleted.as_ref().map_or(0, |deleted| deleted.rows))
-    };
+    let live = |file: &File| file.part.live(file.part.rows.unwrap_or((file.bytes as f64 * rows / bytes) as u64));
     files.iter().map(live).fold(0, u64::saturating_add)
 }
 

@@ -9,7 +9,7 @@ use arrow::datatypes::{self, Field, Schema, SchemaRef};
 use delta_kernel::{
     Engine, Error, KernelError, Snapshot,
     actions::deletion_vector::DeletionVectorDescriptor,
-    engine::arrow_conversion::TryFromKernel,
+    engine::{arrow_conversion::TryFromKernel, arrow_data::ArrowEngineData},
     scan::{StatsOptions, state::ScanFile},
     schema::{DataType, PrimitiveType, StructField},
     table_features::ColumnMappingMode,
@@ -17,11 +17,14 @@ use delta_kernel::{
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use super::engine::{Ask, FILES_AT_ONCE, ROOT, TableFiles, path_in_table};
+use super::{
+    engine::{Ask, FILES_AT_ONCE, ROOT, TableFiles, path_in_table},
+    statistics,
+};
 use crate::{
     ColumnMapping, File, InputError, TableVersion,
     error::Result,
-    file::{Deleted, Part, Revision},
+    file::{Deleted, Part, Revision, Selection},
     format::{Format, parquet::Parquet},
     mapping::StoredColumn,
     snapshot::as_flatbuffer,
@@ -37,6 +40,8 @@ pub(super) struct Request {
     pub path: String,
     pub version: Option<u64>,
     pub is_remote: bool,
+    /// The files whose statistics fail it are marked as pruned.
+    pub filter: baton_types::Filter,
     /// The names and sizes of the log's files.
     pub log: Vec<(String, u64)>,
 }
@@ -88,7 +93,7 @@ fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
     let snapshot = builder.build(engine)?;
     let (configuration, columns) = (snapshot.table_configuration(), snapshot.schema());
     let mode = configuration.column_mapping_mode();
-    let stored = columns.fields().map(|column| stored_column(column, mode)).collect::<Result<_, _>>()?;
+    let stored: Vec<_> = columns.fields().map(|column| stored_column(column, mode)).collect::<Result<_, _>>()?;
     let schema = Schema::new(columns.fields().map(field).collect::<Result<Vec<_>, _>>()?);
     let partition_column = |name: &String| {
         let column = columns.field(name).or_else(|| columns.fields().find(|it| it.name().eq_ignore_ascii_case(name)));
@@ -102,11 +107,20 @@ fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
         snapshot.clone().scan_builder().with_stats(StatsOptions::json_only()).without_row_transforms().build()?;
     let (mut files, mut vectors) = (Vec::new(), Vec::new());
     for batch in scan.scan_metadata(engine)? {
-        for mut added in batch?.visit_scan_files(Vec::new(), Vec::push)? {
+        let batch = batch?;
+        let rows = batch.scan_files.data().any_ref().downcast_ref().map(ArrowEngineData::record_batch);
+        let excluded = rows
+            .and_then(|rows| {
+                statistics::excluded(rows, batch.scan_files.selection_vector(), &request.filter, &schema, &stored)
+            })
+            .unwrap_or_default();
+        for mut added in batch.visit_scan_files(Vec::new(), Vec::push)? {
             vectors.extend(deletion_vector(&added)?.map(|vector| (files.len(), vector)));
             let mut value = |column: &StructField| added.partition_values.remove(column.physical_name(mode));
             let partition = partitioned_by.iter().map(|column| (column.name().clone(), value(column))).collect();
-            let part = Part { partition, rows: added.stats.as_ref().map(|stats| stats.num_records), deleted: None };
+            let selection = if excluded.contains(&added.path) { Selection::Nothing } else { Selection::All };
+            let part =
+                Part { partition, rows: added.stats.as_ref().map(|it| it.num_records), selection, ..Part::default() };
             files.push(File { part, ..file(request, &added)? });
         }
     }

@@ -17,7 +17,7 @@ use super::{
     names, partitions,
 };
 use crate::{
-    File, InputError,
+    ColumnMapping, File, InputError, InputSpec,
     error::Result,
     file::Deleted,
     format::{
@@ -43,9 +43,13 @@ struct Assembled {
     rows: Box<dyn Decoder>,
     columns: Vec<Column>,
     wanted: Wanted,
-    /// The positions in the file of the rows to leave out.
+}
+
+/// The rows of a table's file, without those at the `deleted` positions.
+struct Live {
+    path: String,
+    rows: Rows,
     deleted: RoaringTreemap,
-    next_row: u64,
 }
 
 /// The rows of a piece.
@@ -63,12 +67,10 @@ fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn De
     }
     let (mut stored, mut places) = (Vec::new(), Vec::new());
     for field in wanted.schema.fields() {
-        places.push(
-            partition_value(&piece.file, field, |text, _| parse_folder(text, field, &wanted.spec))?.ok_or_else(|| {
-                stored.push(field.clone());
-                stored.len() - 1
-            }),
-        );
+        places.push(constant_in(&piece.file, field, &wanted.spec, &wanted.mapping)?.ok_or_else(|| {
+            stored.push(field.clone());
+            stored.len() - 1
+        }));
     }
     let mut decoded = Vec::new();
     let column = |&column: &usize| match &places[column] {
@@ -81,7 +83,7 @@ fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn De
     let columns = wanted.columns.iter().map(column).collect();
     let of_file = Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), ..wanted.clone() };
     let (path, rows) = (piece.file.path.clone(), format::decode(format, file, piece, of_file)?);
-    Ok(Box::new(Assembled { path, rows, columns, wanted, deleted: RoaringTreemap::new(), next_row: 0 }))
+    Ok(Box::new(Assembled { path, rows, columns, wanted }))
 }
 
 fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Wanted) -> Result<Box<dyn Decoder>> {
@@ -97,7 +99,7 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
     let found = Found { meant: footer.schema.fields(), numbered: footer.decoded.fields() };
     let source = |column: usize| {
         let field = wanted.schema.field(column);
-        if let Some(value) = partition_value(&piece.file, field, delta::parse_partition)? {
+        if let Some(value) = constant_in(&piece.file, field, &wanted.spec, &wanted.mapping)? {
             return Ok(Column::Constant(value));
         }
         match Conversion::new(&stored[column], field.data_type(), found) {
@@ -116,46 +118,49 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
     }
     let (schema, mapping) = (footer.schema.clone().into(), Arc::default());
     let of_file = Wanted { schema, mapping, columns: decoded.into(), ..wanted.clone() };
-    let rows = Rows::new(file.into(), footer, piece, of_file)?;
-    Ok(Box::new(Assembled {
-        path: path.clone(),
-        next_row: rows.first_row,
-        rows: Box::new(rows),
-        columns,
-        wanted,
-        deleted,
-    }))
+    let rows = Live { path: path.clone(), rows: Rows::new(file.into(), footer, piece, of_file)?, deleted };
+    Ok(Box::new(Assembled { path: path.clone(), rows: Box::new(rows), columns, wanted }))
+}
+
+/// Where a file has the input's `field`, which is at position `column` there.
+pub(crate) fn position_in(footer: &Footer, field: &Field, column: usize, mapping: &ColumnMapping) -> Option<usize> {
+    let Some(stored) = &mapping.stored else { return footer.schema.index_of(field.name()).ok() };
+    let found = Found { meant: footer.schema.fields(), numbered: footer.decoded.fields() };
+    Some(Conversion::new(stored.get(column)?, field.data_type(), found).ok()??.position)
 }
 
 /// The column's one value, if the file is partitioned by it.
-fn partition_value(
+pub(crate) fn constant_in(
     file: &File,
     field: &Field,
-    parse: impl Fn(&str, &DataType) -> Option<ArrayRef>,
+    spec: &InputSpec,
+    mapping: &ColumnMapping,
 ) -> Result<Option<ArrayRef>> {
+    let parse = |text: &str| match mapping.stored {
+        Some(_) => delta::parse_partition(text, field.data_type()),
+        None => parse_folder(text, field, spec),
+    };
     let value = |(_, text): &(String, Option<String>)| match text {
         None => Ok(new_null_array(field.data_type(), 1)),
-        Some(text) => parse(text, field.data_type()).ok_or_else(|| partitions::misfit(&file.path, field, text)),
+        Some(text) => parse(text).ok_or_else(|| partitions::misfit(&file.path, field, text)),
     };
     file.part.partition.iter().find(|(name, _)| name == field.name()).map(value).transpose()
 }
 
 /// Unlike a CSV file, a folder can tell an empty text from NULL.
-fn parse_folder(text: &str, field: &Field, spec: &crate::InputSpec) -> Option<ArrayRef> {
+fn parse_folder(text: &str, field: &Field, spec: &InputSpec) -> Option<ArrayRef> {
     match field.data_type() {
         DataType::Utf8 if text.is_empty() => Some(Arc::new(StringArray::from(vec![text]))),
         _ => format::parse_text(text, field, spec),
     }
 }
 
-impl Assembled {
-    /// The format's next batch that has rows left once the deleted ones are gone.
-    fn next_live(&mut self) -> Result<Option<RecordBatch>> {
+impl Decoder for Live {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         while let Some(batch) = self.rows.next_batch()? {
-            let (first, mut deleted) = (self.next_row, self.deleted.iter());
-            self.next_row += batch.num_rows() as u64;
+            let (first, mut deleted) = (self.rows.end_row - batch.num_rows() as u64, self.deleted.iter());
             deleted.advance_to(first);
-            let deleted = Vec::from_iter(deleted.take_while(|&row| row < self.next_row));
+            let deleted = Vec::from_iter(deleted.take_while(|&row| row < self.rows.end_row));
             if deleted.is_empty() {
                 return Ok(Some(batch));
             } else if deleted.len() < batch.num_rows() {
@@ -172,7 +177,7 @@ impl Assembled {
 
 impl Decoder for Assembled {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(batch) = self.next_live()? else { return Ok(None) };
+        let Some(batch) = self.rows.next_batch()? else { return Ok(None) };
         let rows = batch.num_rows();
         let array = |column: &mut Column| match column {
             Column::Decoded(place, None) => Ok(batch.column(*place).clone()),

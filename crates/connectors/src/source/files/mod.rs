@@ -9,7 +9,10 @@ mod tables;
 mod walk;
 
 use self::glob::Glob;
-pub(crate) use self::names::join;
+pub(crate) use self::{
+    assembled::{constant_in, position_in},
+    names::join,
+};
 use super::{Decoder, Source, Survey, Wanted, delta};
 use crate::{
     File, InputError, InputSpec,

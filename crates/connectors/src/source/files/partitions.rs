@@ -79,8 +79,6 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
         survey.variety.resize(fields.len(), None);
         survey.variety[position] = Some(values.len().max(1) as u64);
         survey.ranges.resize(fields.len(), None);
-        // The values are in the fingerprint of the whole input.
-        survey.fingerprints.iter_mut().for_each(|fingerprints| fingerprints.columns.resize(fields.len(), 0));
     }
     survey.schema = Schema::new(fields);
     Ok(())

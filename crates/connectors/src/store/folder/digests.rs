@@ -4,7 +4,7 @@
 //! The tail has its own digest so that a Parquet footer can be checked without a whole block. Blocks that the run will
 //! never read may be left out, and then no contents match them.
 
-use std::{fs, ops::Range, os::unix::fs::FileExt, path::Path};
+use std::{collections::BTreeMap, fs, ops::Range, os::unix::fs::FileExt, path::Path};
 
 use baton_digest::Digest;
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use super::{FILES_PER_CALL, mount};
 use crate::{
     File, InputError, confine,
     error::Result,
-    file::{Revision, Stamp},
+    file::{Layout, Revision, Stamp},
     parallel,
     root::inside,
     store::{Coverage, TAIL_BYTES},
@@ -38,6 +38,22 @@ pub(crate) struct Digests {
     pub block_bytes: u64,
     /// A [`Digest`] for each block, and then for the tail.
     pub list: Bytes,
+    /// For a large file whose format stores columns apart.
+    #[serde(default)]
+    pub by_column: Option<Box<ByColumn>>,
+}
+
+/// Digests of a file's parts. Each is the same whichever other columns are pinned, so runs can share what they have cached.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ByColumn {
+    /// Of the bytes that every read depends on.
+    pub footer: Digest,
+    /// For each pinned column, of the further bytes that its values depend on.
+    pub columns: BTreeMap<String, Digest>,
+    /// The pinned row groups, unless all are.
+    pub groups: Option<Vec<usize>>,
+    /// From the listing. A fork may pin more of the file for as long as it has this.
+    pub stamp: Option<Stamp>,
 }
 
 impl Digests {
@@ -63,10 +79,28 @@ impl Digests {
         self.list.as_chunks().0.get((offset / self.block_bytes()) as usize)
     }
 
-    /// The digests of the blocks that a range touches.
-    pub fn of_range(&self, range: &Range<u64>) -> &[u8] {
+    pub fn omits_any(&self) -> bool {
+        self.list.as_chunks().0.contains(&OMITTED)
+    }
+
+    /// Tells the bytes in these ranges from any others, by the blocks that they touch.
+    fn of_ranges(&self, ranges: &[Range<u64>]) -> Digest {
         let blocks = self.list.as_chunks::<DIGEST_BYTES>().0.split_last().map_or(&[][..], |(_tail, blocks)| blocks);
-        blocks[touched(range, self.block_bytes(), blocks.len())].as_flattened()
+        let of_range = |range| blocks[touched(range, self.block_bytes(), blocks.len())].as_flattened();
+        Digest::of_parts(ranges.iter().map(of_range).chain([&self.block_bytes().to_le_bytes()[..]]))
+    }
+
+    fn split_by_column(&self, listed: &File, coverage: &Coverage) -> ByColumn {
+        ByColumn {
+            footer: self.of_ranges(std::slice::from_ref(&coverage.footer)).then(coverage.footer_digest),
+            columns: coverage.columns.iter().map(|(name, ranges)| (name.clone(), self.of_ranges(ranges))).collect(),
+            groups: listed.part.kept_groups().map(Vec::from),
+            stamp: match listed.revision {
+                // A simulation must repeat itself although its files are made anew.
+                Revision::Listed(stamp) if !mount::are_simulated() => Some(stamp),
+                _ => None,
+            },
+        }
     }
 
     pub fn has_tail(&self, tail: &[u8]) -> bool {
@@ -101,9 +135,9 @@ struct Segment {
 }
 
 /// See [`crate::digest`].
-pub(super) fn digest(root: &Path, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>> {
+pub(super) fn digest(root: &Path, files: &[(File, Option<Coverage>)], block_bytes: u64) -> Result<Vec<File>> {
     let block_bytes = block_bytes.clamp(BLOCK_BYTES.start, BLOCK_BYTES.end).next_power_of_two();
-    let segments = Vec::from_iter(files.iter().map(|(file, coverage)| segments(file, coverage, block_bytes)));
+    let segments = Vec::from_iter(files.iter().map(|(file, coverage)| segments(file, coverage.as_ref(), block_bytes)));
     let counts = Vec::from_iter(segments.iter().map(Vec::len));
     let of_group = |group: &Vec<Segment>| {
         let own = group.clone();
@@ -118,18 +152,24 @@ pub(super) fn digest(root: &Path, files: &[(File, Coverage)], block_bytes: u64) 
     let groups = in_groups(segments.into_iter().flatten(), block_bytes);
     let lists = parallel::map(&groups, GROUPS_PER_THREAD, of_group).into_iter().collect::<Result<Vec<_>>>()?;
     let mut lists = lists.into_iter().flatten();
-    let pinned = |((file, _), count): (&(File, Coverage), usize)| {
+    let pinned = |((file, coverage), count): (&(File, Option<Coverage>), usize)| {
         let list = lists.by_ref().take(count).collect::<Vec<_>>().concat().into();
-        File { revision: Revision::Contents(Digests { block_bytes, list }), ..file.clone() }
+        let mut digests = Digests { block_bytes, list, by_column: None };
+        let mut layout = file.layout.clone();
+        if let (Some(coverage), Layout::RowGroups { block_columns, .. }) = (coverage, &mut layout) {
+            digests.by_column = Some(digests.split_by_column(file, coverage).into());
+            block_columns.clone_from(&coverage.block_columns);
+        }
+        File { revision: Revision::Contents(digests), layout, ..file.clone() }
     };
     Ok(files.iter().zip(counts).map(pinned).collect())
 }
 
 /// There is at least one. The first block is always covered, as a [`crate::Probe`] may look at it.
-fn segments(file: &File, coverage: &Coverage, block_bytes: u64) -> Vec<Segment> {
+fn segments(file: &File, coverage: Option<&Coverage>, block_bytes: u64) -> Vec<Segment> {
     let blocks = file.bytes.div_ceil(block_bytes) as usize;
-    let mut known = vec![coverage.ranges.as_ref().map(|_| OMITTED); blocks];
-    for range in coverage.ranges.iter().flatten().chain([&(0..1)]) {
+    let mut known = vec![coverage.map(|_| OMITTED); blocks];
+    for range in coverage.into_iter().flat_map(Coverage::ranges).chain([&(0..1)]) {
         known[touched(range, block_bytes, blocks)].fill(None);
     }
     let mut parts = known.chunks((SEGMENT_BYTES / block_bytes) as usize);

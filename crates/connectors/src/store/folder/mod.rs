@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 
-pub(crate) use self::digests::{DIGEST_BYTES, Digests};
+pub(crate) use self::digests::{ByColumn, DIGEST_BYTES, Digests};
 use self::local_file::LocalFile;
 pub use self::{digests::block_bytes, mount::watch_mounts};
 use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store};
@@ -146,12 +146,12 @@ impl Store for Folder {
         })
     }
 
-    fn digest(&self, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>> {
+    fn digest(&self, files: &[(File, Option<Coverage>)], block_bytes: u64) -> Result<Vec<File>> {
         digests::digest(&self.0, files, block_bytes)
     }
 
-    fn open_listed(&self, file: &File) -> Option<OpenFile> {
-        listed_file::open(&self.0, file).ok()
+    fn open_listed(&self, file: &File) -> Result<OpenFile> {
+        listed_file::open(&self.0, file)
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 pub use self::http::{S3Traffic, s3_traffic};
 pub(crate) use self::pending::Pending;
 use self::{object::Object, pending::wait, refusal::Refusal, silence::Silence};
-use super::{Coverage, Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
+use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
 /// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
@@ -161,10 +161,6 @@ impl Store for Prefix {
         let listing = wait(async move { store.list_with_delimiter(Some(&key)).await });
         let objects = listing.map_err(|error| request_error(path, &error))?.objects;
         Ok(objects.iter().filter_map(|object| Some((object.location.filename()?.into(), object.size))).collect())
-    }
-
-    fn digest(&self, files: &[(File, Coverage)], _: u64) -> Result<Vec<File>> {
-        Ok(files.iter().map(|(file, _)| file.clone()).collect())
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {

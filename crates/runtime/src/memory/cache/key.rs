@@ -1,7 +1,7 @@
 //! The names of what a worker keeps. A name holds all that the rows depend on, so equal names mean equal rows.
 
-use baton_connectors::Split;
-use baton_plan::{Placement, Plan, Role, Route, Scope, Source, TableId, Target};
+use baton_connectors::{Cut, Split};
+use baton_plan::{Placement, Plan, Role, Route, Scope, Source, Table, TableId, Target};
 use baton_protocol::{Digest, codec, copies::Member};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::message::Start;
 /// Names one entry of the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Key {
-    /// Of a prepared table, an input, a fetch or a shuffle.
+    /// Of a prepared table, an input's lineage, a fetch or a shuffle.
     pub fingerprint: u128,
     pub extent: Extent,
 }
@@ -26,8 +26,8 @@ pub(crate) enum Extent {
     Split(SplitKey),
     /// Of so many shards of a table, this one.
     Shard(usize, usize),
-    /// One column of a split of an input.
-    Column(SplitKey, Digest),
+    /// Of a split of an input, the column with this position and these contents.
+    Column(SplitKey, usize, Digest),
     /// What a join has fetched for the batch of keys with the first digest. The second is of the columns.
     Matches(Digest, Digest),
     /// What one wave of splits has brought to one shard. `waves` says which splits each wave has.
@@ -39,28 +39,25 @@ pub(crate) enum Extent {
 /// Names a split of an input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SplitKey {
-    /// The size that the input was cut to. A later run cuts it the same way, so as to find the same splits.
-    pub target_bytes: u64,
-    /// Of the input and the split.
+    /// A later run cuts its files in the same way, so as to find the same splits.
+    pub cut: Cut,
+    /// Of its files' contents, and of which rows of them it has.
     pub digest: Digest,
 }
 
 impl SplitKey {
-    /// As the rows of a prepared table are named. A union may read one input twice, or two inputs may be the same
-    /// files, and the table then has the split's rows twice.
-    pub fn in_table(plan: &Plan, input: usize, split: &Split) -> Self {
-        let (earlier, fingerprint) = (&plan.graph.inputs[..input], plan.graph.inputs[input].fingerprint);
-        let twins_before = earlier.iter().filter(|other| other.fingerprint == fingerprint).count();
-        let key = Self::of(plan, input, split);
-        Self { digest: Digest::of_value((key.digest, twins_before)), ..key }
+    /// As its columns are named.
+    pub fn of(split: &Split) -> Self {
+        Self { cut: split.cut, digest: split.digest() }
     }
 
-    /// As its columns are named. One file can give other rows as part of another input, whose columns it is read as.
-    pub fn of(plan: &Plan, input: usize, split: &Split) -> Self {
-        Self {
-            target_bytes: split.target_bytes,
-            digest: Digest::of_value((plan.graph.inputs[input].fingerprint, split.place())),
-        }
+    /// As its rows in a [split-wise](is_split_wise) table are named, if this is the key [of](Self::of) that split. A union may
+    /// read one file through two inputs, and the table then has the split's rows twice.
+    pub fn in_table(self, plan: &Plan, table: TableId, input: usize, split: &Split) -> Option<Self> {
+        let (by_split, schema) = (plan.tables[table].by_split.as_ref()?, &plan.graph.inputs[input].schema);
+        let columns = by_split.columns.iter().flat_map(|&column| split.column_digests(schema.field(column).name()));
+        let branch = by_split.inputs.iter().position(|&other| other == input);
+        Some(Self { digest: Digest::of_value((self.digest, branch, Vec::from_iter(columns))), ..self })
     }
 }
 
@@ -79,16 +76,18 @@ impl Key {
     }
 
     pub fn split(plan: &Plan, table: TableId, split: SplitKey) -> Self {
-        Self { fingerprint: plan.tables[table].fingerprint, extent: Extent::Split(split) }
+        Self { fingerprint: fingerprint_of_parts(&plan.tables[table]), extent: Extent::Split(split) }
     }
 
     pub fn shard(plan: &Plan, table: TableId, shard: usize) -> Self {
         Self { fingerprint: plan.tables[table].fingerprint, extent: Extent::Shard(plan.sizing.shards, shard) }
     }
 
-    pub fn column(plan: &Plan, input: usize, split: SplitKey, column: usize) -> Self {
-        let extent = Extent::Column(split, column_digest(plan, input, column));
-        Self { fingerprint: plan.graph.inputs[input].fingerprint, extent }
+    /// `key` is that [of](SplitKey::of) the `split`.
+    pub fn column(plan: &Plan, input: usize, (key, split): (SplitKey, &Split), column: usize) -> Self {
+        let (input, field) = (&plan.graph.inputs[input], plan.graph.inputs[input].schema.field(column));
+        let contents = Digest::of_value((field, Vec::from_iter(split.column_digests(field.name()))));
+        Self { fingerprint: input.lineage, extent: Extent::Column(key, column, contents) }
     }
 
     pub fn is_column(&self) -> bool {
@@ -102,9 +101,9 @@ impl Key {
     }
 }
 
-/// Of a column's position, name, type and contents.
-pub(crate) fn column_digest(plan: &Plan, input: usize, column: usize) -> Digest {
-    Digest(baton_plan::fingerprint_column(&plan.graph.inputs[input], column))
+/// What the entries of a prepared table are found by.
+pub(crate) fn fingerprint_of_parts(table: &Table) -> u128 {
+    table.by_split.as_ref().map_or(table.fingerprint, |by_split| by_split.fingerprint)
 }
 
 /// The fingerprint of the rows that a shuffle brings to `target`. It has all that the plan is made from, and the run, so
@@ -119,10 +118,9 @@ pub(crate) fn is_kept(plan: &Plan, table: TableId) -> bool {
 }
 
 /// Whether each of the table's rows comes from one split, on the worker that read it. Such a table is kept split by
-/// split, so that a change of worker group rebuilds only the splits that change hands.
+/// split, so that only those splits are built that are new, or that change hands.
 pub fn is_split_wise(plan: &Plan, table: TableId) -> bool {
-    plan.tables[table].placement == Placement::Scattered
-        && local_source(plan, table).is_some_and(|stage| matches!(stage.source, Source::Inputs { .. }))
+    plan.tables[table].by_split.is_some()
 }
 
 /// Whether each part of the table is made by one lane: that of its split, or of its shard. The part is complete, and is

@@ -2,6 +2,9 @@
 //! tables and waves are kept from eviction until the work before the loop is done.
 //!
 //! Columns are not. They only make a worker the best one for a split, and a scan reads from the source what it misses.
+//!
+//! Only the coordinator knows the inputs' files. So a worker reports its splits of any input with the same lineage, and takes
+//! none of them as used until it has its work.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,12 +12,12 @@ use baton_plan::{Placement, Plan, Scope, Source, TableId, Target, fingerprint_fe
 use tokio::time::Instant;
 
 use super::{
-    Cache, Entries, Extent, Key, is_kept, is_resumable, is_split_wise, key::column_digest, of_fingerprint,
-    shuffle_fingerprint,
+    Cache, Entries, Extent, Key, SplitKey, is_kept, is_resumable, is_split_wise, key::fingerprint_of_parts,
+    of_fingerprint, shuffle_fingerprint,
 };
 use crate::{
     memory::Parts,
-    message::{Holding, Holdings, Start},
+    message::{Holding, Holdings, Piece, Start, Supply, Work},
 };
 
 /// See the module.
@@ -37,6 +40,29 @@ impl Cache {
         pinning.matches();
         pinning.pinned
     }
+
+    /// Lets go of the `pinned` splits that the `work` before the loop has no use for, and awaits the columns that it will read.
+    pub fn pin_work(&self, plan: &Plan, start: &Start, work: &Work, pinned: &mut Pinned) {
+        let (mut splits, mut columns) = (BTreeSet::new(), Vec::new());
+        for (&table, supply) in &work.tables {
+            let Supply::Splits(kept) = supply else { continue };
+            splits.extend(kept.iter().map(|&split| Key::split(plan, table, split)));
+        }
+        for (stage, piece) in work.stages.iter().flat_map(|(&id, pieces)| pieces.iter().map(move |it| (id, it))) {
+            if let (Source::Inputs { columns: read, .. }, Piece::Split(input, split)) =
+                (&plan.stages[stage].source, piece)
+                && pinned.holdings.columns.contains_key(input)
+            {
+                let key = SplitKey::of(split);
+                columns.extend(read.iter().map(|&column| Key::column(plan, *input, (key, split), column)));
+            }
+        }
+        pinned.parts.retain(|key, _| !matches!(key.extent, Extent::Split(_)) || splits.contains(key));
+        let entries = &mut *self.entries.lock();
+        let mut pinning = Pinning { cache: self, entries, plan, start, pinned: Pinned::default() };
+        splits.into_iter().for_each(|key| pinning.note_use(key));
+        columns.into_iter().for_each(|key| pinning.touch(key, pinning.entries.clock + 1));
+    }
 }
 
 struct Pinning<'a> {
@@ -53,7 +79,7 @@ impl Pinning<'_> {
         let (is_split_wise, is_sharded) =
             (is_split_wise(plan, table), plan.tables[table].placement == Placement::Sharded);
         let (mut splits, mut shards, mut holding) = (Vec::new(), Vec::new(), None);
-        for key in self.keys(whole.fingerprint, self.start.may_restore) {
+        for key in self.keys(fingerprint_of_parts(&plan.tables[table]), self.start.may_restore) {
             match key.extent {
                 Extent::Split(split) if is_split_wise => splits.push(split),
                 Extent::Shard(of, shard) if is_sharded && of == plan.sizing.shards => shards.push(shard),
@@ -84,17 +110,14 @@ impl Pinning<'_> {
         for stage in self.plan.stages.iter().filter(|stage| stage.scope == Scope::Once) {
             let Source::Inputs { inputs, columns, .. } = &stage.source else { continue };
             for &input in inputs {
-                wanted.entry(input).or_default().extend(columns.iter().map(|&it| column_digest(self.plan, input, it)));
+                wanted.entry(input).or_default().extend(columns.iter().copied());
             }
         }
         for (input, wanted) in wanted {
-            for key in self.keys(self.plan.graph.inputs[input].fingerprint, true) {
-                let Extent::Column(split, column) = key.extent else { continue };
+            for key in self.keys(self.plan.graph.inputs[input].lineage, true) {
+                let Extent::Column(split, column, _) = key.extent else { continue };
                 let count = self.pinned.holdings.columns.entry(input).or_default().entry(split).or_default();
-                if wanted.contains(&column) {
-                    *count += 1;
-                    self.touch(key, self.entries.clock + 1);
-                }
+                *count += usize::from(wanted.contains(&column));
             }
         }
     }
@@ -112,9 +135,15 @@ impl Pinning<'_> {
     }
 
     fn pin(&mut self, key: Key) {
+        self.pinned.parts.extend(self.entries.by_key.get(&key).map(|entry| (key, entry.parts.clone())));
+        if !matches!(key.extent, Extent::Split(_)) {
+            self.note_use(key);
+        }
+    }
+
+    fn note_use(&mut self, key: Key) {
         self.touch(key, self.entries.clock);
         let Some(entry) = self.entries.by_key.get_mut(&key) else { return };
-        self.pinned.parts.insert(key, entry.parts.clone());
         // Its file may have gone with an earlier run.
         entry.run = Some(self.start.run.clone());
         if self.cache.files.wants(key, entry.bytes) {

@@ -12,7 +12,7 @@ use baton_operators::Skipper;
 use baton_plan::{Operator, Placement, Plan, Scope, Source, StageId};
 use baton_protocol::{Digest, checkpoint::RunKey};
 
-use super::{ENTRY_BYTES, Entry, Extent, Key, is_kept};
+use super::{ENTRY_BYTES, Entry, Extent, Key, is_kept, key::fingerprint_of_parts};
 use crate::{
     memory::{Counted, Memory, SpillBuffer, Stored},
     message::Start,
@@ -80,7 +80,7 @@ impl Recipe {
     fn key(&self, plan: &Plan, stage: StageId, part: usize) -> Option<Key> {
         let Source::Table(table) = plan.stages[stage].source else { return None };
         let extent = Extent::Skipper(Digest::of(format!("{:?}", self.operators).as_bytes()), part);
-        Some(Key { fingerprint: plan.tables[table].fingerprint, extent })
+        Some(Key { fingerprint: fingerprint_of_parts(&plan.tables[table]), extent })
     }
 }
 

@@ -12,7 +12,7 @@ use baton_host::{Disk, Space};
 use baton_protocol::checkpoint::RunKey;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cache, Key};
+use super::{Cache, Key, key::fingerprint_of_parts};
 use crate::Executors;
 
 /// How often it looks for entries to write, and at the room on the disk.
@@ -69,7 +69,7 @@ async fn forget_deleted_runs(executors: &Executors, registry: &Registry) {
         if record.is_some_and(|record| record.run > run || (record.run == run && record.is_deleted())) {
             let running = executors.all();
             let tables = running.iter().flat_map(|executor| &executor.plan.tables);
-            let in_use = BTreeSet::from_iter(tables.map(|table| table.fingerprint));
+            let in_use = BTreeSet::from_iter(tables.map(fingerprint_of_parts));
             let unused = files.keys_of_run(&run).into_iter().filter(|key| !in_use.contains(&key.fingerprint));
             unused.for_each(|key| files.forget(key));
         }

@@ -1,0 +1,174 @@
+//! Marks the files and row groups of a manifest in which no row can pass the input's [`Filter`].
+//!
+//! The cheapest evidence comes first: partition values, then a table's log, and then the footers of the files that are left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ::parquet::file::metadata::ParquetStatisticsPolicy;
+use baton_types::{Bounds, Filter, Pruned};
+
+use crate::{
+    File, InputError, InputSpec, Snapshot,
+    error::Result,
+    file::{KeptGroups, Layout, Selection, fingerprint},
+    format::{Opener, parquet, parquet::Footer},
+    source::{self, Source},
+    split::scale,
+};
+
+/// The footers of so many files are read first, from all over the input. If they exclude nothing, no others are.
+const SAMPLE_FILES: usize = 256;
+
+/// By the positions of the columns.
+type Known = BTreeMap<usize, Bounds>;
+
+/// Applies the `spec`'s filter to the files that are still read, and brings the snapshot's facts into line with those that are left.
+pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<(), InputError> {
+    let mut files = std::mem::take(&mut snapshot.files);
+    let mut kept = Vec::new();
+    if spec.filter != Filter::ALWAYS {
+        let pruning = Pruning { source: &*source::open(root)?, spec, snapshot, columns: spec.filter.columns() };
+        kept = pruning.by_partitions(&mut files);
+        if kept.iter().any(|known| known.len() < pruning.columns.len()) {
+            pruning.by_log(&mut files)?;
+            kept.extend(pruning.by_footers(&mut files)?);
+        }
+    }
+    for file in &files {
+        if let Selection::Unreadable(cause) = &file.part.selection {
+            return Err(InputError::damaged(&file.path, cause));
+        }
+    }
+    let all_rows = snapshot.rows.saturating_add(snapshot.pruned.rows);
+    snapshot.pruned = count(&files, all_rows);
+    snapshot.rows = all_rows - snapshot.pruned.rows;
+    if snapshot.pruned.rows > 0 {
+        parquet::guess_from_bounds(snapshot, &kept);
+    }
+    if snapshot.pruned.files > 0 {
+        // The more files two subsets have in common, the likelier it is that their least is the same.
+        let hashes =
+            files.iter().filter(|file| !file.is_pruned()).map(|it| fingerprint((snapshot.lineage(), &it.path)));
+        snapshot.affinity = hashes.min().unwrap_or(snapshot.lineage());
+    }
+    snapshot.files = files;
+    Ok(())
+}
+
+struct Pruning<'a> {
+    source: &'a dyn Source,
+    spec: &'a InputSpec,
+    snapshot: &'a Snapshot,
+    /// Those that the filter tests.
+    columns: BTreeSet<usize>,
+}
+
+impl Pruning<'_> {
+    /// Gives what is known of the partitions that are left.
+    fn by_partitions(&self, files: &mut [File]) -> Vec<Known> {
+        let mut kept = Vec::new();
+        for partition in files.chunk_by_mut(|one, other| one.part.partition == other.part.partition) {
+            let known = self.of_partition(&partition[0]);
+            match self.spec.filter.may_pass(&known) {
+                true => kept.push(known),
+                false => partition.iter_mut().for_each(|file| file.part.selection = Selection::Nothing),
+            }
+        }
+        kept
+    }
+
+    fn of_partition(&self, file: &File) -> Known {
+        let schema = self.snapshot.schema();
+        let of_column = |&column: &usize| {
+            let value = source::constant_in(file, schema.fields().get(column)?, self.spec, &self.snapshot.mapping);
+            Some((column, Bounds::of_constant(&value.ok()??)))
+        };
+        self.columns.iter().filter_map(of_column).collect()
+    }
+
+    /// A manifest has no statistics, as they are values of rows and ten times its size. So the log is read again.
+    fn by_log(&self, files: &mut [File]) -> Result<()> {
+        let Some(table) = &self.snapshot.table else { return Ok(()) };
+        let (spec, mut marked) = (InputSpec { version: Some(table.version), ..self.spec.clone() }, Vec::new());
+        let again = unless_lasting(self.source.survey(&spec, &mut marked))?;
+        if again.is_some_and(|again| again.table.as_ref() == Some(table)) {
+            let excluded = BTreeSet::from_iter(marked.iter().filter(|file| file.is_pruned()).map(|file| &file.path));
+            let files = files.iter_mut().filter(|file| excluded.contains(&file.path));
+            files.for_each(|file| file.part.selection = Selection::Nothing);
+        }
+        Ok(())
+    }
+
+    /// Gives what is known of the row groups that are left, as far as they have been looked at.
+    fn by_footers(&self, files: &mut [File]) -> Result<Vec<Known>> {
+        let Some(opener) = self.source.store().map(Opener::Store) else { return Ok(Vec::new()) };
+        let has_footer = |&at: &usize| !files[at].is_pruned() && matches!(files[at].layout, Layout::RowGroups { .. });
+        let all = Vec::from_iter((0..files.len()).filter(has_footer));
+        let spread = all.iter().step_by(all.len().div_ceil(SAMPLE_FILES).max(1));
+        let sample = BTreeSet::from_iter(spread.chain(all.last()).copied());
+        let (first, rest): (Vec<usize>, _) = all.iter().partition(|at| sample.contains(at));
+        let mut kept = Vec::new();
+        for round in [first, rest] {
+            let judged = opener.map(&round, 32, |&at| unless_lasting(self.judge(&opener, &files[at])));
+            for (&at, judged) in round.iter().zip(judged) {
+                let Some((selection, known)) = judged? else { continue };
+                files[at].part.selection = selection;
+                kept.extend(known);
+            }
+            if round.iter().all(|&at| files[at].part.selection == Selection::All) {
+                break;
+            }
+        }
+        Ok(kept)
+    }
+
+    fn judge(&self, opener: &Opener, file: &File) -> Result<(Selection, Vec<Known>)> {
+        let footer = Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll)?;
+        let (groups, schema, partition) =
+            (footer.metadata.row_groups(), self.snapshot.schema(), self.of_partition(file));
+        let mut known = vec![partition.clone(); groups.len()];
+        for &column in self.columns.iter().filter(|column| !partition.contains_key(column)) {
+            let Some(field) = schema.fields().get(column) else { continue };
+            let position = source::position_in(&footer, field, column, &self.snapshot.mapping);
+            let bounds = position.and_then(|position| footer.bounds(position, field.data_type()));
+            known.iter_mut().zip(bounds.into_iter().flatten()).for_each(|(known, it)| drop(known.insert(column, it)));
+        }
+        let passing = known.into_iter().enumerate().filter(|(_, known)| self.spec.filter.may_pass(known));
+        let (positions, known): (Vec<usize>, _) = passing.unzip();
+        let selection = match positions.iter().map(|&group| groups[group].num_rows() as u64).sum() {
+            rows if rows == footer.rows => Selection::All,
+            0 => Selection::Nothing,
+            rows => {
+                let (footer, all_rows, all_groups) = (footer.digest(), footer.rows, groups.len());
+                Selection::Groups(KeptGroups { footer, positions, rows, all_groups, all_rows }.into())
+            }
+        };
+        Ok((selection, known))
+    }
+}
+
+/// What cannot be read excludes nothing, and the run will say what is wrong with it.
+fn unless_lasting<T>(outcome: Result<T>) -> Result<Option<T>> {
+    outcome.map(Some).or_else(|error| if error.is_transient() { Err(error) } else { Ok(None) })
+}
+
+fn count(files: &[File], all_rows: u64) -> Pruned {
+    let all_bytes = files.iter().map(|file| file.bytes).sum();
+    let mut pruned = Pruned { all_files: files.len() as u64, all_bytes, ..Pruned::default() };
+    for file in files {
+        let rows = match &file.part.selection {
+            Selection::All | Selection::Unreadable(_) => continue,
+            Selection::Groups(kept) => {
+                pruned.row_groups += (kept.all_groups - kept.positions.len()) as u64;
+                scale(file.part.live(kept.all_rows), kept.all_rows - kept.rows, kept.all_rows)
+            }
+            Selection::Nothing => {
+                pruned.files += 1;
+                file.part.rows.map_or_else(|| scale(all_rows, file.bytes, all_bytes), |rows| file.part.live(rows))
+            }
+        };
+        pruned.rows = pruned.rows.saturating_add(rows).min(all_rows);
+        pruned.bytes += file.bytes - file.read_bytes();
+    }
+    if pruned.files + pruned.row_groups == 0 { Pruned::default() } else { pruned }
+}

@@ -1,0 +1,23 @@
+# Manifests, and Delta tables
+
+**Problem.** An insurer's claims are a Delta table or a folder of partitions. Baton refused both, so it needed a second copy of 3 TB.
+
+**One manifest.** Whatever a source knows ends up in a list of `File`s: each with its identity, its partition values, its count of rows and its deleted rows.
+Splitting, [pruning](pruning.md), [caching](caches-by-file.md), copies and `baton show` know only that list. A new table format adds a way to make it, and nothing else.
+A list of over 64 KiB is saved on workers like a checkpoint, so a run keeps kilobytes in the catalog (`test_large_submissions.py`).
+
+| who reads a Delta table | verdict |
+| --- | --- |
+| Our own replay of the log | Checkpoints alone come in four kinds. A feature that we overlooked would give wrong rows without a word. |
+| `delta_kernel`, for the log and the data | A second Parquet path, without our checks of pages, our sandbox for odd ones, or our fetching ahead. |
+| **`delta_kernel` for the log, and our reader for the data** | Chosen. The kernel refuses features that it lacks. We map columns and drop deleted rows. |
+
+Nothing bounds what a log can make the libraries do, so the replay runs in a sandbox. It asks the worker for each file, so it needs no credentials, and a log cannot lead it out
+of the allowed roots. The kernel's Arrow support brings aws-lc. Without it we would need our own evaluator of the kernel's expressions.
+
+**Deleted rows are in the manifest**, and not a reference to their vector. A vacuum may remove the vector's file in mid-run, and each split would fetch it again.
+The price is up to 2 bytes a deleted row.
+
+**A table's files are not hashed.** Delta never writes a name twice. A reader checks the size and the count of rows, and a vacuumed file is a clear stop.
+
+**Statistics are not in it.** They are values of rows, which the catalog must not hold, and about ten times the size of the rest.
