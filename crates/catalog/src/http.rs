@@ -3,24 +3,38 @@
 use std::{error::Error, fmt, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use axum::{Extension, Router, extract::Request, middleware};
+use axum::{
+    Extension, Router,
+    extract::{DefaultBodyLimit, Request},
+    middleware,
+};
 use baton_host::{PortLimits, Slot};
 use baton_http::{Server, Sites};
 use baton_security::Credentials;
-use reqwest::{RequestBuilder, StatusCode};
-use tokio::{net::TcpListener, time::timeout};
+use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsConnector;
 
-use crate::Options;
+use crate::{MAX_TRANSACTION_BYTES, Options};
 
-/// Every worker keeps a few connections, and a large submission is written as several values at once.
+/// Every worker keeps a few connections.
 const LIMITS: PortLimits = PortLimits { signed_in: 8192, unfinished_bytes: 32 << 20 };
 
 /// No call to a catalog lasts longer, but for a large read that is on its way. It leaves room for an election and a slow disk.
 pub(crate) const CALL_WITHIN: Duration = Duration::from_secs(5);
 /// Not even such a read lasts longer, or a server that trickles could hold it for ever.
-pub(crate) const READ_WITHIN: Duration = Duration::from_secs(300);
-/// An answer makes progress each time that so much more of it has arrived.
-const PROGRESS_BYTES: usize = 16 << 10;
+pub(crate) const READ_WITHIN: Duration = Duration::from_secs(20);
+/// Where the launcher of a member of etcd reports on it.
+pub(crate) const REPORT_PATH: &str = "/member";
+pub(crate) const REPORT_WITHIN: Duration = Duration::from_millis(500);
+
+/// The ports of a member of etcd, counted from the one that it was given.
+#[derive(Clone, Copy)]
+pub(crate) enum Port {
+    Clients,
+    Peers,
+    Launchers,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Address {
@@ -47,62 +61,42 @@ impl fmt::Display for Address {
 #[derive(Clone)]
 pub(crate) struct Http {
     pub client: reqwest::Client,
-    scheme: &'static str,
+    /// For etcd's gRPC.
+    pub tls: Option<TlsConnector>,
 }
 
 impl Http {
     pub fn new(credentials: Option<&Credentials>) -> Http {
         // A proxy in the environment is meant for the internet, and might also resend a write.
-        let builder = reqwest::Client::builder().no_proxy().tcp_nodelay(true).timeout(CALL_WITHIN);
+        let builder = reqwest::Client::builder().no_proxy().tcp_nodelay(true).read_timeout(CALL_WITHIN);
         let builder = builder.pool_idle_timeout(baton_http::CLIENT_IDLE_TIMEOUT);
-        let (builder, scheme) = match credentials {
-            Some(credentials) => (builder.use_preconfigured_tls(credentials.catalog_config()), "https"),
-            None => (builder, "http"),
-        };
-        Http { client: builder.build().expect("all that TLS needs has been loaded"), scheme }
+        let config = credentials.map(Credentials::catalog_config);
+        let builder = config.iter().cloned().fold(builder, |builder, config| builder.use_preconfigured_tls(config));
+        let tls = config.map(|mut config| {
+            config.alpn_protocols = vec![b"h2".into()];
+            Arc::new(config).into()
+        });
+        Http { client: builder.build().expect("all that TLS needs has been loaded"), tls }
     }
 
     pub fn url(&self, address: impl fmt::Display, path: &str) -> String {
-        format!("{}://{address}{path}", self.scheme)
+        format!("{}://{address}{path}", if self.tls.is_some() { "https" } else { "http" })
+    }
+
+    /// What the launcher of this member of etcd was given, and its report.
+    pub async fn report<T: DeserializeOwned>(&self, member: &Address) -> Option<(String, T)> {
+        let launcher = Address { port: member.port.checked_add(Port::Launchers as u16)?, ..member.clone() };
+        self.client.get(self.url(launcher, REPORT_PATH)).timeout(REPORT_WITHIN).send().await.ok()?.json().await.ok()
     }
 }
 
-/// A request has got no whole answer.
-pub(crate) struct Unanswered {
-    pub cause: String,
-    /// Whether the server may have got the request.
-    pub was_sent: bool,
-}
-
-impl From<reqwest::Error> for Unanswered {
-    fn from(error: reqwest::Error) -> Self {
-        Self { cause: explain(&error), was_sent: !error.is_connect() }
-    }
-}
-
-/// Sends a request, and reads its answer. All of that may take as long as `limit`, if the server is never silent for `silence`.
-pub(crate) async fn exchange(
-    request: RequestBuilder,
-    limit: Duration,
-    silence: Duration,
-    on_progress: impl Fn(),
-) -> Result<(StatusCode, Vec<u8>), Unanswered> {
-    let silent = |_| Unanswered { cause: "operation timed out".into(), was_sent: true };
-    let mut response = timeout(silence, request.timeout(limit).send()).await.map_err(silent)??;
-    let mut body = Vec::new();
-    while let Some(chunk) = timeout(silence, response.chunk()).await.map_err(silent)?? {
-        if body.len() % PROGRESS_BYTES + chunk.len() >= PROGRESS_BYTES {
-            on_progress();
-        }
-        body.extend_from_slice(&chunk);
-    }
-    Ok((response.status(), body))
+pub(crate) fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
 }
 
 /// The root cause, which is the only part of an HTTP error that tells an operator anything.
-fn explain(error: &reqwest::Error) -> String {
-    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
-    baton_security::explain(error).or_else(|| causes.last().map(ToString::to_string)).unwrap_or_default()
+pub(crate) fn explain(error: &(dyn Error + 'static)) -> String {
+    baton_security::explain(error).or_else(|| causes(error).last().map(ToString::to_string)).unwrap_or_default()
 }
 
 pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
@@ -119,7 +113,8 @@ pub(crate) async fn serve(listener: TcpListener, options: &Options, routes: Rout
         slot.sign_in(&slot.caller().ip().to_string());
         request
     };
-    let server = Server::new(routes.layer(middleware::map_request(sign_in)), Sites::programs(name));
+    let routes = routes.layer(middleware::map_request(sign_in)).layer(DefaultBodyLimit::disable());
+    let server = Server::with_limit(routes, Sites::programs(name), 2 * MAX_TRANSACTION_BYTES);
     baton_host::accept_all(listener, LIMITS, |stream, slot| {
         let (server, credentials) = (server.clone(), options.credentials.clone());
         async move {

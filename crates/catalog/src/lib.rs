@@ -8,88 +8,21 @@ mod embedded;
 mod era;
 mod etcd;
 mod http;
+mod interface;
 mod launcher;
+mod watch;
 
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
-use async_trait::async_trait;
 use baton_security::Credentials;
-use bytes::Bytes;
 use checked::Checked;
 pub use era::Era;
-
-/// Tells one write of a key from another. Revisions can only be compared for equality. They are drawn at random, so
-/// none comes round again when a catalog loses its disks or goes back in time.
-pub type Revision = u64;
-
-/// A key, and what was last written to it.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Entry {
-    /// The key.
-    pub key: String,
-    /// The value, of at most 1 MiB.
-    pub value: Bytes,
-    /// The write that left this value.
-    pub revision: Revision,
-}
-
-/// The catalog cannot be used for now, mostly as no quorum answered in time. A write that ends so may still take
-/// effect, even later.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Unavailable(pub String);
-
-const REFUSED: &str = "the catalog refuses to write";
-
-impl Unavailable {
-    /// No quorum answered, for this reason.
-    pub fn no_quorum(reason: String) -> Self {
-        Self(format!("no catalog quorum: {reason}"))
-    }
-
-    /// The catalog answers, but will not take this write until someone has dealt with the reason.
-    fn refused(reason: &str) -> Self {
-        Self(format!("{REFUSED}: {reason}"))
-    }
-
-    /// Whether the write was refused, so that waiting will not help.
-    pub fn is_refusal(&self) -> bool {
-        self.0.starts_with(REFUSED)
-    }
-}
-
-/// Every call is linearizable unless it says otherwise. It ends within a few seconds, except that a large read may take
-/// minutes while it makes progress.
-#[async_trait]
-pub trait Catalog: Send + Sync {
-    /// The entry at `key`.
-    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable>;
-    /// The entries whose keys begin with `prefix`, in order.
-    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable>;
-    /// The same without the values. This one may be out of date, or lack some.
-    async fn revisions(&self, prefix: &str) -> Result<Vec<(String, Revision)>, Unavailable> {
-        Ok(self.list(prefix).await?.into_iter().map(|entry| (entry.key, entry.revision)).collect())
-    }
-    /// About how much of its quota it uses, with what it has yet to compact. One without a quota gives 0.
-    async fn used_bytes(&self) -> Result<u64, Unavailable> {
-        Ok(0)
-    }
-    /// Writes `value` if the key is at the `expected` revision, or is absent and none is expected. Gives the new
-    /// revision, or `None` if the key was otherwise, in which case this call certainly wrote nothing.
-    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable>;
-    /// Removes `key`, whatever its revision.
-    async fn remove(&self, key: &str) -> Result<(), Unavailable>;
-    /// Removes `key` if each of the `expected` keys is at its revision.
-    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable>;
-    /// Removes `key` if it is at this revision.
-    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
-        self.remove_if(key, &[(key, revision)]).await
-    }
-    /// Which incarnation of the catalog gave the latest answer. If it is the same before and after a read, or a swap
-    /// that wrote, that incarnation gave the answer.
-    fn era(&self) -> Era;
-}
+pub use interface::{
+    Catalog, Change, Condition, Entry, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Range, Revision, Unavailable, Write,
+    transact_on,
+};
+pub use watch::Watch;
 
 /// A catalog's address is not understood.
 #[derive(Clone, Debug, thiserror::Error)]

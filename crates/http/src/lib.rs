@@ -38,7 +38,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// A client should give up an idle connection after this long, or it may send a request just as the server closes it.
 pub const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// The largest bodies are a workflow and a value of the catalog, each of about 1 MiB.
+/// The largest body is a workflow, of about 1 MiB.
 const MAX_BODY_BYTES: usize = 2 << 20;
 /// Pieces of a body are joined up to this size, or each byte of it could cost an allocation.
 const SMALL_PIECE_BYTES: usize = 1024;
@@ -50,7 +50,12 @@ pub struct Server(Router);
 impl Server {
     /// Serves `routes` to `sites`.
     pub fn new(routes: Router, sites: Sites) -> Self {
-        Self(routes.layer(middleware::from_fn_with_state(Arc::new(sites), check_request)))
+        Self::with_limit(routes, sites, MAX_BODY_BYTES)
+    }
+
+    /// The same, with another limit on a request's body.
+    pub fn with_limit(routes: Router, sites: Sites, body_bytes: usize) -> Self {
+        Self(routes.layer(middleware::from_fn_with_state((Arc::new(sites), body_bytes), check_request)))
     }
 
     /// Adds a header to every answer, this crate's refusals included. `value` is called once the answer is made.
@@ -82,18 +87,22 @@ impl Server {
 }
 
 /// Its refusals have the form of the API's.
-async fn check_request(State(sites): State<Arc<Sites>>, request: Request, next: Next) -> Response {
+async fn check_request(
+    State((sites, most_bytes)): State<(Arc<Sites>, usize)>,
+    request: Request,
+    next: Next,
+) -> Response {
     let (head, body) = request.into_parts();
     if let Err(reason) = sites.check(&head.headers) {
         return (StatusCode::FORBIDDEN, Json(json!({ "forbidden": reason }))).into_response();
     }
     let slot: &Arc<Slot> = head.extensions.get().expect("`serve` has added it");
-    let body = timeout(TIMEOUT, read_whole(body, slot)).await;
+    let body = timeout(TIMEOUT, read_whole(body, slot, most_bytes)).await;
     slot.hold(0);
     match body {
         Ok(Ok(Some(body))) => next.run(Request::from_parts(head, body.into())).await,
         Ok(Ok(None)) => {
-            let reason = format!("a request's body may have at most {MAX_BODY_BYTES} bytes");
+            let reason = format!("a request's body may have at most {most_bytes} bytes");
             (StatusCode::BAD_REQUEST, Json(json!({ "invalid": reason }))).into_response()
         }
         Ok(Err(_)) | Err(_) => {
@@ -104,19 +113,19 @@ async fn check_request(State(sites): State<Arc<Sites>>, request: Request, next: 
 }
 
 /// `None` if it is too large. It is still read to its end then, or the client might get a reset in place of the reason.
-async fn read_whole(body: Body, slot: &Slot) -> Result<Option<Bytes>, axum::Error> {
+async fn read_whole(body: Body, slot: &Slot, most_bytes: usize) -> Result<Option<Bytes>, axum::Error> {
     // In blocks, so that what is held is what has come, with no spare capacity.
     let (mut pieces, mut blocks, mut bytes) = (body.into_data_stream(), Vec::<Vec<u8>>::new(), 0);
     while let Some(piece) = pieces.next().await.transpose()? {
         bytes += piece.len();
         match blocks.last_mut() {
-            _ if bytes > MAX_BODY_BYTES => blocks.clear(),
+            _ if bytes > most_bytes => blocks.clear(),
             Some(block) if block.len() + piece.len() <= SMALL_PIECE_BYTES => block.extend_from_slice(&piece),
             _ => blocks.push(piece.to_vec()),
         }
         slot.hold(if blocks.is_empty() { 0 } else { bytes });
     }
-    Ok((bytes <= MAX_BODY_BYTES).then(|| blocks.concat().into()))
+    Ok((bytes <= most_bytes).then(|| blocks.concat().into()))
 }
 
 #[cfg(test)]

@@ -3,29 +3,26 @@
 mod file;
 mod server;
 mod table;
+mod wire;
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::Bytes;
+use bytes::BytesMut;
+use futures::{
+    StreamExt, TryFutureExt,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use reqwest::{RequestBuilder, Response};
+use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) use self::server::serve;
+use self::wire::{PATH, Request, WATCH_PATH, next_frame};
 use crate::{
-    Catalog, Entry, Era, Revision, Unavailable,
-    http::{self, Address, CALL_WITHIN, Http, READ_WITHIN},
+    Catalog, Change, Condition, Entry, Era, Range, Unavailable, Write,
+    http::{self, Address, Http, READ_WITHIN},
 };
-
-const PATH: &str = "/catalog/v2";
-
-/// Answered with the incarnation, and what the method of `Catalog` of the same name gives.
-#[derive(Serialize, Deserialize)]
-enum Request {
-    Get { key: String },
-    List { prefix: String },
-    Swap { key: String, expected: Option<Revision>, value: Bytes },
-    Remove { key: String },
-    RemoveIf { key: String, expected: Vec<(String, Revision)> },
-}
 
 pub(crate) struct Client {
     http: Http,
@@ -39,43 +36,71 @@ impl Client {
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Unavailable> {
-        let unavailable = |cause: &str| Unavailable::no_quorum(format!("{}: {cause:.200}", self.address));
-        let body = postcard::to_stdvec(&request).expect("a request is plain data");
-        let limit =
-            if matches!(request, Request::Get { .. } | Request::List { .. }) { READ_WITHIN } else { CALL_WITHIN };
-        let post = self.http.client.post(self.http.url(&self.address, PATH)).body(body);
-        let (status, body) =
-            http::exchange(post, limit, CALL_WITHIN, || ()).await.map_err(|it| unavailable(&it.cause))?;
-        if !status.is_success() {
-            return Err(unavailable(&format!("{status} {}", String::from_utf8_lossy(&body))));
+        let response = self.send(self.post(PATH, &request).timeout(READ_WITHIN)).await?;
+        self.decode(&response.bytes().await.map_err(|error| self.unanswered(&error))?)
+    }
+
+    fn post(&self, path: &str, request: &impl Serialize) -> RequestBuilder {
+        let body = postcard::to_stdvec(request).expect("a request is plain data");
+        self.http.client.post(self.http.url(&self.address, path)).body(body)
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response, Unavailable> {
+        let response = request.send().await.map_err(|error| self.unanswered(&error))?;
+        match response.status() {
+            status if status.is_success() => Ok(response),
+            status => Err(self.unavailable(&format!("{status} {}", response.text().await.unwrap_or_default()))),
         }
-        let (life, answer) = postcard::from_bytes(&body).map_err(|_| unavailable("this is not an embedded catalog"))?;
-        self.era.lock().note(life);
+    }
+
+    fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, Unavailable> {
+        let (incarnation, answer) =
+            postcard::from_bytes(body).map_err(|_| self.unavailable("this is not an embedded catalog"))?;
+        self.era.lock().note(incarnation);
         Ok(answer)
+    }
+
+    /// The next changes that a watch brings. `pending` has what has come of them.
+    async fn next_changes(&self, response: &mut Response, pending: &mut BytesMut) -> Result<Vec<Change>, Unavailable> {
+        loop {
+            match next_frame(pending) {
+                Some(heartbeat) if heartbeat.is_empty() => {}
+                Some(frame) => return self.decode(&frame),
+                None => {
+                    let chunk = response.chunk().await.map_err(|error| self.unanswered(&error))?;
+                    pending.extend_from_slice(&chunk.ok_or_else(|| self.unavailable("it has ended a watch"))?);
+                }
+            }
+        }
+    }
+
+    fn unanswered(&self, error: &reqwest::Error) -> Unavailable {
+        self.unavailable(&http::explain(error))
+    }
+
+    fn unavailable(&self, cause: &str) -> Unavailable {
+        Unavailable::no_quorum(format!("{}: {cause:.200}", self.address))
     }
 }
 
 #[async_trait]
 impl Catalog for Client {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
-        self.ask(Request::Get { key: key.into() }).await
+    async fn read(&self, ranges: &[Range]) -> Result<Vec<Vec<Entry>>, Unavailable> {
+        self.ask(Request::Read(ranges.into())).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
-        self.ask(Request::List { prefix: prefix.into() }).await
+    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, Unavailable> {
+        self.ask(Request::Transact(conditions.into(), writes.into())).await
     }
 
-    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
-        self.ask(Request::Swap { key: key.into(), expected, value }).await
-    }
-
-    async fn remove(&self, key: &str) -> Result<(), Unavailable> {
-        self.ask(Request::Remove { key: key.into() }).await
-    }
-
-    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
-        let expected = expected.iter().map(|&(key, revision)| (key.into(), revision)).collect();
-        self.ask(Request::RemoveIf { key: key.into(), expected }).await
+    fn watch(self: Arc<Self>, range: Range) -> BoxStream<'static, Result<Vec<Change>, Unavailable>> {
+        let begin = async move {
+            let response = self.send(self.post(WATCH_PATH, &range)).await?;
+            Ok(stream::try_unfold((self, response, BytesMut::new()), |(this, mut response, mut pending)| async move {
+                Ok(Some((this.next_changes(&mut response, &mut pending).await?, (this, response, pending))))
+            }))
+        };
+        begin.try_flatten_stream().boxed()
     }
 
     fn era(&self) -> Era {

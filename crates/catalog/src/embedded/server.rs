@@ -1,15 +1,34 @@
 //! The embedded catalog's process. One thread owns the file, and all the requests that wait for it share one fsync.
 
-use axum::{Router, extract::State, http::StatusCode, routing::post};
-use bytes::Bytes;
-use tokio::sync::{mpsc, oneshot};
+use std::{convert::Infallible, time::Duration};
 
-use super::{PATH, Request, table::Table};
+use axum::{Router, body::Body, extract::State, http::StatusCode, routing::post};
+use bytes::Bytes;
+use futures::stream;
+use serde::de::DeserializeOwned;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+
+use super::{
+    table::{Table, Watcher},
+    wire::{PATH, Request, WATCH_PATH, frame},
+};
 use crate::{Options, http};
 
-const MAX_WAITING: usize = 1024;
+const MAX_WAITING: usize = 4096;
+/// A watcher that falls further behind must begin again.
+const MAX_UNSENT_FRAMES: usize = 256;
+/// Clients give up after a longer silence.
+const HEARTBEAT: Duration = Duration::from_secs(3);
 
-type Waiting = (Request, oneshot::Sender<Result<Vec<u8>, String>>);
+enum Waiting {
+    Call(Request, oneshot::Sender<Result<Vec<u8>, String>>),
+    Watch(Watcher),
+}
+
+type Refusal = (StatusCode, String);
 
 pub(crate) async fn serve(mut options: Options) -> anyhow::Result<()> {
     let listener = match options.listener.take() {
@@ -20,25 +39,46 @@ pub(crate) async fn serve(mut options: Options) -> anyhow::Result<()> {
     let (queue, waiting) = mpsc::channel(MAX_WAITING);
     let owner = tokio::task::spawn_blocking(move || answer_all(table, waiting));
     tracing::info!("the embedded catalog is at {}", options.listen);
-    let router = Router::new().route(PATH, post(handle)).with_state(queue);
+    let router = Router::new().route(PATH, post(handle)).route(WATCH_PATH, post(watch)).with_state(queue);
     tokio::select! {
         outcome = http::serve(listener, &options, router) => outcome,
         outcome = owner => Ok(outcome?),
     }
 }
 
-async fn handle(State(queue): State<mpsc::Sender<Waiting>>, body: Bytes) -> Result<Vec<u8>, (StatusCode, String)> {
-    let request = postcard::from_bytes(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+async fn handle(State(queue): State<mpsc::Sender<Waiting>>, body: Bytes) -> Result<Vec<u8>, Refusal> {
     let (sender, answer) = oneshot::channel();
-    let _ = queue.try_send((request, sender));
+    let _ = queue.try_send(Waiting::Call(parse(&body)?, sender));
     let answer = answer.await.unwrap_or_else(|_| Err("too many requests are waiting".into()));
     answer.map_err(|reason| (StatusCode::SERVICE_UNAVAILABLE, reason))
+}
+
+async fn watch(State(queue): State<mpsc::Sender<Waiting>>, body: Bytes) -> Result<Body, Refusal> {
+    let (frames, unsent) = mpsc::channel(MAX_UNSENT_FRAMES);
+    let _ = queue.try_send(Waiting::Watch(Watcher { range: parse(&body)?, frames }));
+    Ok(Body::from_stream(stream::unfold(unsent, |mut unsent| async move {
+        let next = timeout(HEARTBEAT, unsent.recv()).await.unwrap_or_else(|_| Some(frame(&[])))?;
+        Some((Ok::<_, Infallible>(next), unsent))
+    })))
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
+    postcard::from_bytes(body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
 }
 
 fn answer_all(mut table: Table, mut waiting: mpsc::Receiver<Waiting>) {
     let mut batch = Vec::new();
     while waiting.blocking_recv_many(&mut batch, MAX_WAITING) > 0 {
-        let (requests, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let (mut requests, mut senders) = (Vec::new(), Vec::new());
+        for waiting in batch.drain(..) {
+            match waiting {
+                Waiting::Watch(watcher) => table.watch(watcher),
+                Waiting::Call(request, sender) => {
+                    requests.push(request);
+                    senders.push(sender);
+                }
+            }
+        }
         let answers = match table.apply(&requests) {
             Ok(answers) => answers.into_iter().map(Ok).collect(),
             Err(error) => {

@@ -6,20 +6,21 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Bound,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use redb::{Database, ReadableTable};
+use tokio::sync::mpsc;
 
 use super::{
-    Request,
     file::{self, ENTRIES},
+    wire::{Request, frame},
 };
 use crate::{
-    Entry, Revision,
+    Change, Entry, Range, Revision,
     etcd::record::{seal, unseal},
 };
 
@@ -30,6 +31,20 @@ pub(super) struct Table {
     /// What the answers so far have promised.
     revisions: BTreeMap<String, Revision>,
     incarnation: u64,
+    watchers: Vec<Watcher>,
+}
+
+pub(super) struct Watcher {
+    pub range: Range,
+    pub frames: mpsc::Sender<Bytes>,
+}
+
+impl Watcher {
+    /// Whether it has taken them.
+    fn tell(&self, incarnation: u64, changes: Vec<Change>) -> bool {
+        let contents = postcard::to_stdvec(&(incarnation, changes)).expect("changes are plain data");
+        self.frames.try_send(frame(&contents)).is_ok()
+    }
 }
 
 /// The requests that share one transaction.
@@ -38,12 +53,29 @@ struct Batch<'a> {
     revisions: &'a mut BTreeMap<String, Revision>,
     /// Each key that was changed, with its revision before that.
     undo: &'a mut Vec<(String, Option<Revision>)>,
+    changes: Vec<Change>,
 }
 
 impl Table {
     pub fn open(dir: &Path) -> anyhow::Result<Table> {
         let (database, revisions) = file::open(dir)?;
-        Ok(Table { database: Some(database), dir: dir.into(), revisions, incarnation: rand::random() })
+        Ok(Table {
+            database: Some(database),
+            dir: dir.into(),
+            revisions,
+            incarnation: rand::random(),
+            watchers: Vec::new(),
+        })
+    }
+
+    /// Tells the watcher what is in its range, and from then on of each change. Any error ends all watches.
+    pub fn watch(&mut self, watcher: Watcher) {
+        let Ok(answers) = self.apply(&[Request::Read(vec![watcher.range.clone()])]) else { return };
+        let (incarnation, entries): (_, Vec<Vec<Entry>>) =
+            postcard::from_bytes(&answers[0]).expect("it answers a read");
+        if watcher.tell(incarnation, entries.into_iter().flatten().map(Change::Put).collect()) {
+            self.watchers.push(watcher);
+        }
     }
 
     /// Carries out the requests in order. Once all is on disk, it gives the encoded answers, each after the incarnation.
@@ -52,6 +84,7 @@ impl Table {
         // redb checks its pages only when it opens the file, and may panic over damage that it meets later.
         let outcome = catch_unwind(AssertUnwindSafe(|| self.transact(requests, &mut undo)));
         outcome.unwrap_or_else(|_| Err(anyhow!("a page is damaged"))).inspect_err(|_| {
+            self.watchers.clear();
             for (key, revision) in undo.into_iter().rev() {
                 set(&mut self.revisions, &key, revision);
             }
@@ -65,10 +98,12 @@ impl Table {
     ) -> anyhow::Result<Vec<Vec<u8>>> {
         let database = self.database.take().map_or_else(|| self.reopen(), Ok)?;
         let transaction = database.begin_write()?;
-        let mut batch = Batch { rows: transaction.open_table(ENTRIES)?, revisions: &mut self.revisions, undo };
+        let mut batch =
+            Batch { rows: transaction.open_table(ENTRIES)?, revisions: &mut self.revisions, undo, changes: Vec::new() };
         let incarnation = postcard::to_stdvec(&self.incarnation)?;
         let answer = |request| Ok([&incarnation[..], &batch.answer(request)?].concat());
         let answers = requests.iter().map(answer).collect::<anyhow::Result<_>>()?;
+        let changes = std::mem::take(&mut batch.changes);
         drop(batch);
         if undo.is_empty() {
             transaction.abort()?;
@@ -76,6 +111,10 @@ impl Table {
             transaction.commit()?;
         }
         self.database = Some(database);
+        self.watchers.retain(|watcher| {
+            let seen = Vec::from_iter(changes.iter().filter_map(|change| watcher.range.sees(change)));
+            if seen.is_empty() { !watcher.frames.is_closed() } else { watcher.tell(self.incarnation, seen) }
+        });
         Ok(answers)
     }
 
@@ -91,39 +130,44 @@ impl Table {
 impl Batch<'_> {
     fn answer(&mut self, request: &Request) -> anyhow::Result<Vec<u8>> {
         Ok(match request {
-            Request::Get { key } => {
-                postcard::to_stdvec(&self.revisions.get_key_value(key).map(|found| self.read(found)).transpose()?)?
+            Request::Read(ranges) => {
+                postcard::to_stdvec(&ranges.iter().map(|range| self.read(range)).collect::<anyhow::Result<Vec<_>>>()?)?
             }
-            Request::List { prefix } => {
-                let onwards = self.revisions.range::<String, _>((Bound::Included(prefix), Bound::Unbounded));
-                let found = onwards.take_while(|(key, _)| key.starts_with(prefix)).map(|found| self.read(found));
-                postcard::to_stdvec(&found.collect::<anyhow::Result<Vec<_>>>()?)?
-            }
-            Request::Swap { key, expected, value } => {
-                let revision = (self.revisions.get(key) == expected.as_ref()).then(rand::random::<Revision>);
-                if let Some(revision) = revision {
-                    self.rows.insert(key.as_str(), &seal(key, revision, value)[..])?;
-                    self.undo.push((key.clone(), set(self.revisions, key, Some(revision))));
+            Request::Transact(conditions, writes) => {
+                let holds = conditions.iter().all(|(key, revision)| self.revisions.get(key) == revision.as_ref());
+                for write in writes.iter().filter(|_| holds) {
+                    if let Some(change) = write.effect(self.revisions.get(write.key()).copied()) {
+                        self.make(change)?;
+                    }
                 }
-                postcard::to_stdvec(&revision)?
-            }
-            Request::RemoveIf { expected, .. }
-                if expected.iter().any(|(key, at)| self.revisions.get(key) != Some(at)) =>
-            {
-                Vec::new()
-            }
-            Request::Remove { key } | Request::RemoveIf { key, .. } => {
-                self.rows.remove(key.as_str())?;
-                self.undo.push((key.clone(), set(self.revisions, key, None)));
-                Vec::new()
+                postcard::to_stdvec(&holds)?
             }
         })
     }
 
-    fn read(&self, (key, &revision): (&String, &Revision)) -> anyhow::Result<Entry> {
-        let stored = self.rows.get(key.as_str())?.and_then(|row| unseal(key.as_bytes(), row.value()));
-        let (_, value) = stored.filter(|stored| stored.0 == revision).context("a record is damaged")?;
-        Ok(Entry { key: key.clone(), value, revision })
+    fn make(&mut self, change: Change) -> anyhow::Result<()> {
+        let revision = match &change {
+            Change::Put(Entry { key, value, revision }) => {
+                self.rows.insert(key.as_str(), &seal(key, *revision, value)[..]).map(|_| Some(*revision))?
+            }
+            Change::Removed(key) => self.rows.remove(key.as_str()).map(|_| None)?,
+        };
+        self.undo.push((change.key().into(), set(self.revisions, change.key(), revision)));
+        self.changes.push(change);
+        Ok(())
+    }
+
+    fn read(&self, range: &Range) -> anyhow::Result<Vec<Entry>> {
+        let entry = |(key, &revision): (&String, &Revision)| {
+            let value = if range.is_keys_only { Bytes::new() } else { self.value(key, revision)? };
+            Ok(Entry { key: key.clone(), value, revision })
+        };
+        range.of(self.revisions).map(entry).collect()
+    }
+
+    fn value(&self, key: &str, revision: Revision) -> anyhow::Result<Bytes> {
+        let stored = self.rows.get(key)?.and_then(|row| unseal(key.as_bytes(), row.value()));
+        Ok(stored.filter(|stored| stored.0 == revision).context("a record is damaged")?.1)
     }
 }
 
@@ -146,14 +190,20 @@ mod tests {
     }
 
     fn incarnation_and_entries(table: &mut Table) -> anyhow::Result<(u64, Vec<Entry>)> {
-        Ok(postcard::from_bytes(&table.apply(&[Request::List { prefix: String::new() }])?[0])?)
+        let answers = table.apply(&[Request::Read(vec![Range::prefix("")])])?;
+        let (incarnation, entries): (_, Vec<Vec<Entry>>) = postcard::from_bytes(&answers[0])?;
+        Ok((incarnation, entries.concat()))
+    }
+
+    fn creation(key: &str, value: impl Into<Bytes>) -> [Request; 1] {
+        [Request::Transact(vec![(key.into(), None)], vec![crate::Write::put(key, value, rand::random())])]
     }
 
     #[test]
     fn the_incarnation_outlasts_an_error_only_if_every_write_does() {
         let dir = tempfile::tempdir().unwrap();
         let (mut table, path) = (Table::open(dir.path()).unwrap(), dir.path().join(FILE));
-        let create = |key: &str| [Request::Swap { key: key.into(), expected: None, value: "value".into() }];
+        let create = |key: &str| creation(key, "value");
         table.apply(&create("first")).unwrap();
         let old = fs::read(&path).unwrap();
         table.apply(&create("second")).unwrap();
@@ -176,7 +226,7 @@ mod tests {
         for (intact, damaged) in [(b"a value", b"a valud"), (b"the key", b"the kez")] {
             let dir = tempfile::tempdir().unwrap();
             let (mut table, path) = (Table::open(dir.path()).unwrap(), dir.path().join(FILE));
-            table.apply(&[Request::Swap { key: "the key".into(), expected: None, value: "a value".into() }]).unwrap();
+            table.apply(&creation("the key", "a value")).unwrap();
             let before = incarnation_and_entries(&mut table).unwrap();
             // As with a file that is larger than the cache.
             table.database = None;
@@ -197,8 +247,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut table = Table::open(dir.path()).unwrap();
         for index in 0..40 {
-            let swap = Request::Swap { key: format!("{index:02}"), expected: None, value: vec![index; 700].into() };
-            table.apply(&[swap]).unwrap();
+            table.apply(&creation(&format!("{index:02}"), vec![index; 700])).unwrap();
         }
         drop(table);
         let (entries, intact) = (list(dir.path()), fs::read(dir.path().join(FILE)).unwrap());

@@ -1,7 +1,6 @@
 //! A circuit breaker, which keeps a fleet's retries from swamping a catalog that is trying to come back.
 //!
-//! A request that is not answered holds its connection, so every retry costs a member a TLS handshake. While the breaker
-//! is open, calls therefore send nothing, and wait for probes that they all share. Each member has one probe at a time.
+//! While the breaker is open, calls send nothing, and wait for probes that they all share. Each member has one probe at a time.
 //! A member without a quorum holds a read until there is a leader, so the end of an outage is still noticed at once.
 
 use std::{sync::Arc, time::Duration};
@@ -12,10 +11,10 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use serde_json::json;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{gateway::Gateway, incarnation::read_stamp, patience::Patience};
+use super::endpoint::Endpoint;
+use crate::http::CALL_WITHIN;
 
 /// The mean time from the start of one probe of a member to the start of the next, if the first has failed by then.
 const PROBE_EVERY: Duration = Duration::from_millis(400);
@@ -31,11 +30,11 @@ pub(super) struct Breaker {
 
 impl Breaker {
     /// Opens the breaker, unless it is open. The probes begin with the member `first`.
-    pub fn open(&self, gateways: &[Gateway], first: usize) {
+    pub fn open(&self, endpoints: &Arc<[Endpoint]>, first: usize) {
         let mut probing = self.probing.lock();
         if probing.as_ref().is_none_or(|probing| probing.peek().is_some()) {
             *self.last_failure.lock() = None;
-            *probing = Some(probe(gateways.to_vec(), first, self.last_failure.clone()).boxed().shared());
+            *probing = Some(probe(endpoints.clone(), first, self.last_failure.clone()).boxed().shared());
         }
     }
 
@@ -53,15 +52,16 @@ impl Breaker {
 
 /// Gives the first member that can serve a read. It gives up if no member can be connected to: calls then burden no
 /// one, and fail at once with the reason.
-async fn probe(gateways: Vec<Gateway>, first: usize, last_failure: Arc<Mutex<Option<String>>>) -> Option<usize> {
-    let (count, transaction) = (gateways.len(), json!({ "success": [read_stamp()] }));
+async fn probe(endpoints: Arc<[Endpoint]>, first: usize, last_failure: Arc<Mutex<Option<String>>>) -> Option<usize> {
+    let count = endpoints.len();
     let send = |index: usize, at: Instant| {
-        let (gateway, transaction) = (&gateways[index], &transaction);
+        let endpoint = &endpoints[index];
         async move {
             if at > Instant::now() {
                 sleep_until(at).await;
             }
-            (index, Instant::now(), gateway.read_stamped(transaction, &Patience::fixed()).await)
+            let (sent_at, outcome) = (Instant::now(), timeout(CALL_WITHIN, endpoint.read_stamped(&[])).await);
+            (index, sent_at, outcome.unwrap_or_else(|_| Err(endpoint.failure("operation timed out", true))))
         }
     };
     let mut probes: FuturesUnordered<_> =

@@ -5,52 +5,43 @@
 //! the catalog has restarted, and a confirmed read finds out which.
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use serde_json::Value;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     Client,
-    gateway::{Failure, Gateway},
-    incarnation::ObservedStamp,
-    patience::Patience,
+    endpoint::{Endpoint, Failure},
+    stamp::ObservedStamp,
 };
 use crate::{Catalog, Unavailable};
 
 impl Client {
-    /// The answer of one member of this catalog. `read` sends a transaction that only reads, and ends with the stamp.
-    pub(super) async fn ask_own<'a: 'b, 'b, F: Future<Output = Result<Value, Failure>> + Send + 'b>(
-        &'a self,
-        patience: Patience,
-        read: impl Fn(&'b Gateway) -> F,
-    ) -> Result<(&'a Gateway, Value), Unavailable> {
-        let is_own = |answer: &Value| ObservedStamp::of(answer).incarnation() == Some(self.seen.lock().incarnation);
-        let first = self.members.ask(patience.clone(), &read).await.map(|answer| (answer.from, answer.value))?;
-        if is_own(&first.1) {
-            return Ok((self.members.find(first.0), first.1));
+    /// A member of this catalog that has just answered.
+    pub(super) async fn own_member(&self, deadline: Instant) -> Result<&Endpoint, Unavailable> {
+        let is_own = |stamp: &ObservedStamp| stamp.incarnation() == Some(self.seen.lock().incarnation);
+        let (member, stamp) = self.members.ask(deadline, Endpoint::observe).await.map(|it| (it.from, it.value))?;
+        if is_own(&stamp) {
+            return Ok(member);
         }
-        let reason = |member: &Gateway| format!("{} is of another catalog, or this one has restarted", member.address);
-        timeout_at(patience.deadline(), self.get("")).await.map_err(|_| Unavailable::no_quorum(reason(first.0)))??;
-        if is_own(&first.1) {
-            return Ok((self.members.find(first.0), first.1));
+        let reason = |member: &Endpoint| format!("{} is of another catalog, or this one has restarted", member.address);
+        timeout_at(deadline, self.read(&[])).await.map_err(|_| Unavailable::no_quorum(reason(member)))??;
+        if is_own(&stamp) {
+            return Ok(member);
         }
-        let read_own = |member| {
-            let answer = read(member);
-            async move {
-                Some(answer.await?).filter(is_own).ok_or_else(|| Failure { reason: reason(member), in_doubt: false })
-            }
+        let observe_own = |member| async move {
+            let stamp = Some(Endpoint::observe(member).await?).filter(is_own);
+            stamp.ok_or_else(|| Failure { reason: reason(member), in_doubt: false })
         };
-        let answer = self.members.ask(patience, read_own).await?;
-        Ok((self.members.find(answer.from), answer.value))
+        Ok(self.members.ask(deadline, observe_own).await?.from)
     }
 
     /// Whether an incarnation that two members have shown is this catalog's. Two of five may both be strangers.
-    pub(super) async fn is_of_most(&self, incarnation: u64, patience: &Patience) -> bool {
+    pub(super) async fn is_of_most(&self, incarnation: u64, deadline: Instant) -> bool {
         let needed = self.members.len().div_ceil(2);
         if needed <= 2 || self.seen.lock().incarnation == incarnation {
             return true;
         }
-        let answers = FuturesUnordered::from_iter(self.members.all().iter().map(Gateway::observe));
+        let answers = FuturesUnordered::from_iter(self.members.all().iter().map(Endpoint::observe));
         let alike = answers.filter(|seen| ready(seen.as_ref().is_ok_and(|it| it.incarnation() == Some(incarnation))));
-        timeout_at(patience.deadline(), alike.take(needed).count()).await == Ok(needed)
+        timeout_at(deadline, alike.take(needed).count()).await == Ok(needed)
     }
 }

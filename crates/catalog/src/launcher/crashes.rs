@@ -10,9 +10,9 @@ use tokio::time::{sleep, timeout};
 use super::{
     Launcher, POLL,
     disk::Disk,
-    peers::Port,
     process::{Etcd, PHANTOM, Start},
 };
+use crate::http::Port;
 
 const CRASHES_BEFORE_TRIAL: u32 = 5;
 const TRIAL_WITHIN: Duration = Duration::from_secs(30);

@@ -5,7 +5,6 @@
 //! Writes that only its log had are left behind, and the workers bring those back.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::json;
 use tokio::time::sleep;
 
 use super::{
@@ -13,7 +12,6 @@ use super::{
     disk::Disk,
     process::{Etcd, Start},
 };
-use crate::etcd::gateway::encode;
 
 const WRITTEN_AT_ONCE: usize = 16;
 
@@ -23,8 +21,8 @@ impl Launcher {
         let records = self.on_disk(Disk::records).await?;
         self.on_disk(Disk::remove_trial).await;
         let mut etcd = Etcd::start(&self.peers, self.bound, &self.disk.trial(), Start::NewAlone).await?;
-        let own = self.peers.gateway(self.peers.me);
-        let put = async |(key, value)| own.call("kv/put", &json!({ "key": encode(key), "value": encode(value) })).await;
+        let own = self.peers.endpoint(self.peers.me);
+        let put = async |(key, value)| own.call(|mut etcd| async move { etcd.put(key, value, None).await }).await;
         let fill = async {
             while own.probe().await.is_err() {
                 sleep(POLL).await;

@@ -27,16 +27,18 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::peers::unwritten_stamp;
 use self::{
     crashes::Crashes,
     decide::{Step, decide},
     disk::{Damage, Disk, Inspection},
-    peers::{Peers, Port},
+    peers::Peers,
     process::{Etcd, Start},
     report::{Exit, Report, Stage},
 };
-use crate::{Options, http};
+use crate::{
+    Options,
+    http::{self, Port},
+};
 
 const POLL: Duration = Duration::from_millis(40);
 const PROBE_EVERY: Duration = Duration::from_millis(250);
@@ -132,7 +134,7 @@ impl Launcher {
         // The majority may be copies of one bad disk, so the workers must be asked for whatever it lacks.
         if damage == Damage::Diverged {
             for other in self.peers.others() {
-                if self.peers.gateway(other).remove_stamp().await.is_ok() {
+                if self.peers.endpoint(other).remove_stamp().await.is_ok() {
                     break;
                 }
             }
@@ -221,7 +223,7 @@ impl Launcher {
 
     /// Tells the others whether this member has a quorum. Returns if it has none, and must stop for one to come about.
     async fn watch_quorum(&mut self, mut is_rebuilding: bool) -> anyhow::Result<()> {
-        let own = self.peers.gateway(self.peers.me);
+        let own = self.peers.endpoint(self.peers.me);
         let (mut quorum_at, mut left_out_since) = (Instant::now(), None);
         loop {
             if let Ok(Ok(())) = timeout(PROBE_WITHIN, self.probe_and_stamp()).await {

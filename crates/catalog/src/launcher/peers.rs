@@ -1,6 +1,6 @@
 //! The members, their ports, and requests for their launchers' reports.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc};
 
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
@@ -10,25 +10,15 @@ use parking_lot::Mutex;
 use super::report::Report;
 use crate::{
     Options,
-    etcd::{gateway::Gateway, incarnation::Stamp},
-    http::{Address, Http},
+    etcd::endpoint::Endpoint,
+    http::{Address, Http, Port, REPORT_PATH, REPORT_WITHIN},
 };
-
-const REPORT_PATH: &str = "/member";
-const REPORT_WITHIN: Duration = Duration::from_millis(500);
-
-/// The ports of a member, counted from the one that it was given.
-#[derive(Clone, Copy)]
-pub(super) enum Port {
-    Clients,
-    Peers,
-    Launchers,
-}
 
 #[derive(Clone)]
 pub(super) struct Peers {
     /// Sorted, so that all launchers number the members alike.
     members: Vec<Address>,
+    endpoints: Vec<Arc<Endpoint>>,
     pub me: usize,
     /// Of etcd.
     pub release: &'static str,
@@ -56,11 +46,13 @@ impl Peers {
         let me = members.binary_search(&own).ok().with_context(|| format!("{own} must be one of the members"))?;
         let credentials = options.credentials.clone();
         let (refuses_browsers, requires_own_host) = (credentials.is_none(), options.requires_own_host);
+        let http = Http::new(credentials.as_deref());
         Ok(Peers {
+            endpoints: members.iter().map(|member| Arc::new(Endpoint::new(http.clone(), member.clone()))).collect(),
             members,
             me,
             release,
-            http: Http::new(credentials.as_deref()),
+            http,
             credentials,
             refuses_browsers,
             requires_own_host,
@@ -92,8 +84,8 @@ impl Peers {
         }
     }
 
-    pub fn gateway(&self, member: usize) -> Gateway {
-        Gateway::new(self.http.clone(), self.address(member, Port::Clients))
+    pub fn endpoint(&self, member: usize) -> Arc<Endpoint> {
+        self.endpoints[member].clone()
     }
 
     /// Answers the other launchers. The list of members goes along, as counting majorities of two lists is unsound.
@@ -104,7 +96,7 @@ impl Peers {
 
     pub async fn report(&self, member: usize) -> Option<Report> {
         let address = self.address(member, Port::Launchers);
-        let (members, report) = ask_for_report(&self.http, &address).await?;
+        let (members, report) = self.http.report(&self.members[member]).await?;
         if members != self.description() {
             tracing::warn!("{address} was given other members or another etcd ({members}); give every member the same");
             tokio::time::sleep(REPORT_WITHIN).await;
@@ -117,14 +109,4 @@ impl Peers {
         let names = Vec::from_iter(self.members.iter().map(Address::to_string));
         format!("{} with etcd {}", names.join(","), self.release)
     }
-}
-
-/// See [`Report::unwritten_stamp`].
-pub(crate) async fn unwritten_stamp(member: &Gateway) -> Option<Stamp> {
-    let address = Address { port: member.address.port.checked_add(Port::Launchers as u16)?, ..member.address.clone() };
-    ask_for_report(&member.http, &address).await?.1.unwritten_stamp
-}
-
-async fn ask_for_report(http: &Http, launcher: &Address) -> Option<(String, Report)> {
-    http.client.get(http.url(launcher, REPORT_PATH)).timeout(REPORT_WITHIN).send().await.ok()?.json().await.ok()
 }

@@ -12,11 +12,13 @@ use tokio::process::{Child, Command};
 
 use super::{
     browsers::{self, Relay},
-    peers::{Peers, Port},
+    peers::Peers,
     release,
 };
-use crate::etcd::gateway::HOST;
+use crate::http::Port;
 
+/// The `Host` for etcd's JSON gateway. No browser can send it, as only an IPv6 address may stand in brackets in a URL.
+const HOST: &str = "[baton]";
 const SETTINGS: &[&str] = &[
     // Not etcd's default, so that a cluster that `etcdctl snapshot restore` makes has another id than the original.
     "--initial-cluster-token=baton",
@@ -25,12 +27,15 @@ const SETTINGS: &[&str] = &[
     // This check refuses changes for five seconds after any member has connected. Ours never risk the quorum: a
     // member removes only itself or a learner, and adds only a learner.
     "--strict-reconfig-check=false",
-    // Nobody reads history. This keeps the database, the log and the time to catch up small.
+    // Only the last moments are ever read. This keeps the database, the log and the time to catch up small.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=10s",
     "--snapshot-count=5000",
     "--max-snapshots=2",
     "--max-wals=2",
+    // Twice what the largest transaction takes, in which each entry is two keys.
+    "--max-txn-ops=2048",
+    "--max-request-bytes=8388608",
     "--quota-backend-bytes=8589934592",
     // By default etcd lets the pages of every site read its answers. This names a site that cannot exist.
     "--cors=http://none.invalid:1",

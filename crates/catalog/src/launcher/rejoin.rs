@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -15,7 +14,7 @@ use super::{
     report::Stage,
     scrub,
 };
-use crate::etcd::gateway::Gateway;
+use crate::etcd::endpoint::Endpoint;
 
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
 /// Voters that have had no quorum for so long may hang, and a learner holds up their rebuild.
@@ -27,7 +26,7 @@ impl Launcher {
     pub(super) async fn rejoin(&mut self, through: usize) -> anyhow::Result<()> {
         self.enter(Stage::Learning);
         let incarnation = self.peers.report(through).await.and_then(|report| report.incarnation);
-        let through = self.peers.gateway(through);
+        let through = self.peers.endpoint(through);
         let learner = timeout(self.change_within(), membership::add_learner(&self.peers, &through)).await;
         let learner = learner.context("the change of members was not answered")??;
         // Only now: a majority of the others have logged the change, and so all that came before it.
@@ -73,28 +72,28 @@ impl Launcher {
 
     /// Waits until etcd answers. Its announcement is behind all earlier entries, so it then has them all.
     async fn catch_up(&mut self) -> anyhow::Result<()> {
-        let (own, request) = (self.peers.gateway(self.peers.me), json!({}));
-        self.while_there_is_a_quorum(async |_| own.call("maintenance/status", &request).await.is_ok()).await
+        let own = self.peers.endpoint(self.peers.me);
+        self.while_there_is_a_quorum(async |_| own.status().await.is_ok()).await
     }
 
     async fn vote(&mut self, learner: &Learner, incarnation: Option<u64>) -> anyhow::Result<()> {
         // What it has learnt is a copy of the leader's file, with any damage that the leader has not yet found.
-        if let Some(damage) = scrub::pass(&self.peers.gateway(self.peers.me), Vec::new()).await? {
+        if let Some(damage) = scrub::pass(&self.peers.endpoint(self.peers.me), Vec::new()).await? {
             return Err(damage.into());
         }
         // Before it has a vote, or an election just afterwards would look like a restart of the cluster.
         self.update(|report| report.incarnation = incarnation);
-        self.while_there_is_a_quorum(async |through| learner.promote(&through).await).await?;
+        self.while_there_is_a_quorum(async |through| learner.promote(through).await).await?;
         self.watch(false).await
     }
 
     /// Repeats `attempt`, which is given a member with a quorum, until it succeeds.
-    async fn while_there_is_a_quorum(&mut self, attempt: impl AsyncFn(Gateway) -> bool) -> anyhow::Result<()> {
+    async fn while_there_is_a_quorum(&mut self, attempt: impl AsyncFn(&Endpoint) -> bool) -> anyhow::Result<()> {
         let began = Instant::now();
         let (mut quorum_at, mut hopeful_at) = (began, began);
         loop {
             if let Step::Rejoin(through) = self.next_step().await {
-                if timeout(PROBE_WITHIN, attempt(self.peers.gateway(through))).await == Ok(true) {
+                if timeout(PROBE_WITHIN, attempt(&self.peers.endpoint(through))).await == Ok(true) {
                     return Ok(());
                 }
                 (quorum_at, hopeful_at) = (Instant::now(), Instant::now());

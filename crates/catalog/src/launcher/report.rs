@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::disk::Position;
-use crate::etcd::incarnation::Stamp;
+use crate::etcd::stamp::Stamp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Report {

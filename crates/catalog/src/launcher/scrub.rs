@@ -3,15 +3,16 @@
 //! Checksums show damaged records. What has none, such as a record that is missing or a write that was skipped, shows
 //! in a comparison with the other members.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use etcd_client::{GetOptions, GetResponse, KeyValue};
 use futures::future::join_all;
-use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{PROBE_WITHIN, disk::Damage, peers::Peers, report::Stage};
+use crate::Range;
 use crate::etcd::{
-    gateway::{Failure, Gateway, decode, encode, items, prefix_end},
+    endpoint::{Endpoint, Failure},
     record::{NAMESPACE, REVISIONS, VALUES, is_damaged},
 };
 
@@ -28,7 +29,7 @@ const LONGEST_REST: Duration = Duration::from_secs(300);
 /// Returns once this member is damaged, and the others can do without it. Until they can, it is still of use to them:
 /// its log is sound, and clients check its answers.
 pub(super) async fn until_damaged(peers: &Peers) -> Damage {
-    let (own, others) = (peers.gateway(peers.me), Vec::from_iter(peers.others().map(|other| peers.gateway(other))));
+    let (own, others) = (peers.endpoint(peers.me), Vec::from_iter(peers.others().map(|other| peers.endpoint(other))));
     // Twice, lest one wrong answer cost a sound disk. A member that is out of step stays so.
     let stays_out_of_step = async || Ok(is_out_of_step(&own, &others).await? && is_out_of_step(&own, &others).await?);
     loop {
@@ -57,99 +58,102 @@ async fn can_be_spared(peers: &Peers) -> bool {
 
 /// Whether most members have carried out more writes than this one, or fewer. A [`pass`] cannot tell, as it compares at
 /// this member's revision: the others had the same records then, or have compacted it away, or have not reached it.
-async fn is_out_of_step(own: &Gateway, others: &[Gateway]) -> Result<bool, Failure> {
-    let before = own.revision().await?;
-    let answers = join_all(others.iter().map(|other| timeout(PROBE_WITHIN, other.revision()))).await;
-    let between = before..=own.revision().await?;
+async fn is_out_of_step(own: &Endpoint, others: &[Arc<Endpoint>]) -> Result<bool, Failure> {
+    let before = own.probe().await?;
+    let answers = join_all(others.iter().map(|other| timeout(PROBE_WITHIN, other.probe()))).await;
+    let between = before..=own.probe().await?;
     let dissenters = answers.into_iter().flatten().flatten().filter(|theirs| !between.contains(theirs)).count();
     let members = others.len() + 1;
     Ok(dissenters > members / 2)
 }
 
 /// Reads all our records from `own`, which may be a learner, and compares them with those of the `others`.
-pub(super) async fn pass(own: &Gateway, mut others: Vec<Gateway>) -> Result<Option<Damage>, Failure> {
-    let (members, mut start, mut is_outvoted) = (others.len() + 1, Vec::from(NAMESPACE), false);
+pub(super) async fn pass(own: &Endpoint, mut others: Vec<Arc<Endpoint>>) -> Result<Option<Damage>, Failure> {
+    let (members, mut is_outvoted) = (others.len() + 1, false);
+    let read_page = async |start: &[u8], end: &[u8], limit: usize| {
+        let read = async |member: &Endpoint, options| {
+            member
+                .call(|etcd| async move {
+                    etcd.kv_client().max_decoding_message_size(usize::MAX).get(start, Some(options)).await
+                })
+                .await
+        };
+        let options = GetOptions::new().with_range(end).with_limit(limit as i64);
+        let mut page = read(own, options.clone().with_serializable()).await?;
+
+        // The same keys at the same revision. A member that does not answer is left out of the rest of the pass.
+        let options = options.with_revision(page.header().map_or(0, |header| header.revision())).with_keys_only();
+        let ask = async |other: Arc<Endpoint>| {
+            let answer = timeout(PROBE_WITHIN, read(&other, options.clone())).await.ok()?.ok()?;
+            Some((other, answer))
+        };
+        let answers: Vec<GetResponse>;
+        (others, answers) = join_all(others.drain(..).map(ask)).await.into_iter().flatten().unzip();
+        let dissent: Vec<_> = answers.iter().map(last_writes).filter(|theirs| *theirs != last_writes(&page)).collect();
+        is_outvoted |= dissent.iter().any(|one| dissent.iter().filter(|&other| other == one).count() > members / 2);
+        Ok((page.take_kvs().into_iter().map(KeyValue::into_key_value).collect(), page.more()))
+    };
+    let has_damaged_record = has_damaged_record(read_page).await?;
+    Ok(has_damaged_record.then_some(Damage::Record).or(is_outvoted.then_some(Damage::Diverged)))
+}
+
+/// Keys with their records, and whether the range has more.
+type Page = (Vec<(Vec<u8>, Vec<u8>)>, bool);
+
+/// `read_page` is given a start, an end and a limit.
+async fn has_damaged_record(
+    mut read_page: impl AsyncFnMut(&[u8], &[u8], usize) -> Result<Page, Failure>,
+) -> Result<bool, Failure> {
+    let mut start = Vec::from(NAMESPACE);
     // Where the ranges end that are still to be read. The revisions tell where to cut that of the values, a page at a time.
-    let mut ends = BTreeSet::from([VALUES.into(), prefix_end(NAMESPACE)]);
+    let mut ends = BTreeSet::from([VALUES.into(), Range::prefix(NAMESPACE).end]);
     while let Some(end) = ends.first().cloned() {
         let limit = if *start >= *VALUES.as_bytes() { VALUES_AT_ONCE } else { REVISIONS_AT_ONCE };
-        let mut range =
-            json!({ "key": encode(&start), "range_end": encode(&end), "limit": limit, "serializable": true });
-        let page = own.call("kv/range", &range).await?;
-        for (pair, count) in items(&page["kvs"]).iter().zip(1..) {
-            let [key, record] = ["key", "value"].map(|field| decode(&pair[field]).unwrap_or_default());
+        let (pairs, has_more) = read_page(&start, &end, limit).await?;
+        for ((key, record), count) in pairs.into_iter().zip(1..) {
             if key < start || is_damaged(&key, &record) {
-                return Ok(Some(Damage::Record));
+                return Ok(true);
             }
             start = [key, vec![0]].concat();
             if let Some(name) = start.strip_prefix(REVISIONS.as_bytes()).filter(|_| count % VALUES_AT_ONCE == 0) {
                 ends.insert([VALUES.as_bytes(), name].concat());
             }
         }
-
-        // The same keys at the same revision. A member that does not answer is left out of the rest of the pass.
-        range["revision"] = page["header"]["revision"].clone();
-        (range["serializable"], range["keys_only"]) = (false.into(), true.into());
-        let range = &range;
-        let ask = async |other: Gateway| {
-            let answer = timeout(PROBE_WITHIN, other.call("kv/range", range)).await.ok()?.ok()?;
-            Some((other, answer))
-        };
-        let answers: Vec<Value>;
-        (others, answers) = join_all(others.into_iter().map(ask)).await.into_iter().flatten().unzip();
-        let dissent: Vec<_> = answers.iter().map(last_writes).filter(|theirs| *theirs != last_writes(&page)).collect();
-        is_outvoted |= dissent.iter().any(|one| dissent.iter().filter(|&other| other == one).count() > members / 2);
-
-        if page["more"] != true {
+        if !has_more {
             ends.pop_first();
             start = end;
         }
     }
-    Ok(is_outvoted.then_some(Damage::Diverged))
+    Ok(false)
 }
 
 /// Each key, and etcd's number for its last write.
-fn last_writes(page: &Value) -> Vec<[&Value; 2]> {
-    items(&page["kvs"]).iter().map(|pair| [&pair["key"], &pair["mod_revision"]]).collect()
+fn last_writes(page: &GetResponse) -> Vec<(&[u8], i64)> {
+    page.kvs().iter().map(|pair| (pair.key(), pair.mod_revision())).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{collections::BTreeMap, sync::Arc};
-
-    use axum::{Json, Router, routing::post};
-    use parking_lot::Mutex;
+    use std::collections::BTreeMap;
 
     use super::*;
-    use crate::{
-        etcd::record::seal,
-        http::{Address, Http},
-    };
+    use crate::etcd::record::seal;
 
     #[tokio::test]
     async fn a_pass_reads_each_record_once_and_has_etcd_walk_few_more() {
         let keys = (0..5000).flat_map(|number| [VALUES, REVISIONS].map(|family| format!("{family}{number}")));
         let keys = keys.chain(["0-without-a-revision", "z"].map(|name| format!("{VALUES}{name}")));
-        let records = Arc::new(BTreeMap::from_iter(keys.map(|key| (Vec::from(key.as_str()), seal(&key, 0, &[])))));
-        let counts = Arc::new(Mutex::new((Vec::new(), 0)));
-        let (served, counted) = (records.clone(), counts.clone());
-        let range = async move |Json(request): Json<Value>| {
-            let [start, end] = ["key", "range_end"].map(|field| decode(&request[field]).unwrap());
-            let found = Vec::from_iter(served.range(start..end));
-            let page = &found[..found.len().min(request["limit"].as_u64().unwrap() as usize)];
-            let (read, walked) = &mut *counted.lock();
-            read.extend(page.iter().map(|(key, _)| key.to_vec()));
-            *walked += found.len();
-            let pairs = page.iter().map(|(key, record)| json!({ "key": encode(key), "value": encode(record) }));
-            Json(json!({ "header": {}, "kvs": Vec::from_iter(pairs), "more": page.len() < found.len() }))
+        let records = BTreeMap::from_iter(keys.map(|key| (Vec::from(key.as_str()), seal(&key, 0, &[]))));
+        let (mut read, mut walked) = (Vec::new(), 0);
+        let read_page = async |start: &[u8], end: &[u8], limit: usize| {
+            let found = Vec::from_iter(records.range(start.to_vec()..end.to_vec()));
+            let page = Vec::from_iter(found.iter().take(limit).map(|&(key, record)| (key.clone(), record.clone())));
+            read.extend(page.iter().map(|(key, _)| key.clone()));
+            walked += found.len();
+            Ok((page, limit < found.len()))
         };
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = Address::parse(&listener.local_addr().unwrap().to_string()).unwrap();
-        tokio::spawn(axum::serve(listener, Router::new().route("/v3/kv/range", post(range))).into_future());
-
-        assert_eq!(pass(&Gateway::new(Http::new(None), address), Vec::new()).await.unwrap(), None);
-        let (read, walked) = &*counts.lock();
+        assert!(!has_damaged_record(read_page).await.unwrap());
         assert!(read.iter().eq(records.keys()));
-        assert!(*walked < 2 * records.len(), "it has walked {walked}");
+        assert!(walked < 2 * records.len(), "it has walked {walked}");
     }
 }

@@ -6,13 +6,13 @@
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 
 use super::Launcher;
-use crate::etcd::{gateway::Failure, incarnation::Stamp};
+use crate::etcd::{endpoint::Failure, stamp::Stamp};
 
 impl Launcher {
     /// Succeeds only if this member votes, has caught up, and is in touch with a quorum. The stamp is then current,
     /// unless etcd is too full to take it.
     pub(super) async fn probe_and_stamp(&mut self) -> Result<(), Failure> {
-        let own = self.peers.gateway(self.peers.me);
+        let own = self.peers.endpoint(self.peers.me);
         loop {
             let seen = own.observe().await?;
             // A start from disk may be in any incarnation that began before this term.

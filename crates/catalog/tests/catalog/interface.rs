@@ -1,11 +1,12 @@
 //! What every catalog must do.
 
-use baton_catalog::{Catalog, Entry, connect};
+use baton_catalog::{Catalog, Entry, MAX_OPERATIONS, Range, Watch, Write, connect};
 use bytes::Bytes;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::{
-    cluster::{Cluster, Disk},
+    cluster::{Cluster, Disk, STUCK, put},
     load::Load,
 };
 
@@ -37,6 +38,8 @@ async fn check(mut cluster: Cluster, all: &[usize]) {
     swaps_need_the_right_revision(catalog).await;
     lists_are_by_prefix_and_in_order(catalog).await;
     one_of_many_racing_swaps_wins(catalog).await;
+    a_transaction_is_whole_and_its_keys_are_read_in_pages(catalog).await;
+    a_watch_follows_its_range_through_a_restart(&mut cluster, all).await;
     acknowledged_writes_survive_kills(&mut cluster, all).await;
     revisions_do_not_return_with_a_new_disk(&mut cluster, all).await;
 }
@@ -98,6 +101,50 @@ async fn one_of_many_racing_swaps_wins(catalog: &dyn Catalog) {
         }
         assert_ne!(expected.replace(entry.revision), Some(entry.revision));
     }
+}
+
+async fn a_transaction_is_whole_and_its_keys_are_read_in_pages(catalog: &dyn Catalog) {
+    let key = |number: usize| format!("paged/{number:03}");
+    let puts = Vec::from_iter((0..MAX_OPERATIONS).map(|number| Write::put(key(number), vec![7; 8000], number as u64)));
+    let absent = Vec::from_iter((0..MAX_OPERATIONS).map(|number| (key(number), None)));
+    assert!(!catalog.transact(&[(key(0), None), (key(1), Some(1))], &puts).await.unwrap());
+    assert!(catalog.transact(&absent, &puts).await.unwrap());
+
+    let removals = [Write::RemoveAt(key(3), 3), Write::RemoveAt(key(4), 5), Write::Remove(key(5))];
+    assert!(catalog.transact(&[(key(0), Some(0))], &removals).await.unwrap());
+    let all = Range::prefix("paged/");
+    let pages = [all.clone().after(&key(1)).limit(3), all.clone().before(&key(2)).keys_only(), all.after("q")];
+    let found = catalog.read(&pages).await.unwrap();
+    let shape = |page: &Vec<Entry>| Vec::from_iter(page.iter().map(|entry| (entry.revision, entry.value.len())));
+    assert_eq!(
+        Vec::from_iter(found.iter().map(shape)),
+        [&[(2, 8000), (4, 8000), (6, 8000)][..], &[(0, 0), (1, 0)], &[]]
+    );
+}
+
+async fn a_watch_follows_its_range_through_a_restart(cluster: &mut Cluster, all: &[usize]) {
+    let catalog = cluster.client();
+    let mut watch = Watch::new(cluster.client(), Range::prefix("watched/"));
+    // Gives whether it was interrupted.
+    let mut comes_to = async |values: &[&str]| {
+        let mut was_interrupted = false;
+        while !watch.entries().values().map(|entry| &entry.value).eq(values) {
+            was_interrupted |= timeout(STUCK, watch.changed()).await.expect("the watch is stuck").is_err();
+        }
+        was_interrupted
+    };
+    put(&*catalog, "watched/a", "early").await;
+    comes_to(&["early"]).await;
+    put(&*catalog, "watchee", "outside").await;
+    put(&*catalog, "watched/b", "late").await;
+    catalog.remove("watched/a").await.unwrap();
+    assert!(!comes_to(&["late"]).await);
+
+    cluster.kill(all).await;
+    all.iter().for_each(|&member| cluster.change(member, Disk::Empty));
+    cluster.start_all().await;
+    put(&*catalog, "watched/c", "anew").await;
+    assert!(comes_to(&["anew"]).await);
 }
 
 async fn acknowledged_writes_survive_kills(cluster: &mut Cluster, all: &[usize]) {

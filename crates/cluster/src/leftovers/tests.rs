@@ -1,6 +1,6 @@
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use async_trait::async_trait;
@@ -8,6 +8,10 @@ use baton_catalog::{Entry, Era};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::task::yield_now;
+
+use baton_catalog::{Change, Condition, Range, Write, transact_on};
+use futures::stream::BoxStream;
+use std::sync::Arc;
 
 use super::*;
 use crate::submissions::PREFIX;
@@ -30,39 +34,17 @@ impl Mortal<'_> {
 
 #[async_trait]
 impl Catalog for Mortal<'_> {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
-        self.call(|entries| entries.get(key).cloned()).await
+    async fn read(&self, ranges: &[Range]) -> Result<Vec<Vec<Entry>>, Unavailable> {
+        let found: Vec<_> = self.call(|entries| ranges.iter().map(|range| range.read(entries)).collect()).await?;
+        if found.concat().len() > MOST_LISTED { Err(Unavailable("too many for one answer".into())) } else { Ok(found) }
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
-        let found: Vec<_> =
-            self.call(|entries| entries.values().filter(|it| it.key.starts_with(prefix)).cloned().collect()).await?;
-        if found.len() > MOST_LISTED { Err(Unavailable("too many for one answer".into())) } else { Ok(found) }
+    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, Unavailable> {
+        self.call(|entries| transact_on(entries, conditions, writes).is_some()).await
     }
 
-    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
-        static REVISIONS: AtomicU64 = AtomicU64::new(0);
-        let revision = REVISIONS.fetch_add(1, Relaxed);
-        self.call(|entries| {
-            (entries.get(key).map(|it| it.revision) == expected).then(|| {
-                entries.insert(key.into(), Entry { key: key.into(), value, revision });
-                revision
-            })
-        })
-        .await
-    }
-
-    async fn remove(&self, key: &str) -> Result<(), Unavailable> {
-        self.call(|entries| drop(entries.remove(key))).await
-    }
-
-    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
-        self.call(|entries| {
-            if expected.iter().all(|&(key, revision)| entries.get(key).is_some_and(|it| it.revision == revision)) {
-                entries.remove(key);
-            }
-        })
-        .await
+    fn watch(self: Arc<Self>, _: Range) -> BoxStream<'static, Result<Vec<Change>, Unavailable>> {
+        unreachable!("tidying watches nothing")
     }
 
     fn era(&self) -> Era {

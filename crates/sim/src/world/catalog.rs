@@ -2,16 +2,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Entry, Era, Revision, Unavailable};
+use baton_catalog::{Catalog, Change, Condition, Entry, Era, Range, Revision, Unavailable, Write, transact_on};
 use baton_protocol::recovery::{Term, TermNumber};
-use bytes::Bytes;
-use tokio::time::{sleep, timeout};
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
-use super::{CATALOG, Moment, NodeId, Owner, Process, ProcessId, World};
+use super::{CATALOG, MachineId, Moment, NodeId, Owner, Process, ProcessId, World};
 
 /// How long a client waits for an answer.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,6 +36,8 @@ pub struct Server {
     /// The processes that have had an answer since it last started.
     pub answered: BTreeSet<ProcessId>,
     restarts: u64,
+    /// Wakes the watches.
+    changed: Arc<Notify>,
 }
 
 impl Server {
@@ -42,6 +51,7 @@ impl Server {
     pub fn restart(&mut self) {
         self.restarts += 1;
         self.answered.clear();
+        self.changed.notify_waiters();
     }
 
     /// The term of this incarnation, once its recovery is over.
@@ -79,9 +89,7 @@ impl Process {
             world.fly(machine).await;
             let health = world.catalog.lock().health;
             let is_unlucky = || health == CatalogHealth::Flaky && world.chance.one_in(6);
-            let is_in_reach = move |world: &World| {
-                world.catalog.lock().health != CatalogHealth::Down && world.wires.lock().is_open(machine, CATALOG)
-            };
+            let is_in_reach = move |world: &World| world.is_catalog_in_reach(machine);
             if is_unlucky() || !is_in_reach(&world) {
                 if world.chance.one_in(2) {
                     let late = world.clone();
@@ -116,59 +124,82 @@ impl Process {
         }
         Err(Unavailable::no_quorum("no answer".into()))
     }
+
+    /// Waits until the range differs from what a watch has `seen`, in the incarnation that it has seen. Changes that come
+    /// meanwhile are merged. An outage is noticed only after some time.
+    async fn next_changes(
+        &self,
+        range: &Range,
+        seen: &mut Option<(u64, Vec<Entry>)>,
+    ) -> Result<Vec<Change>, Unavailable> {
+        let (range, changed) = (range.clone(), self.world.catalog.lock().changed.clone());
+        let look = move |world: &World| {
+            let catalog = world.catalog.lock();
+            (catalog.restarts, range.read(&catalog.entries))
+        };
+        while seen.as_ref() == Some(&look(&self.world)) {
+            let is_silent = timeout(TIMEOUT, changed.notified()).await.is_err();
+            if is_silent && !self.world.is_catalog_in_reach(self.machine) {
+                return Err(Unavailable::no_quorum("no answer".into()));
+            }
+        }
+        let (restarts, now) = self.call(look).await?;
+        let (began_in, before) = seen.replace((restarts, now.clone())).unwrap_or((restarts, Vec::new()));
+        if restarts != began_in {
+            return Err(Unavailable("the catalog has restarted".into()));
+        }
+        let removed = before.iter().filter(|old| now.iter().all(|new| new.key != old.key));
+        let put = now.iter().filter(|new| !before.contains(new)).cloned().map(Change::Put);
+        Ok(removed.map(|old| Change::Removed(old.key.clone())).chain(put).collect())
+    }
+}
+
+impl World {
+    fn is_catalog_in_reach(&self, machine: MachineId) -> bool {
+        self.catalog.lock().health != CatalogHealth::Down && self.wires.lock().is_open(machine, CATALOG)
+    }
 }
 
 #[async_trait]
 impl Catalog for Process {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
-        let key = key.to_owned();
-        self.call(move |world| world.catalog.lock().entries.get(&key).cloned()).await
-    }
-
-    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
-        if prefix == "members/" {
+    async fn read(&self, ranges: &[Range]) -> Result<Vec<Vec<Entry>>, Unavailable> {
+        if ranges.contains(&Range::prefix("members/")) {
             *self.world.catalog.lock().member_reads.entry(self.id.node).or_default() += 1;
         }
-        let prefix = prefix.to_owned();
-        let list = move |world: &World| {
-            world.catalog.lock().entries.values().filter(|entry| entry.key.starts_with(&prefix)).cloned().collect()
-        };
-        self.call(list).await
+        let ranges = ranges.to_vec();
+        self.call(move |world| ranges.iter().map(|range| range.read(&world.catalog.lock().entries)).collect()).await
     }
 
-    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
-        assert!(value.len() <= MAX_VALUE_BYTES, "the value of {key} is too large for the catalog");
-        let (key, node) = (key.to_owned(), self.id.node);
-        self.world.mark(Moment::Proposed, node);
-        let swap = move |world: &World| {
-            let mut catalog = world.catalog.lock();
-            if catalog.entries.get(&key).map(|entry| entry.revision) != expected {
-                return None;
+    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, Unavailable> {
+        let (conditions, writes, node) = (conditions.to_vec(), writes.to_vec(), self.id.node);
+        for Entry { key, value, .. } in writes.iter().filter_map(Write::entry) {
+            assert!(value.len() <= MAX_VALUE_BYTES, "the value of {key} is too large for the catalog");
+        }
+        if writes.iter().any(|write| write.entry().is_some()) {
+            self.world.mark(Moment::Proposed, node);
+        }
+        let transact = move |world: &World| {
+            let changes = transact_on(&mut world.catalog.lock().entries, &conditions, &writes);
+            for (change, old) in changes.iter().flatten() {
+                if let Change::Put(entry) = change {
+                    world.report(world.auditor.lock().catalog_written(world, node, old.as_ref(), entry));
+                }
             }
-            let entry = Entry { key: key.clone(), value, revision: world.chance.bits() };
-            let old = catalog.entries.insert(key, entry.clone());
-            drop(catalog);
-            world.report(world.auditor.lock().catalog_written(world, node, old.as_ref(), &entry));
-            Some(entry.revision)
+            world.catalog.lock().changed.notify_waiters();
+            changes.is_some()
         };
-        self.call(swap).await
+        self.call(transact).await
     }
 
-    async fn remove(&self, key: &str) -> Result<(), Unavailable> {
-        let key = key.to_owned();
-        self.call(move |world| drop(world.catalog.lock().entries.remove(&key))).await
+    fn watch(self: Arc<Self>, range: Range) -> BoxStream<'static, Result<Vec<Change>, Unavailable>> {
+        let next = |(this, range, mut seen): (Arc<Self>, Range, _)| async move {
+            Ok(Some((this.next_changes(&range, &mut seen).await?, (this, range, seen))))
+        };
+        stream::try_unfold((self, range, None), next).boxed()
     }
 
-    async fn remove_if(&self, key: &str, expected: &[(&str, Revision)]) -> Result<(), Unavailable> {
-        let key = key.to_owned();
-        let expected = Vec::from_iter(expected.iter().map(|&(key, revision)| (key.to_owned(), revision)));
-        let remove = move |world: &World| {
-            let entries = &mut world.catalog.lock().entries;
-            if expected.iter().all(|(key, revision)| entries.get(key).is_some_and(|it| it.revision == *revision)) {
-                entries.remove(&key);
-            }
-        };
-        self.call(remove).await
+    fn new_revision(&self) -> Revision {
+        self.world.chance.bits()
     }
 
     fn era(&self) -> Era {

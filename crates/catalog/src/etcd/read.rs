@@ -1,0 +1,94 @@
+//! Reads, in which a second member confirms what a first has said.
+//!
+//! A member that has misread its disk once may have skipped a write. Its old value then has a good checksum, so no check of
+//! one answer can tell. But etcd numbers its writes and keeps some seconds of history. So the second member is asked what it
+//! had when it had carried out as many writes as the first. Other writes that are under way cannot disturb that.
+
+use std::time::Duration;
+
+use etcd_client::{KeyValue, TxnOp};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    CONFIRMING_MEMBERS, Client, Seen, dissent,
+    endpoint::{Endpoint, Failure},
+    full,
+    operations::{NOW, read_revisions, read_values, revisions, with_values},
+    unless_out_of_step,
+};
+use crate::{Entry, Range, Unavailable, http::CALL_WITHIN};
+
+const PAUSE_AFTER_DISSENT: Duration = Duration::from_millis(20);
+
+/// What some ranges held at one moment, and the member that has said so.
+pub(super) struct Snapshot<'a> {
+    pub entries: Vec<Vec<Entry>>,
+    pub seen: Seen,
+    pub from: &'a Endpoint,
+}
+
+impl Client {
+    /// A member whose answer is damaged is passed over.
+    pub(super) async fn snapshot(&self, ranges: &[Range]) -> Result<Snapshot<'_>, Unavailable> {
+        let (deadline, count) = (Instant::now() + CALL_WITHIN, ranges.len());
+        let present = &[read_revisions(ranges, NOW), read_values(ranges)].concat();
+        let entries = |found: &[Vec<KeyValue>]| with_values(revisions(found.get(..count)?)?, ranges, &found[count..]);
+        if self.members.len() < CONFIRMING_MEMBERS {
+            let answer = self.members.ask(deadline, |member| read_checked(member, present, entries)).await?;
+            let (entries, seen) = answer.value.ok_or_else(full)?;
+            return Ok(self.believe(entries, seen, answer.from));
+        }
+        loop {
+            let first = self.members.ask(deadline, |member| read_checked(member, &present[..count], revisions));
+            let (from, claim) = first.await.map(|answer| (answer.from, answer.value))?;
+            let (claimed, then) = claim.ok_or_else(full)?;
+            // After a large answer etcd may have forgotten that moment. The second member's present must then be the same.
+            let is_late = Instant::now() > deadline;
+            let (moment, until) = if is_late { (NOW, Instant::now() + CALL_WITHIN) } else { (then.writes, deadline) };
+
+            let operations = &[&read_revisions(ranges, moment), &present[..]].concat();
+            let check = |found: &[Vec<KeyValue>]| revisions(found.get(..count)?).zip(entries(&found[count..]));
+            let ask = |member| unless_out_of_step(read_checked(member, operations, check));
+            let (second, answer) = self.members.ask_another(from, until, ask).await.map(|it| (it.from, it.value))?;
+            let mut obstacle = match is_late {
+                true => Unavailable("the catalog changed while it gave a large answer".into()),
+                false => dissent(from, second),
+            };
+            // Whichever of the two is sound, the second had every write that was done when this read began.
+            if let Some(((had, entries), seen)) = answer.map(|it| it.ok_or_else(full)).transpose()?
+                && (had, seen.incarnation) == (claimed, then.incarnation)
+            {
+                if self.is_of_most(seen.incarnation, until).await {
+                    return Ok(self.believe(entries, seen, second));
+                }
+                obstacle = Unavailable::no_quorum(format!(
+                    "{} and {} agree, but {} of the {} members must show that this is the cluster's catalog",
+                    from.address,
+                    second.address,
+                    self.members.len().div_ceil(2),
+                    self.members.len()
+                ));
+            }
+            self.members.take_next_pair(second);
+            if Instant::now() + PAUSE_AFTER_DISSENT > deadline {
+                return Err(obstacle);
+            }
+            sleep(PAUSE_AFTER_DISSENT).await;
+        }
+    }
+
+    fn believe(&self, entries: Vec<Vec<Entry>>, seen: Seen, from: &Endpoint) -> Snapshot<'_> {
+        self.note(seen);
+        Snapshot { entries, seen, from: self.members.find(from) }
+    }
+}
+
+/// Gives nothing if etcd is too full to say which incarnation it is.
+async fn read_checked<T>(
+    member: &Endpoint,
+    operations: &[TxnOp],
+    check: impl Fn(&[Vec<KeyValue>]) -> Option<T>,
+) -> Result<Option<(T, Seen)>, Failure> {
+    let Some((reply, incarnation)) = member.read_stamped(operations).await? else { return Ok(None) };
+    Ok(Some((check(&reply.found).ok_or_else(|| member.damaged(false))?, Seen { incarnation, writes: reply.writes })))
+}
