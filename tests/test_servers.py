@@ -20,7 +20,7 @@ FLOODS = {
     "half a small head": b"GET / HTTP/1.1\r\nX: " + b"x" * 30_000,
     "half a large head": b"GET / HTTP/1.1\r\nX: " + b"x" * 400_000,
     "half a submission": HALF_A_BODY % b"/v1/runs",
-    "half a write to the catalog": HALF_A_BODY % b"/catalog/v2",
+    "half a write to the catalog": HALF_A_BODY % b"/catalog/v3",
     "answers never read": b"GET /openapi.yaml HTTP/1.1\r\n\r\n" * 3,
     "half a peer's hello": b"\xb7baton",
 }
@@ -76,9 +76,9 @@ def test_a_web_page_neither_writes_nor_reads_the_embedded_catalog(tmp_path):
         address = cluster.nodes("catalog")[0]["address"]
 
         def ask(body, **headers):
-            return request(address, "POST", "/catalog/v2", body=body, headers=headers)
+            return request(address, "POST", "/catalog/v3", body=body, headers=headers)
 
-        list_all, write = b"\1\0", b"\2\5proof\0\1x"
+        list_all, write = b"\0\1\0\1\xff\0\0", b"\1\0\1\0\5proof\1x\7"
         rebound = f"rebound.example:{address.split(':')[1]}"
         for headers in [
             {"Origin": "http://other.example"},
@@ -90,6 +90,7 @@ def test_a_web_page_neither_writes_nor_reads_the_embedded_catalog(tmp_path):
             assert ask(list_all, **headers).status == ask(write, **headers).status == 403, headers
         everything = ask(list_all).content
         assert run.id.encode() in everything and b"proof" not in everything
+        assert ask(write).status == 200 and b"proof" in ask(list_all).content
         run.finish()
 
 
