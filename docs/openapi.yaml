@@ -199,6 +199,9 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
         - {name: table, in: query, schema: {type: string}, description: "`sinks/NAME` or `state/NAME`. Left out, the first sink."}
+        - $ref: "#/components/parameters/filter"
+        - $ref: "#/components/parameters/sort"
+        - $ref: "#/components/parameters/descending"
         - {name: version, in: query, schema: {type: integer}, description: "Left out, the newest that is saved."}
       responses:
         "200": {description: Done., content: {text/csv: {}}}
@@ -222,6 +225,9 @@ paths:
         - {name: version, in: query, schema: {type: integer}, description: "Left out, the newest that is saved."}
         - {name: offset, in: query, schema: {type: integer}, description: How many rows to pass over.}
         - {name: limit, in: query, schema: {type: integer}, description: "At most 1000. The answer also ends with the row that fills 32 MiB."}
+        - $ref: "#/components/parameters/filter"
+        - $ref: "#/components/parameters/sort"
+        - $ref: "#/components/parameters/descending"
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Released"}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -232,10 +238,84 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/sink"
-        - {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: "`VALUE` or `COLUMN=VALUE`."}
+        - $ref: "#/components/parameters/key"
         - {name: from, in: query, schema: {type: integer}, description: "The first version to search. Left out, 1."}
+        - {name: to, in: query, schema: {type: integer}, description: The last.}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/sinks/{sink}/why-not:
+    get:
+      operationId: whyNot
+      summary: The step at which a row dropped out on its way to a sink.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/sink"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/refresh"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/WhyNot"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/sinks/{sink}/diff/{other}:
+    get:
+      operationId: diff
+      summary: The rows in which a sink differs between the newest saved versions of two runs. Over 16 MiB it is refused.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/sink"
+        - {name: other, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: The columns that tell the rows apart.}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Difference"}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/preview/{step}:
+    get:
+      operationId: preview
+      summary: The rows of any step in one version. The answer waits until they are computed.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: step, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/version"
+        - {name: where, in: query, schema: {type: string}, description: A SQL condition.}
+        - {name: limit, in: query, schema: {type: integer}, description: "Left out, all rows are computed."}
+        - $ref: "#/components/parameters/refresh"
+        - $ref: "#/components/parameters/meant"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/fork:
+    post:
+      operationId: fork
+      summary: "Begins a new run from a saved version of this one, and answers once that is durable."
+      description: "`orders` and `command` are about the new run's id, as in a submission."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/meant"
+        - $ref: "#/components/parameters/orders"
+        - $ref: "#/components/parameters/command"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Fork"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/amend:
+    post:
+      operationId: amend
+      summary: "Gives a live run new rows for a state table, and answers once that is durable. For its owner or an admin."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/meant"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amend"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/sweeps:
+    post:
+      operationId: sweep
+      summary: Submits a run for each combination of some parameters' values. The same request again starts none twice.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Sweep"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: array, items: {type: object, required: [id, params]}}}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/addresses:
     get:
@@ -293,6 +373,12 @@ components:
     id: {name: id, in: path, required: true, schema: {type: string}}
     sink: {name: sink, in: path, required: true, schema: {type: string}}
     from: {name: from, in: query, schema: {type: integer, minimum: 1}, description: "The first version. Left out, the newest that is saved."}
+    key: {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: "`VALUE` or `COLUMN=VALUE`."}
+    version: {name: version, in: query, schema: {type: integer}, description: "A saved one, or the one in which the run has failed. Left out, the newest that is saved."}
+    refresh: {name: refresh, in: query, schema: {type: array, items: {type: string}}, description: The inputs to read as they are now.}
+    filter: {name: filter, in: query, schema: {type: string}, description: "`COLUMN=VALUE`, or a text that some value must contain. Like `sort`, it is for tables of up to 16 MiB."}
+    sort: {name: sort, in: query, schema: {type: string}, description: A column.}
+    descending: {name: descending, in: query, schema: {type: boolean}}
     wait_ms: {name: wait_ms, in: query, schema: {type: integer}, description: How long to wait for it to be saved. At most 30 s count.}
     orders: {name: orders, in: query, schema: {type: integer}, description: "The run's `orders`, as last seen. If another has come since, the answer is 503, or 409 if `command` is given."}
     command: {name: command, in: query, schema: {type: integer, minimum: 0}, description: "A random number below 2^64, the same in every attempt. Together with `orders`, which changes only after a 409, it has the request carried out at most once."}
@@ -401,8 +487,86 @@ components:
         params: {type: object, description: "Every parameter, with the value that the run uses."}
         data: {type: string, description: The data root.}
         inputs: {type: array, items: {$ref: "#/components/schemas/FixedInput"}}
-        parent: {type: [object, "null"], description: "Null, as no run is a fork yet."}
-        amendments: {type: array, description: "Empty, as no run can be amended yet."}
+        parent: {type: [object, "null"], description: "For a fork, the `run` and the `version` that it goes on from."}
+        given_state: {type: array, items: {type: string}, description: The state tables whose rows it was given when it was forked.}
+        amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
+    Amendment:
+      type: object
+      required: [id, version, table, by, at_ms, void, replaced]
+      properties:
+        id: {type: string}
+        version: {type: integer, description: The version that has its rows.}
+        table: {type: string}
+        by: {type: string}
+        at_ms: {type: integer}
+        void: {type: boolean, description: The run has ended before that version.}
+        replaced: {type: boolean, description: A later amendment is for the same table and version.}
+    Fork:
+      type: object
+      required: [id, version]
+      properties:
+        id: {type: string, description: The new run's.}
+        version: {type: integer, description: The saved version to go on from.}
+        workflow: {type: [string, "null"], description: The text of another file.}
+        params: {type: object, additionalProperties: {type: [boolean, number, string]}}
+        state: {type: object, additionalProperties: {$ref: "#/components/schemas/GivenRows"}, description: By state table.}
+        refresh: {type: array, items: {type: string}, description: The inputs to fix anew.}
+        deliver: {type: boolean, description: Whether its sinks go to their databases.}
+        owner: {type: string}
+    Amend:
+      type: object
+      required: [id, table, rows]
+      properties:
+        id: {type: string, description: The same again amends nothing.}
+        table: {type: string}
+        rows: {$ref: "#/components/schemas/GivenRows"}
+        by: {type: string, description: A secured cluster goes by the token instead.}
+    GivenRows:
+      type: object
+      description: The request may have 12 MiB.
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        json: {type: array, items: {type: object}}
+        arrow: {type: string, description: "An Arrow IPC stream, which may be compressed, in Base64."}
+    Sweep:
+      type: object
+      required: [id, workflow, data, values]
+      properties:
+        id: {type: string, description: "The runs are called `ID-1`, `ID-2` and so on."}
+        workflow: {type: string}
+        data: {type: string}
+        values: {type: object, additionalProperties: {type: array}, description: By parameter. At most 256 combinations.}
+        deliver: {type: boolean}
+        owner: {type: string}
+        workers: {type: [integer, "null"]}
+    Preview:
+      type: object
+      required: [version, table, scratch]
+      properties:
+        version: {type: integer}
+        table: {$ref: "#/components/schemas/Rows"}
+        scratch: {type: string, description: "A run whose sink `query 1` has the rows beyond the first 1000 too, for ten minutes."}
+    WhyNot:
+      type: object
+      required: [version, key, step, from, found, in_force, carried, path]
+      properties:
+        version: {type: integer}
+        key: {type: array, description: Columns and values.}
+        step: {type: string, description: The first table on the way that lacks the row.}
+        from: {type: [string, "null"], description: "The table before it, if there is one."}
+        found: {$ref: "#/components/schemas/Rows"}
+        in_force: {type: array, items: {$ref: "#/components/schemas/InForce"}}
+        carried: {type: array, items: {type: string}}
+        path: {type: array, description: "Each table on the way, with whether it has the row."}
+    Difference:
+      type: object
+      required: [change, key, before, after]
+      properties:
+        change: {enum: [entered, left, changed]}
+        key: {description: "Its value, or a list if it has several columns."}
+        before: {type: [object, "null"]}
+        after: {type: [object, "null"]}
     FixedInput:
       type: object
       description: Of a stream, its first batch.
@@ -470,6 +634,7 @@ components:
       type: object
       required: [state, sinks]
       properties:
+        steps: {type: array, items: {type: string}, description: The names of the steps and of the carried tables.}
         state: {type: array, items: {$ref: "#/components/schemas/StateTable"}}
         sinks: {type: array, items: {$ref: "#/components/schemas/Sink"}}
     StateTable:
@@ -508,12 +673,13 @@ components:
         status: {$ref: "#/components/schemas/RunStatus"}
         key: {type: array, items: {type: array, prefixItems: [{type: string}, {type: string}], items: false}, description: Columns and values.}
         appearances: {type: array, items: {$ref: "#/components/schemas/Appearance"}}
+        first: {type: integer, description: The first version that was searched.}
         next: {type: integer, description: The version to go on from.}
     Appearance:
       type: object
       required: [version, found, in_force, carried]
       properties:
-        carried: {type: array, items: {type: string}, description: "The carried tables that had a say too. Their past versions are not kept."}
+        carried: {type: array, items: {type: string}, description: "The carried tables that had a say too. A preview gives their rows."}
         version: {type: integer}
         found: {$ref: "#/components/schemas/Rows"}
         in_force: {type: array, items: {$ref: "#/components/schemas/InForce"}}

@@ -90,10 +90,19 @@ def test_every_answer_is_as_described(secured, claims):
     sink = next(sink for sink in ask("tables", id="a")["sinks"] if sink["name"] == "review_queue")
     row = ask("released", id="a", sink=sink["name"], version=100, offset=1, limit=1)["table"]["rows"][0]
     assert ask("why", id="a", sink=sink["name"], key=row[sink["key"]], from_=100)["appearances"]
+    ask("released", id="a", sink=sink["name"], filter="region%3D3", sort="score", descending="true")
+    assert ask("preview", id="a", step="flagged", version=7, limit=2)["table"]["total"] == 2
+    ask("whyNot", id="a", sink=sink["name"], key=-1, version=7)
+    ask("fork", {"id": "f", "version": 99, "state": {"thresholds": {"json": [{"region": 3, "cutoff": 9}]}}}, id="a")
+    secured.wait_for_phase("f", "finished")
+    assert ask("diff", id="a", sink=sink["name"], other="f", key="claim_id")
+    ask("sweep", submission | {"workflow": "{params: {n: 1}, loop: {iterations: 1}}", "values": {"n": [1, 2]}})
 
-    endless = "loop: {iterations: 1000000000}"
+    endless = "{loop: {iterations: 1000000000}, state: {s: {start: SELECT 1 AS n}}}"
     orders = ask("submit", submission | {"id": "b", "workflow": endless, "owner": "x", "workers": 2})["orders"]
     ask("control", id="b", control="pause", orders=orders, command=7, uid=secured.status("b")["uid"])
+    ask("amend", {"id": "x", "table": "s", "rows": {"json": [{"n": 2}]}}, id="b")
+    assert ask("show", id="b")["amendments"]
     for name in ("runs", "metrics", "clusterMetrics"):
         ask(name)
     ask("control", id="a", control="pause", status=400)

@@ -9,7 +9,11 @@ use axum::{
     extract::{MatchedPath, Query},
     http::{Method, Uri, request::Parts},
 };
-use baton_protocol::{Digest, view::Submit};
+use baton_protocol::{
+    Digest,
+    experiments::{Fork, Sweep},
+    view::Submit,
+};
 use percent_encoding::percent_decode_str;
 
 use crate::audit::{Details, Event, Kind};
@@ -51,12 +55,15 @@ fn shown_query(uri: &Uri) -> Option<String> {
 
 /// Adds what a submission's body tells. The workflow's text may quote claims, so only its digest is given.
 pub(crate) fn add_body(details: &mut Details, head: &Parts, body: &[u8]) {
-    if head.method == Method::POST
-        && route(head) == "/v1/runs"
-        && let Ok(Submit { id, data, workflow, .. }) = serde_json::from_slice(body)
-    {
-        details.workflow = Some(format!("{} bytes, {}", workflow.len(), Digest::of(workflow.as_bytes())));
-        (details.run, details.data) = (Some(id), Some(without_padding(data)));
+    let new_run = match route(head) {
+        "/v1/runs" => serde_json::from_slice(body).map(|it: Submit| (it.id, Some(it.workflow), Some(it.data))),
+        "/v1/sweeps" => serde_json::from_slice(body).map(|it: Sweep| (it.id, Some(it.workflow), Some(it.data))),
+        "/v1/runs/{id}/fork" => serde_json::from_slice(body).map(|it: Fork| (it.id, it.workflow, None)),
+        _ => return,
+    };
+    if let Some((id, workflow, data)) = new_run.ok().filter(|_| head.method == Method::POST) {
+        details.workflow = workflow.map(|text| format!("{} bytes, {}", text.len(), Digest::of(text.as_bytes())));
+        (details.run, details.data) = (Some(id), data.map(without_padding));
     }
 }
 

@@ -8,6 +8,8 @@ mod audit;
 mod console;
 pub mod csv;
 mod describe;
+pub mod diff;
+mod experiments;
 mod guard;
 mod in_progress;
 mod metrics;
@@ -27,7 +29,7 @@ use baton_http::{Server, Sites};
 use baton_protocol::view::{API_HEADER, API_VERSION, CLUSTER_HEADER};
 pub use guard::Guard;
 pub use render::RENDER_TASK;
-pub use state_json::state_json;
+pub use state_json::{row_objects, state_json};
 use tokio::sync::mpsc;
 
 /// Answers requests on `connections`, which are those to the worker's port that did not come from another worker.

@@ -43,6 +43,10 @@ pub(crate) enum View {
     State(Box<Page>),
     Released(review::Excerpt),
     Sheet(review::Sheet),
+    /// So many of the sheet's rows are passed over, and at most so many are shown.
+    Arranged(review::Sheet, usize, usize),
+    Differences(review::Comparison),
+    WhyNot(Box<review::DroppedRow>),
     Why(Box<review::Search>),
     /// A step towards that.
     Matches(review::Filter),
@@ -80,6 +84,9 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
         View::State(page) => page_json(&page).map(String::into_bytes),
         View::Released(excerpt) => excerpt.show().map(|shown| to_json(&shown)),
         View::Sheet(sheet) => sheet.write().map(String::into_bytes),
+        View::Arranged(sheet, offset, limit) => sheet.stretch(offset, limit).map(|shown| to_json(&shown)),
+        View::Differences(comparison) => comparison.run().map(|differences| to_json(&differences)),
+        View::WhyNot(dropped) => dropped.show().map(|why_not| to_json(&why_not)).map_err(review::unreadable),
         View::Why(search) => search.run().map(|why| to_json(&why)),
         View::Matches(filter) => filter.run().map(|matches| codec::encode(&matches).into()),
     };

@@ -89,6 +89,7 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/workers/{name}/forget", post(forget))
         .route("/v1/whoami", get(whoami).layer(without_catalog))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard))
+        .merge(crate::experiments::routes())
         .merge(crate::review::routes())
         .fallback(unknown)
 }
@@ -101,8 +102,11 @@ async fn submit(
 ) -> Answer<Json<RunStatus>> {
     let submit = body?.0;
     let submit = Submit { owner: caller.name().map_or(submit.owner, str::to_owned), ..submit };
-    let status = worker.submit(submit, query?.0).await?;
-    // They would take another's rows for the answer to their own workflow.
+    own_run(&caller, worker.submit(submit, query?.0).await?)
+}
+
+/// The answer to a request for a new run. Callers would take another's rows for the answer to their own workflow.
+pub(crate) fn own_run(caller: &Caller, status: RunStatus) -> Answer<Json<RunStatus>> {
     if caller.name().is_some_and(|name| name != status.owner) {
         let RunStatus { id, owner, .. } = status;
         return Err(Refusal::Forbidden(format!("the id {id} is taken by a run of {owner}'s; choose another")).into());
@@ -129,14 +133,14 @@ async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> A
 /// See [`Terms`].
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct OrderQuery {
+pub(crate) struct OrderQuery {
     orders: Option<u64>,
     command: Option<CommandId>,
     uid: Option<String>,
 }
 
 impl OrderQuery {
-    fn terms(self, caller: &Caller) -> Terms {
+    pub fn terms(self, caller: &Caller) -> Terms {
         let Self { orders, command, uid } = self;
         Terms { quote: Quote { orders, command }, uid, owner: caller.confined_to().map(str::to_owned) }
     }

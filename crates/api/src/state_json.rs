@@ -13,7 +13,7 @@ use arrow::{
 };
 use baton_protocol::view::SavedVersion;
 use baton_types::{Style, formatter};
-use serde_json::json;
+use serde_json::{json, value::RawValue};
 
 /// `{"version":7,"tables":{"thresholds":[{"region":0,"cutoff":512}]}}`, on one line.
 pub fn state_json(saved: &SavedVersion) -> Result<String, ArrowError> {
@@ -22,6 +22,11 @@ pub fn state_json(saved: &SavedVersion) -> Result<String, ArrowError> {
         tables.push(format!("{}:{}", json!(table.name), rows_json(StreamReader::try_new(&table.arrow[..], None)?)?));
     }
     Ok(format!(r#"{{"version":{},"tables":{{{}}}}}"#, saved.version, tables.join(",")))
+}
+
+/// An object for each row.
+pub fn row_objects(rows: &RecordBatch) -> Result<Vec<Box<RawValue>>, ArrowError> {
+    serde_json::from_str(&rows_json([Ok(rows.clone())])?).map_err(|error| ArrowError::JsonError(error.to_string()))
 }
 
 /// A list of objects.

@@ -63,14 +63,18 @@ pub struct Settings {
     set: Vec<(String, String)>,
 }
 
-impl Settings {
-    fn params(&self) -> Result<Params> {
-        let mut params = Params::new();
-        for (name, value) in &self.set {
-            ensure!(params.insert(name.clone(), Param::Text(value.clone())).is_none(), "--set gives `{name}` twice");
-        }
-        Ok(params)
+/// What `--set` has given.
+pub fn params(settings: &[(String, String)]) -> Result<Params> {
+    let mut params = Params::new();
+    for (name, value) in settings {
+        ensure!(params.insert(name.clone(), Param::Text(value.clone())).is_none(), "--set gives `{name}` twice");
     }
+    Ok(params)
+}
+
+/// An id that nothing has yet. The client makes it up, so that a retry does nothing twice.
+pub fn new_id(kind: &str) -> String {
+    format!("{kind}-{:012x}", rand::random::<u64>() >> 16)
 }
 
 impl WorkflowArgs {
@@ -78,7 +82,7 @@ impl WorkflowArgs {
         let file = self.file.display().to_string();
         let text = std::fs::read_to_string(&self.file).with_context(|| format!("cannot read the workflow {file}"))?;
         let data = baton_connectors::resolve_root(&self.data).map_err(|error| anyhow!("{error}; check --data"))?;
-        Ok(Source { file, text, data, params: self.settings.params()? })
+        Ok(Source { file, text, data, params: params(&self.settings.set)? })
     }
 }
 
@@ -94,10 +98,9 @@ pub struct Source {
 }
 
 impl Source {
-    /// The id is made up here if none is given, so that a retry starts no second run.
     pub fn submission(&self, id: Option<String>, workers: Option<usize>) -> Submit {
         Submit {
-            id: id.unwrap_or_else(|| format!("run-{:012x}", rand::random::<u64>() >> 16)),
+            id: id.unwrap_or_else(|| new_id("run")),
             workflow: self.text.clone(),
             data: self.data.clone(),
             params: self.params.clone(),
@@ -107,7 +110,7 @@ impl Source {
     }
 }
 
-fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
+pub fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write NAME=VALUE, as in target=400")
 }
 

@@ -16,6 +16,7 @@ mod quota;
 mod restrict;
 mod show;
 mod stamp;
+mod state_file;
 
 use std::{thread::sleep, time::Duration};
 
@@ -57,6 +58,12 @@ enum Command {
     Run(run::Args),
     /// Submit a workflow, and print the run's id
     Submit(submit::Args),
+    /// Submit one run for each combination of some parameters' values
+    Sweep(commands::sweep::Args),
+    /// Begin a new run from a saved version of another, with other parameters, SQL, state or inputs
+    Fork(commands::fork::Args),
+    /// Give a live run new rows for a state table
+    Amend(commands::amend::Args),
     /// Show one run, or all runs and workers
     Status(status::Args),
     /// Show what a run was given: its workflow, its parameters, and its inputs as they were fixed
@@ -67,8 +74,12 @@ enum Command {
     Results(results::Args),
     /// Write a sink or a state table to stdout, as an Arrow stream or as CSV
     Table(table::Args),
-    /// Show the versions in which a row is in a sink, and the thresholds and rules that were in force
+    /// Show the versions in which a row is in a sink, and the state that judged it; or with --not, where it dropped out
     Why(why::Args),
+    /// Show the rows of any step in a saved version
+    Preview(commands::preview::Args),
+    /// Show the rows in which a sink differs between two runs
+    Diff(commands::diff::Args),
     /// Print a digest of the rows in an output folder, to compare two outputs
     Digest(digest::Args),
     /// Stop a run at a saved version
@@ -142,6 +153,11 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Explain(args) => block_on(explain::explain(args, format)),
         Command::Run(args) => block_on(run::run(args, format)),
         Command::Submit(args) => block_on(submit::submit(args, format)),
+        Command::Sweep(args) => block_on(commands::sweep::sweep(args, format)),
+        Command::Fork(args) => block_on(commands::fork::fork(args, format)),
+        Command::Amend(args) => block_on(commands::amend::amend(args, format)),
+        Command::Preview(args) => block_on(commands::preview::preview(args, format)),
+        Command::Diff(args) => block_on(commands::diff::diff(args, format)),
         Command::Status(args) => block_on(status::status(args, format)),
         Command::Show(args) => block_on(provenance::show(args, format)),
         Command::State(args) => block_on(state::state(args, format)),

@@ -65,17 +65,22 @@ impl Client {
 
     /// Returns once the submission is durable.
     pub async fn submit(&self, submit: &Submit) -> Result<RunStatus, Error> {
+        // It may have to look at a great many input files.
+        let (json, limit) = (Some(serde_json::json!(submit)), Duration::from_secs(900));
+        self.create(&submit.id, Request { json, limit, ..Request::new(Method::POST, &["v1", "runs"]) }).await
+    }
+
+    /// Has a request for a new run with this id carried out at most once.
+    pub(crate) async fn create(&self, id: &str, request: Request) -> Result<RunStatus, Error> {
         // The worker that takes a submission checks it and serves its output, so not all may go to the first on the
         // list.
         self.nodes.lock().shuffle();
-        // It may have to look at a great many input files.
-        let limit = Duration::from_secs(900);
         // Most ids are new.
         let (command, mut orders) = (rand::random(), 0);
         loop {
-            let (json, query) = (Some(serde_json::json!(submit)), quote(command, orders));
-            let request = Request { json, query, limit, ..Request::new(Method::POST, &["v1", "runs"]) };
-            match self.persist(|failures| self.attempt_submit(&submit.id, &request, failures)).await {
+            let mut request = request.clone();
+            request.query.extend(quote(command, orders));
+            match self.persist(|failures| self.attempt_submit(id, &request, failures)).await {
                 Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
                 outcome => return outcome,
             }
@@ -105,10 +110,14 @@ impl Client {
         self.call(request).await
     }
 
-    /// Where a key appears in a sink, in some of the saved versions from `from` on.
-    pub async fn why(&self, id: &str, sink: &str, key: &[String], from: Version) -> Result<Why, Error> {
+    /// Where a key appears in a sink, in some of the saved versions from `from` to `to`.
+    pub async fn why(&self, id: &str, sink: &str, key: &[String], from: Version, to: Version) -> Result<Why, Error> {
         let mut request = Request::new(Method::GET, &["v1", "runs", id, "sinks", sink, "why"]);
-        request.query = key.iter().map(|term| ("key", term.clone())).chain([("from", from.to_string())]).collect();
+        request.query = key
+            .iter()
+            .map(|term| ("key", term.clone()))
+            .chain([("from", from.to_string()), ("to", to.to_string())])
+            .collect();
         // It has to look at every row of at least one version.
         request.limit = Duration::from_secs(900);
         self.call(request).await
@@ -317,7 +326,7 @@ impl Client {
         }
     }
 
-    async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+    pub(crate) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         self.persist(|failures| self.attempt_json(&request, failures)).await
     }
 
@@ -341,7 +350,7 @@ impl Client {
     }
 
     /// The run that an order is for. What the workers remember without the catalog may be of an earlier run.
-    async fn meant(&self, id: &str, uid: Option<&str>) -> Result<RunStatus, Error> {
+    pub(crate) async fn meant(&self, id: &str, uid: Option<&str>) -> Result<RunStatus, Error> {
         let attempt = |failures| async move {
             match self.attempt_status(id, failures).await? {
                 RunStatus { unconfirmed: true, reason, .. } => {
@@ -356,7 +365,11 @@ impl Client {
     }
 
     /// Has an order carried out at most once, and only on this run. See [`baton_protocol::orders`].
-    async fn order<T: DeserializeOwned>(&self, run: &RunStatus, request: impl Fn() -> Request) -> Result<T, Error> {
+    pub(crate) async fn order<T: DeserializeOwned>(
+        &self,
+        run: &RunStatus,
+        request: impl Fn() -> Request,
+    ) -> Result<T, Error> {
         let (command, mut orders) = (rand::random(), run.orders);
         loop {
             let mut order = request();

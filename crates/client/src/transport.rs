@@ -24,6 +24,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(400);
 const HEAD_START: Duration = Duration::from_millis(100);
 
 /// A request, for whichever node will take it.
+#[derive(Clone)]
 pub(crate) struct Request {
     pub method: Method,
     pub path: Vec<String>,

@@ -193,8 +193,13 @@ impl Registry {
 
     /// The runs that may have had this id, and have returned under [recovered ones](RunRecord::recovered_id).
     pub(crate) async fn list_recovered(&self, id: &str) -> Result<Vec<RunRecord>, Unavailable> {
+        self.list_prefixed(&recovered_prefix(id)).await
+    }
+
+    /// The records of the ids that begin so.
+    pub async fn list_prefixed(&self, prefix: &str) -> Result<Vec<RunRecord>, Unavailable> {
         let trust = self.recovery.trust().await?;
-        let found = self.catalog.list(&format!("{PREFIX}{}", recovered_prefix(id))).await?;
+        let found = self.catalog.list(&format!("{PREFIX}{prefix}")).await?;
         if self.catalog.era() != trust.era {
             return Err(restarted());
         }

@@ -257,7 +257,7 @@ impl Coordinating<'_> {
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
-            if has_left || service.fleet.is_draining() || self.lease.is_outdated_by(&self.lease.record()) {
+            if has_left || service.fleet.is_draining() {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
             if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)
@@ -266,11 +266,22 @@ impl Coordinating<'_> {
                 self.lease.write(|record| record.pause_until(vote.clone(), reason.clone())).await?;
                 return Err(Outcome::Done);
             }
+            // A scratch run reads what was complete once, so no writer is about to finish it.
+            if let Some(batch) =
+                self.idle_until().filter(|it| self.lease.stops_after.is_some() && it.unconfirmed.is_none())
+            {
+                let reason = format!("the batch in {} is no longer there", batch.folder);
+                self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await?;
+                return Err(Outcome::Done);
+            }
             if began.elapsed() > unreadable::INPUT_FOUND_AFTER {
                 unreadable::note_lack(self.lease, false).await;
             }
             if self.lease.record().sequence == sequence {
                 self.lease.write(|record| self.loop_end.report(record)).await?;
+            }
+            if self.lease.is_outdated_by(&self.lease.record()) {
+                return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
         }
     }

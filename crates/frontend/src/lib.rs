@@ -6,6 +6,8 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `submit` | accepting a run |
+//! | `sweep`, `amend` | accepting a run for each of many settings; giving a live run new rows for its state |
+//! | `forks/` | runs that go on from a saved version of another, and the questions that such runs answer |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
 //! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
@@ -15,8 +17,10 @@
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
 
+mod amend;
 mod deliveries;
 mod explain;
+mod forks;
 mod metrics;
 mod outline;
 mod pages;
@@ -29,6 +33,7 @@ mod sink_rows;
 mod sink_writers;
 mod stalls;
 mod submit;
+mod sweep;
 mod workers;
 
 use std::sync::Arc;
@@ -50,6 +55,7 @@ pub use baton_columns::ipc::{
 };
 
 pub use crate::{
+    forks::{KeyPath, Question},
     metrics::WorkerMetrics,
     room::Reservation,
     runs::Terms,

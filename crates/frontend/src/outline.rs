@@ -1,8 +1,10 @@
 //! What a run's workflow says of the tables that clients get.
 
-use baton_plan::StateLink;
+use std::sync::Arc;
+
+use baton_plan::{Graph, StateLink};
 use baton_protocol::{review::Tables, view::Refusal};
-use baton_submission::NoPlan;
+use baton_submission::{NoPlan, Submission};
 
 use crate::{Worker, unavailable};
 
@@ -24,15 +26,19 @@ impl Worker {
             return Err(Refusal::Unavailable(format!("run {id} has just been replaced")));
         }
         let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        let compile = async {
-            let _one_at_a_time = self.planning.lock().await;
-            parts.plans.graph(self.turn(), &self.account(), &submission.definition).await
-        };
-        let graph = match self.while_wanted(compile).await? {
+        let graph = match self.compile(&submission).await? {
             Ok(graph) => graph,
             Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),
             Err(_) => return Ok(vec![Vec::new(); submission.tables.state.len()]),
         };
         self.compute(move || graph.state_links(graph.sinks[sink].from)).await
+    }
+
+    pub(crate) async fn compile(&self, submission: &Submission) -> Result<Result<Arc<Graph>, NoPlan>, Refusal> {
+        self.while_wanted(async {
+            let _one_at_a_time = self.planning.lock().await;
+            self.parts.plans.graph(self.turn(), &self.account(), &submission.definition).await
+        })
+        .await
     }
 }

@@ -109,7 +109,7 @@ impl Worker {
     }
 
     /// The versions of one page. A segment of several files comes only first, and only once there is room for it.
-    async fn versions_from(
+    pub(crate) async fn versions_from(
         &self,
         record: &RunRecord,
         from: Version,
@@ -173,7 +173,7 @@ impl Worker {
     }
 
     /// Returns when the record may have changed.
-    async fn await_change(&self, record: &RunRecord) {
+    pub(crate) async fn await_change(&self, record: &RunRecord) {
         let (parts, id) = (&self.parts, &record.run.id);
         let hear_from_coordinator = async {
             let watch = Request::Watch(id.clone(), record.sequence);

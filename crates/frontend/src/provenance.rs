@@ -1,14 +1,17 @@
 //! What a run was given, from its stored submission alone. No input is looked at, and nothing is compiled.
 
 use baton_connectors::{File, Snapshot, identity};
+use baton_coordinator::amendments_of;
 use baton_digest::Digest;
 use baton_protocol::{
-    provenance::{FileList, FixedFile, FixedInput, MAX_LISTED_FILES, Provenance},
+    amendments::Amendment,
+    provenance::{FileList, FixedFile, FixedInput, MAX_LISTED_FILES, Provenance, ShownAmendment},
+    record::RunRecord,
     view::{Refusal, RunStatus},
 };
 use baton_submission::{PinnedInput, Submission};
 
-use crate::{Worker, unavailable};
+use crate::{Worker, forks::out_of_reach, unavailable};
 
 /// For a workflow's text and a list of files.
 const ANSWER_BYTES: usize = 4 << 20;
@@ -16,7 +19,15 @@ const ANSWER_BYTES: usize = 4 << 20;
 impl Worker {
     /// See [`Provenance`]. The inputs have equal shares of the files that it may list.
     pub async fn provenance(&self, id: &str) -> Result<Provenance, Refusal> {
-        self.with_submission(id, |RunStatus { id, uid, owner, submitted_at_ms, .. }, submission| {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.existing(&entry, id).await?;
+        let amendments = amendments_of(&self.parts.store, record).await.map_err(out_of_reach)?;
+        if !amendments.is_empty() {
+            self.parts.registry.confirm(record).await.map_err(unavailable)?;
+        }
+        self.with_submission(record, move |run, submission| {
+            let amendments = shown_amendments(&amendments, &run, submission);
+            let RunStatus { id, uid, owner, submitted_at_ms, parent, .. } = run;
             let (definition, share) = (&submission.definition, MAX_LISTED_FILES / submission.inputs.len().max(1));
             let inputs = definition.input_names().into_iter().zip(&submission.inputs).zip(&definition.inputs);
             Provenance {
@@ -28,9 +39,9 @@ impl Worker {
                 params: definition.params.clone(),
                 data: definition.data.clone(),
                 inputs: inputs.map(|((name, pinned), snapshot)| fixed_input(name, pinned, snapshot, share)).collect(),
-                parent: None,
-                given_state: Vec::new(),
-                amendments: Vec::new(),
+                parent,
+                given_state: submission.inheritance.given_state.clone(),
+                amendments,
             }
         })
         .await
@@ -38,7 +49,8 @@ impl Worker {
 
     /// Some of the files of a run's inputs, after the first `offset`.
     pub async fn input_files(&self, id: &str, offset: usize) -> Result<FileList, Refusal> {
-        self.with_submission(id, move |run, submission| {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        self.with_submission(self.existing(&entry, id).await?, move |run, submission| {
             let names = submission.definition.input_names();
             let all = names.iter().zip(&submission.inputs);
             let all =
@@ -51,16 +63,30 @@ impl Worker {
 
     async fn with_submission<T: Send + 'static>(
         &self,
-        id: &str,
+        record: &RunRecord,
         describe: impl FnOnce(RunStatus, &Submission) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
-        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
-        let record = self.existing(&entry, id).await?;
-        self.reserve(id, ANSWER_BYTES).await?;
+        self.reserve(&record.run.id, ANSWER_BYTES).await?;
         let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
         let run = record.status();
         self.compute(move || describe(run, &submission)).await
     }
+}
+
+fn shown_amendments(all: &[Amendment], run: &RunStatus, submission: &Submission) -> Vec<ShownAmendment> {
+    let show = |(position, it): (usize, &Amendment)| ShownAmendment {
+        id: it.id.clone(),
+        version: it.version,
+        table: submission.tables.state[it.table].name.clone(),
+        by: it.by.to_string(),
+        at_ms: it.at_ms,
+        void: run.phase.has_ended() && run.saved_version < it.version,
+        replaced: all[position + 1..]
+            .iter()
+            .take_while(|later| later.version == it.version)
+            .any(|later| later.table == it.table),
+    };
+    all.iter().enumerate().map(show).collect()
 }
 
 fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapshot, listed: usize) -> FixedInput {

@@ -25,6 +25,15 @@ pub struct Terms {
     pub owner: Option<String>,
 }
 
+/// See [`Terms::owner`].
+pub(crate) fn check_owner(record: &RunRecord, confined_to: Option<&str>) -> Result<(), Refusal> {
+    let (id, owner) = (&record.run.id, &record.facts.owner);
+    match confined_to.is_none_or(|caller| *caller == **owner) {
+        true => Ok(()),
+        false => Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that"))),
+    }
+}
+
 impl Worker {
     /// One run. Without a catalog quorum it is reported as paused, if the workers can tell how far it has come.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
@@ -91,7 +100,7 @@ impl Worker {
 
     /// Every run that the client may read, by id. A failed one has only the summary of its error.
     pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
-        let mut runs = self.visible_runs(|record| self.may_read(record)).await?;
+        let mut runs = self.visible_runs(|record| self.may_read(record) && record.facts.stops_after.is_none()).await?;
         deliveries::describe(&self.parts, &mut runs).await;
         baton_scheduler::add_places(&self.parts.fleet, &mut runs).await;
         Ok(runs)
@@ -182,7 +191,12 @@ impl Worker {
     }
 
     /// The entry's run, if it has this `uid`. With none, it is the one that is meant from now on.
-    async fn meant<'a>(&self, entry: &'a Entry, id: &str, uid: &mut Option<String>) -> Result<&'a RunRecord, Refusal> {
+    pub(crate) async fn meant<'a>(
+        &self,
+        entry: &'a Entry,
+        id: &str,
+        uid: &mut Option<String>,
+    ) -> Result<&'a RunRecord, Refusal> {
         if let Some(record) = entry.live() {
             let found = record.facts.submission.to_string();
             if *uid.get_or_insert_with(|| found.clone()) != found {
@@ -194,7 +208,7 @@ impl Worker {
     }
 
     /// Gives the record as it was written; or as it is now, if another copy of the request has been carried out.
-    async fn change(
+    pub(crate) async fn change(
         &self,
         id: &str,
         Terms { quote, mut uid, owner }: Terms,
@@ -205,10 +219,7 @@ impl Worker {
             let before = self.meant(&entry, id, &mut uid).await?;
             let mut record = before.clone();
             // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
-            if owner.as_ref().is_some_and(|owner| **owner != *record.facts.owner) {
-                let owner = &record.facts.owner;
-                return Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that")));
-            }
+            check_owner(&record, owner.as_deref())?;
             if quote.is_carried_out(&record) {
                 return Ok(record);
             }

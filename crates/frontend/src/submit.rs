@@ -49,9 +49,9 @@ impl Worker {
             let checked = Submission::new(
                 &parts.plans,
                 &parts.inputs,
-                tuning,
-                table_bytes,
+                (tuning, table_bytes),
                 &request,
+                None,
                 &self.clearance,
                 may_compile,
             );
@@ -74,9 +74,7 @@ impl Worker {
         let (mut submission, summary, sources) = checked.take_output().expect("it is done")?;
 
         let record = self.draft(&entry, &request, quote, (&submission, summary, sources)).await?;
-        let root = DataRoot { inputs: &parts.inputs, name: &request.data, turn: self.turn() };
-        let most_bytes = parts.coordinator.tuning.copied_input_bytes;
-        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, &record.run, most_bytes)).await??;
+        self.copy_small_inputs(&mut submission, &record).await?;
         self.show_as_asked(&self.enter(entry, record, submission, quote).await?, request.digest()).await
     }
 
@@ -115,6 +113,18 @@ impl Worker {
             parts.registry.prepare_successor(deleted).await.map_err(unavailable)?;
         }
         Ok(record)
+    }
+
+    /// See [`Submission::copy_small_inputs`].
+    pub(crate) async fn copy_small_inputs(
+        &self,
+        submission: &mut Submission,
+        record: &RunRecord,
+    ) -> Result<(), Refusal> {
+        let (parts, data) = (&self.parts, submission.definition.data.clone());
+        let root = DataRoot { inputs: &parts.inputs, name: &data, turn: self.turn() };
+        let most_bytes = parts.coordinator.tuning.copied_input_bytes;
+        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, &record.run, most_bytes)).await?
     }
 
     /// Stores the submission, and begins its run. Gives the record that has the id then, which may be another request's.

@@ -40,6 +40,8 @@ pub const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// The largest body is a workflow, of about 1 MiB.
 const MAX_BODY_BYTES: usize = 2 << 20;
+/// That of a fork or an amendment, which may bring a whole state table.
+const MAX_STATE_BODY_BYTES: usize = 12 << 20;
 /// Pieces of a body are joined up to this size, or each byte of it could cost an allocation.
 const SMALL_PIECE_BYTES: usize = 1024;
 
@@ -97,6 +99,8 @@ async fn check_request(
         return (StatusCode::FORBIDDEN, Json(json!({ "forbidden": reason }))).into_response();
     }
     let slot: &Arc<Slot> = head.extensions.get().expect("`serve` has added it");
+    let has_state = matches!(head.uri.path().rsplit('/').next(), Some("fork" | "amend"));
+    let most_bytes = if has_state { MAX_STATE_BODY_BYTES } else { most_bytes };
     let body = timeout(TIMEOUT, read_whole(body, slot, most_bytes)).await;
     slot.hold(0);
     match body {

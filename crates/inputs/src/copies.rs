@@ -80,6 +80,12 @@ pub async fn make_copy(root: DataRoot<'_>, store: &Store, run: &RunKey, files: &
     save((Digest::of(&index), index)).await
 }
 
+/// The files that the copy with this `name` consists of.
+pub async fn files_of_copy(store: &Store, run: &RunKey, name: Digest) -> Result<Vec<FileName>, baton_store::Missing> {
+    let index: Index = store.load(run, &[FileName::irreplaceable(name)]).await?;
+    Ok(index.chunks.into_iter().chain([name]).map(FileName::irreplaceable).collect())
+}
+
 fn cut(bytes: Bytes) -> Vec<(Digest, Bytes)> {
     bytes.chunks(CHUNK_BYTES as usize).map(|chunk| (Digest::of(chunk), bytes.slice_ref(chunk))).collect()
 }

@@ -44,7 +44,7 @@ use crate::{
 
 pub use crate::{
     batches::{Arrival, Asking, pin_batches},
-    copies::{SavedCopy, make_copy},
+    copies::{SavedCopy, files_of_copy, make_copy},
     inquiry::{Doubt, Verdict, inquire},
     pin::{InputScope, Origin, Surveyed, pin_input, survey_input},
 };

@@ -129,7 +129,8 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let connections = config.connections;
     let (fleet, registry, store, local_store) =
         (fleet.clone(), registry.clone(), store.clone(), cluster.local_store.clone());
-    Worker::new(Parts {
+    let spawner = fleet.host.clone();
+    let worker = Worker::new(Parts {
         catalog,
         fleet,
         registry,
@@ -142,5 +143,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         coordinator,
         connections,
         sink_writers,
-    })
+    });
+    spawner.spawn(worker.clone().clear_scratch_runs());
+    worker
 }

@@ -7,17 +7,20 @@ use crate::{Expr, ExprKind, Graph, JoinKind, NodeId, Relation, RuleFunction};
 impl Graph {
     /// The names of the carried tables that a node reads in its own iteration, directly or through others.
     pub fn carried_read_by(&self, node: NodeId) -> Vec<String> {
-        let mut is_read = vec![false; self.nodes.len()];
-        is_read[node] = true;
-        let mut names = BTreeSet::new();
-        for (id, node) in self.nodes.iter().enumerate().rev() {
-            match node.relation {
-                _ if !is_read[id] => {}
-                Relation::Carried(table) => _ = names.insert(self.carried[table].name.clone()),
-                _ => node.relation.inputs().into_iter().for_each(|input| is_read[input] = true),
-            }
+        let name =
+            |leaf: &Relation| if let Relation::Carried(table) = leaf { Some(&self.carried[*table].name) } else { None };
+        BTreeSet::from_iter(self.leaves_read_by(node).into_iter().filter_map(name)).into_iter().cloned().collect()
+    }
+
+    /// The inputs, state tables, carried tables and constants that a node reads in its own iteration.
+    pub(crate) fn leaves_read_by(&self, node: NodeId) -> Vec<&Relation> {
+        let (mut unread, mut leaves) = (BTreeSet::from([node]), Vec::new());
+        while let Some(node) = unread.pop_last() {
+            let relation = &self.nodes[node].relation;
+            leaves.extend(relation.inputs().is_empty().then_some(relation));
+            unread.extend(relation.inputs());
         }
-        names.into_iter().collect()
+        leaves
     }
 
     /// By node and column: whether it is computed from a column of a state table.

@@ -108,6 +108,13 @@ impl Clearance {
 }
 
 impl Sources {
+    /// Adds those of a run with the same root.
+    pub fn add(&mut self, other: &Self) {
+        self.paths = Self::new(&self.root, &[&self.paths[..], &other.paths].concat()).paths;
+        self.restricted_by.retain(|name| !other.restricted_by.contains(name));
+        self.restricted_by.extend_from_slice(&other.restricted_by);
+    }
+
     fn new(root: &str, paths: &[String]) -> Self {
         let tidy = |path: &str| Path::new(path).components().collect::<std::path::PathBuf>().to_string_lossy().into();
         // Of a stream, only the folders above the first `{iteration}` are known, and of a glob those above a wildcard.

@@ -22,6 +22,7 @@ pub mod copies;
 pub mod crashes;
 pub mod credit;
 pub mod delivery;
+pub mod experiments;
 pub mod explanation;
 pub mod failure;
 pub mod frame;

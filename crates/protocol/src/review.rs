@@ -12,6 +12,9 @@ pub struct Tables {
     pub state: Vec<StateTable>,
     /// The sinks.
     pub sinks: Vec<Sink>,
+    /// The names of the steps and of the carried tables.
+    #[serde(default)]
+    pub steps: Vec<String>,
 }
 
 /// A table of the loop state.
@@ -69,7 +72,9 @@ pub struct Why {
     pub key: Vec<(String, String)>,
     /// The versions that have such a row, ascending.
     pub appearances: Vec<Appearance>,
-    /// The version to go on from. All before it have been searched.
+    /// The first version that has been searched.
+    pub first: Version,
+    /// The version to go on from.
     pub next: Version,
 }
 
@@ -82,8 +87,40 @@ pub struct Appearance {
     pub found: Rows,
     /// The state that they were judged by.
     pub in_force: Vec<InForce>,
-    /// The carried tables that had a say too. Their rows are kept for no version but the newest, so none are given.
+    /// The carried tables that had a say too. A preview gives their rows.
     pub carried: Vec<String>,
+}
+
+/// The first rows of a step in one version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Preview {
+    /// The version.
+    pub version: Version,
+    /// The rows, in the order of their columns.
+    pub table: Rows,
+    /// The id of a scratch run, whose only sink has all of them for some minutes.
+    pub scratch: String,
+}
+
+/// Where a row dropped out on its way to a sink.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WhyNot {
+    /// The version.
+    pub version: Version,
+    /// The columns and the values that were looked for.
+    pub key: Vec<(String, String)>,
+    /// The first table on the way that lacks the row.
+    pub step: String,
+    /// The table before it, which has the row. There is none if the key comes into being in `step`.
+    pub from: Option<String>,
+    /// The rows of that table that have the key.
+    pub found: Rows,
+    /// The state that they met in `step`, and on the way there.
+    pub in_force: Vec<InForce>,
+    /// See [`Appearance::carried`].
+    pub carried: Vec<String>,
+    /// Each table on the way, with whether it has the row.
+    pub path: Vec<(String, bool)>,
 }
 
 /// One state table, as far as it bears on some rows.

@@ -126,6 +126,13 @@ impl Workflow {
         &self.sections.inputs
     }
 
+    /// The names of its carried tables and its steps.
+    pub fn steps(&self) -> Vec<String> {
+        let tables =
+            self.sections.tables.iter().filter(|table| matches!(table.kind, file::Kind::Carried | file::Kind::Step));
+        tables.map(|table| table.name.value.to_string()).collect()
+    }
+
     /// The sinks that go to a database, each with the line and column of its connection's name.
     pub fn destinations(&self) -> Vec<(Destination, usize, usize)> {
         let named = self.sections.sinks.iter().filter_map(|sink| {

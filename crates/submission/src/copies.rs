@@ -37,7 +37,7 @@ impl Submission {
         let copying = async {
             for input in &mut self.inputs {
                 let bytes = input.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-                if !input.is_stream() && (1..=most_bytes).contains(&bytes) {
+                if input.copy.is_none() && !input.is_stream() && (1..=most_bytes).contains(&bytes) {
                     let copy = make_copy(root, store, run, &input.files).await;
                     input.copy = Some(copy.map_err(|error| refusal(&input.scope.path, &error))?);
                 }

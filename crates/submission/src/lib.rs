@@ -6,6 +6,7 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `submission` | a checked workflow with its pinned inputs |
+//! | `derive`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
 //! | `cache` | the submissions that this worker has used lately |
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
@@ -17,8 +18,10 @@
 mod cache;
 mod copies;
 pub mod demand;
+mod derive;
 mod dry_run;
 mod filters;
+mod given_state;
 mod outline;
 mod pinning;
 mod plans;
@@ -29,6 +32,7 @@ mod tuning;
 
 pub use crate::{
     cache::Submissions,
+    derive::Basis,
     dry_run::{DRY_RUN_TASK, Summary},
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     submission::{Definition, Inheritance, PinnedInput, Submission, check},

@@ -3,13 +3,15 @@
 use arrow::datatypes::Schema;
 use baton_plan::Graph;
 use baton_protocol::review::{Sink, StateTable, Tables};
+use baton_sql::Workflow;
 
 const RULE_COLUMNS: [&str; 3] = ["rule_id", "predicate", "weight"];
 
-pub(crate) fn tables(graph: &Graph) -> Tables {
+pub(crate) fn tables(workflow: &Workflow, graph: &Graph) -> Tables {
     Tables {
         state: graph.state.iter().map(state_table).collect(),
         sinks: graph.sinks.iter().map(|table| sink(graph, table)).collect(),
+        steps: workflow.steps(),
     }
 }
 

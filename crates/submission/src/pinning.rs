@@ -6,7 +6,7 @@
 use std::mem::take;
 
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
-use baton_inputs::{DataRoot, InputScope, Origin, pin_input, survey_input};
+use baton_inputs::{DataRoot, InputScope, Origin, Surveyed, pin_input, survey_input};
 use baton_protocol::{
     codec,
     view::{Diagnostic, Refusal},
@@ -27,9 +27,14 @@ const LEAST_LISTS_BYTES: u64 = 32 << 20;
 pub(crate) async fn survey(
     root: DataRoot<'_>,
     paths: &[InputPath],
+    inherited: impl Fn(usize) -> Option<Surveyed>,
     table_bytes: u64,
 ) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<(InputScope, Origin)>), Refusal> {
-    let surveys = Vec::from_iter(paths.iter().map(|input| survey_input(root, &input.spec)));
+    let survey = async |position| match inherited(position) {
+        Some(surveyed) => Ok(surveyed),
+        None => survey_input(root, &paths[position].spec).await,
+    };
+    let surveys = Vec::from_iter((0..paths.len()).map(survey));
     let (mut surveys, mut room) = (stream::iter(surveys).buffered(INPUTS_AT_ONCE), Room::new(table_bytes));
     let (mut snapshots, mut scopes) = (Vec::new(), Vec::new());
     while let Some(surveyed) = surveys.next().await {
@@ -116,7 +121,7 @@ fn refusal(input: &InputPath, error: &InputError, origin: Origin, data: &str) ->
     match error {
         _ if origin == Origin::Inherited && !baton_connectors::is_bucket(data) => Refusal::Invalid(format!(
             "this reads more of the input `{name}` than its parent has fixed, and that may have changed since ({error}); \
-             give `--refresh {name}` to a fork to fix the input anew",
+             `--refresh {name}` reads it as it is now",
             name = input.name
         )),
         InputError::Io { transient: true, .. } => Refusal::Unavailable(error.to_string()),

@@ -118,6 +118,11 @@ impl Plans {
         Ok(request)
     }
 
+    /// Every parameter of the request's workflow, with the value that its run would use.
+    pub async fn params_of(&self, request: &Submit) -> Result<baton_protocol::params::Params, Refusal> {
+        self.needs(Turn::brief(&request.owner, &request.id), &request.workflow).await?.params(&request.params)
+    }
+
     /// The workflow's inputs and parameters, as a sandbox has parsed them.
     pub(crate) async fn needs(&self, turn: Turn, workflow: &str) -> Result<Needs, Refusal> {
         let parse = || {

@@ -23,7 +23,7 @@ use baton_sql::{EDITION, InputFacts, InputPath, Predicates, Workflow, as_in_edit
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Plans, Summary, Tuning, demand,
+    Basis, Plans, Summary, Tuning, demand,
     dry_run::{self, VettedPredicates},
     pinning::{self, Pinning},
 };
@@ -247,23 +247,33 @@ impl Submission {
     pub async fn new(
         plans: &Plans,
         inputs: &Arc<Inputs>,
-        tuning: &Tuning,
-        table_bytes: u64,
+        (tuning, table_bytes): (&Tuning, u64),
         request: &Submit,
+        basis: Option<Basis<'_>>,
         clearance: &Clearance,
         may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
         let needs = plans.needs(turn, &request.workflow).await?;
-        let (params, paths) = (needs.params(&request.params)?, needs.paths);
+        let mut settings = basis.as_ref().map(|basis| basis.settings(&needs.defaults)).unwrap_or_default();
+        settings.extend(request.params.clone());
+        let (params, paths) = (needs.params(&settings)?, needs.paths);
+        let inherited = match &basis {
+            Some(basis) => {
+                basis.inherited(&plans.needs(turn, &basis.parent.definition.workflow).await?.paths, &paths)?
+            }
+            None => vec![None; paths.len()],
+        };
         // Before any file is looked at, as even a diagnostic would tell of its columns.
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.spec.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
-        let (pins, scopes) = pinning::survey(root, &paths, table_bytes).await?;
+        let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
+        let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes).await?;
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
+        basis.iter().for_each(|basis| basis.shape(&mut definition));
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         let pinning = Pinning { plans, root, paths: &paths, table_bytes };
         let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary).await?;
@@ -273,10 +283,9 @@ impl Submission {
         let demand = demand::demand(request, &summary, tuning);
         let (columns, tables, nonce) = (summary.columns.clone(), summary.tables.clone(), host.runtime.random());
         let inheritance = Inheritance::default();
-        Ok((
-            Self { definition, inputs, rows, demand, footprint_bytes, columns, tables, inheritance, nonce },
-            summary,
-            sources,
-        ))
+        let mut submission =
+            Self { definition, inputs, rows, demand, footprint_bytes, columns, tables, inheritance, nonce };
+        basis.iter().for_each(|basis| basis.finish(&mut submission, &inherited));
+        Ok((submission, summary, sources))
     }
 }

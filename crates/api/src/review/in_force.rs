@@ -12,7 +12,7 @@ use arrow::{
     row::{RowConverter, SortField},
 };
 use baton_plan::StateLink;
-use baton_protocol::review::{InForce, Sink, StateTable};
+use baton_protocol::review::{InForce, StateTable};
 
 use super::{MAX_ROWS, equality::comparable, rows::stretch};
 
@@ -20,11 +20,11 @@ pub fn in_force(
     table: &StateTable,
     state: &RecordBatch,
     links: &[StateLink],
-    sink: &Sink,
+    rules_hit: &[(String, String)],
     found: &RecordBatch,
 ) -> Result<InForce, ArrowError> {
     let (rows, matched_by, hits) = if table.is_rule_set {
-        let lists = sink.rules_hit.iter().filter(|(_, rule_set)| *rule_set == table.name);
+        let lists = rules_hit.iter().filter(|(_, rule_set)| *rule_set == table.name);
         let lists: Vec<_> = lists.filter_map(|(column, _)| found.column_by_name(column)).collect();
         let (rows, hits) = hits_first(state, &lists)?;
         (rows, Vec::new(), (!lists.is_empty()).then_some(hits))

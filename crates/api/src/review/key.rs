@@ -6,9 +6,9 @@ use arrow::{
     datatypes::{FieldRef, Schema},
     error::ArrowError,
 };
-use baton_types::{Style, formatter};
+use baton_types::{Style, formatter, parse_literal};
 
-use super::{equality::canonical, literal};
+use super::equality::canonical;
 
 /// Columns of a sink, and the values that they must have.
 pub struct Key(Vec<Term>);
@@ -42,7 +42,7 @@ impl Key {
             if field.data_type().is_nested() {
                 return Err(format!("`{column}` is a list or the like, and cannot be a key"));
             }
-            let value = literal::parse(text, field.data_type());
+            let value = parse_literal(text, field.data_type());
             if value.is_none() && !field.data_type().is_temporal() {
                 return Err(format!("`{text}` is no value of `{column}`, whose type is {}", field.data_type()));
             }
@@ -53,6 +53,11 @@ impl Key {
 
     pub fn terms(&self) -> Vec<(String, String)> {
         self.0.iter().map(|term| (term.column.clone(), term.text.clone())).collect()
+    }
+
+    /// Those of its columns.
+    pub fn positions(&self) -> Vec<usize> {
+        self.0.iter().map(|term| term.position).collect()
     }
 
     /// The rows that have the key.

@@ -1,16 +1,21 @@
-//! The requests of a reviewer: a run's tables, a range of a sink's rows, and why a row is in it.
+//! The requests of a reviewer: a run's tables, the rows of a sink or a step, why a row is there or is not, and
+//! how two runs differ.
 //!
 //! They get rows only from [`Worker::read`] and [`Worker::sink_rows`], so they show nothing that is not saved.
 
+mod differences;
 mod equality;
 mod in_force;
 mod key;
-mod literal;
+mod pairs;
+mod preview;
 mod rows;
 mod sheet;
+mod whole;
 mod why;
+mod why_not;
 
-use arrow::error::ArrowError;
+use arrow::{array::RecordBatch, error::ArrowError};
 use axum::{
     Extension, Json, Router,
     extract::{Path, Query, rejection::QueryRejection},
@@ -22,16 +27,27 @@ use baton_protocol::{
     Version,
     checkpoint::SinkBatch,
     review::{Released, Rows, Tables},
-    view::{Page, Refusal},
+    view::{Page, Refusal, SavedVersion},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    differences::Comparison,
+    equality::canonical,
     sheet::Sheet,
     why::{Filter, Search},
+    why_not::DroppedRow,
 };
-use self::{sheet::sheet, why::why};
+use self::{
+    differences::differences,
+    pairs::Pairs,
+    preview::preview,
+    sheet::sheet,
+    whole::{Arrangement, WholeTable},
+    why::why,
+    why_not::why_not,
+};
 use crate::{
     answer::Answer,
     render::{GATHERED_BYTES, View, render},
@@ -49,6 +65,9 @@ pub fn routes() -> Router {
         .route("/v1/runs/{id}/csv", get(sheet))
         .route("/v1/runs/{id}/sinks/{sink}", get(released))
         .route("/v1/runs/{id}/sinks/{sink}/why", get(why))
+        .route("/v1/runs/{id}/sinks/{sink}/why-not", get(why_not))
+        .route("/v1/runs/{id}/sinks/{sink}/diff/{other}", get(differences))
+        .route("/v1/runs/{id}/preview/{step}", get(preview))
 }
 
 async fn tables(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<Tables>> {
@@ -62,6 +81,10 @@ struct RangeQuery {
     version: Option<Version>,
     offset: usize,
     limit: Option<usize>,
+    /// See [`Arrangement`].
+    filter: Option<String>,
+    sort: Option<String>,
+    descending: bool,
 }
 
 async fn released(
@@ -69,25 +92,49 @@ async fn released(
     Path((id, sink)): Path<(String, String)>,
     query: Result<Query<RangeQuery>, QueryRejection>,
 ) -> Answer<Response> {
-    let RangeQuery { version, offset, limit } = query?.0;
-    let (mut page, sink) = read(&worker, &id, &sink, version).await?;
-    let Some(saved) = page.versions.drain(..).next() else {
-        return Err(Refusal::NotFound(format!("run {id} has not saved version {}", version.unwrap_or(1))).into());
+    let RangeQuery { version, offset, limit, filter, sort, descending } = query?.0;
+    let (limit, arrangement) = (limit.unwrap_or(MAX_ROWS).min(MAX_ROWS), Arrangement { filter, sort, descending });
+    let view = if arrangement == Arrangement::default() {
+        let (page, sink) = read(&worker, &id, &sink, version).await?;
+        View::Released(excerpt(&worker, (&page, version), sink, offset, limit).await?)
+    } else {
+        let table = WholeTable::read(&worker, &id, Some(format!("sinks/{sink}")), version, sheet::ADVICE).await?;
+        View::Arranged(Sheet(table, arrangement), offset, limit)
     };
-    let (batches, limit) = (&saved.sinks[sink], limit.unwrap_or(MAX_ROWS).min(MAX_ROWS));
+    Ok(render(&worker, view).await?)
+}
+
+/// The page's first version, if it is the one that was asked for.
+fn the_version(page: &Page, asked: Option<Version>) -> Result<&SavedVersion, Refusal> {
+    let lacking =
+        || format!("run {} has not saved version {}", page.status.id, asked.unwrap_or(page.status.first_version()));
+    let first = page.versions.first().filter(|saved| asked.is_none_or(|asked| asked == saved.version));
+    first.ok_or_else(|| Refusal::NotFound(lacking()))
+}
+
+/// Fetches at most `limit` rows of the sink at this position, from `offset` on. For the version, see [`the_version`].
+async fn excerpt(
+    worker: &Worker,
+    (page, version): (&Page, Option<Version>),
+    sink: usize,
+    offset: usize,
+    limit: usize,
+) -> Result<Excerpt, Refusal> {
+    let saved = the_version(page, version)?;
+    let batches = &saved.sinks[sink];
     let total = batches.iter().map(|batch| batch.rows as usize).sum::<usize>();
     let offset = offset.min(total);
     let is_shown = |it: &&SinkBatch| (it.offset as usize) < offset + limit && offset < (it.offset + it.rows) as usize;
     let skipped = batches.iter().find(is_shown).map_or(0, |first| offset - first.offset as usize);
     let mut shown = Vec::new();
     for batch in batches.iter().filter(is_shown) {
-        shown.push(worker.sink_rows(&id, &page.status.uid, sink, batch).await?);
+        shown.push(worker.sink_rows(&page.status.id, &page.status.uid, sink, batch).await?);
         if shown.iter().map(Bytes::len).sum::<usize>() >= MAX_EXCERPT_BYTES {
             break;
         }
     }
     let (version, columns) = (saved.version, page.columns.sinks[sink].arrow.clone());
-    Ok(render(&worker, View::Released(Excerpt { version, columns, batches: shown, skipped, limit, total })).await?)
+    Ok(Excerpt { version, columns, batches: shown, skipped, limit, total })
 }
 
 /// Some of the rows that one version gives one sink.
@@ -105,12 +152,14 @@ pub struct Excerpt {
 
 impl Excerpt {
     pub fn show(self) -> Result<Released, Refusal> {
-        let stretch = || {
-            let schema = schema_of(&self.columns)?;
-            let batches = self.batches.into_iter().map(|rows| decode_sink_rows(&schema, rows));
-            rows::stretch(&rows::excerpt(&schema, batches, self.skipped, self.limit)?, 0, self.limit)
-        };
-        Ok(Released { version: self.version, table: Rows { total: self.total, ..stretch().map_err(unreadable)? } })
+        let shown = self.decode().and_then(|rows| rows::stretch(&rows, 0, self.limit)).map_err(unreadable)?;
+        Ok(Released { version: self.version, table: Rows { total: self.total, ..shown } })
+    }
+
+    fn decode(&self) -> Result<RecordBatch, ArrowError> {
+        let schema = schema_of(&self.columns)?;
+        let batches = self.batches.iter().map(|rows| decode_sink_rows(&schema, rows.clone()));
+        rows::excerpt(&schema, batches, self.skipped, self.limit)
     }
 }
 
@@ -124,6 +173,6 @@ async fn read(worker: &Worker, id: &str, sink: &str, from: Option<Version>) -> R
     Ok((page, position))
 }
 
-fn unreadable(error: ArrowError) -> Refusal {
+pub(crate) fn unreadable(error: ArrowError) -> Refusal {
     Refusal::Invalid(format!("these rows cannot be shown: {error}"))
 }

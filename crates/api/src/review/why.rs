@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_EXCERPT_BYTES, MAX_ROWS, in_force::in_force, key::Key, read, rows, unreadable};
+use super::{MAX_EXCERPT_BYTES, MAX_ROWS, Pairs, in_force::in_force, key::Key, read, rows, unreadable};
 use crate::{
     answer::Answer,
     render::{View, compute, render},
@@ -38,21 +38,17 @@ const FILTER_BYTES: usize = 4 << 20;
 const LEAST_FILE_BYTES: usize = FILTER_BYTES / 32;
 const FILTERS_AT_ONCE: usize = 4;
 
-/// The query is `from`, and one `key` or more.
+/// The query is `from`, `to`, and one `key` or more.
 pub(super) async fn why(
     Extension(worker): Extension<Worker>,
     Path((id, sink)): Path<(String, String)>,
-    query: Result<Query<Vec<(String, String)>>, QueryRejection>,
+    query: Result<Query<Pairs>, QueryRejection>,
 ) -> Answer<Response> {
-    let (mut from, mut terms) = (1, Vec::new());
-    for (name, value) in query?.0 {
-        match name.as_str() {
-            "key" => terms.push(value),
-            "from" => from = value.parse().map_err(|_| Refusal::Invalid(format!("`{value}` is not a version")))?,
-            _ => return Err(Refusal::Invalid(format!("unknown field `{name}`, expected `key` or `from`")).into()),
-        }
-    }
+    let query = query?.0.only(&["key", "from", "to"])?;
+    let (terms, from, to) = (query.all("key"), query.number("from")?.unwrap_or(1), query.number("to")?);
     let (mut page, sink) = read(&worker, &id, &sink, Some(from)).await?;
+    page.versions.retain(|saved| to.is_none_or(|to| saved.version <= to));
+    let from = from.max(page.status.first_version());
     let tables = worker.tables(&id).await?;
     let NamedTable { name, arrow: columns } = page.columns.sinks[sink].clone();
     let outline = tables.sinks.get(sink).filter(|outline| outline.name == name);
@@ -192,7 +188,7 @@ impl Filter {
 impl Search {
     pub fn run(self) -> Result<Why, Refusal> {
         let (status, key) = (self.page.status.clone(), self.question.key()?.terms());
-        let (mut why, mut bytes) = (Why { status, key, appearances: Vec::new(), next: self.from }, 0);
+        let (mut why, mut bytes) = (Why { status, key, appearances: Vec::new(), first: self.from, next: self.from }, 0);
         for saved in &self.page.versions {
             why.next = saved.version + 1;
             let Some(matches) = self.matches.iter().find(|matches| matches.version == saved.version) else { continue };
@@ -213,7 +209,7 @@ impl Search {
         let found = rows::excerpt(&schema_of(&self.question.columns)?, first, 0, MAX_ROWS)?;
         let sink = &self.tables.sinks[self.sink];
         let of_table = |((table, state), links): ((_, &NamedTable), &Vec<StateLink>)| {
-            in_force(table, &decode_table(&state.arrow)?, links, sink, &found)
+            in_force(table, &decode_table(&state.arrow)?, links, &sink.rules_hit, &found)
         };
         let in_force =
             self.tables.state.iter().zip(&saved.state).zip(&self.links).map(of_table).collect::<Result<_, _>>()?;

@@ -17,10 +17,10 @@ use crate::{
 #[derive(clap::Args)]
 pub struct OrderArgs {
     #[command(flatten)]
-    run: RunArgs,
+    pub run: RunArgs,
     /// Only if the run has this `uid`, as `baton status --json` shows it, and is not a later one with the same id
     #[arg(long)]
-    uid: Option<String>,
+    pub uid: Option<String>,
 }
 
 #[derive(clap::Args)]

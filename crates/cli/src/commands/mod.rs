@@ -1,18 +1,23 @@
 //! The commands that a person types, apart from the nodes.
 
+pub mod amend;
 pub mod check;
 pub mod control;
 pub mod demo;
 pub mod describe;
+pub mod diff;
 pub mod digest;
 pub mod explain;
+pub mod fork;
 pub mod generate;
+pub mod preview;
 pub mod provenance;
 pub mod results;
 pub mod run;
 pub mod state;
 pub mod status;
 pub mod submit;
+pub mod sweep;
 pub mod table;
 pub mod trust;
 pub mod up;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use baton_client::{Client, Until};
-use baton_protocol::provenance::{FixedFile, FixedInput, Provenance};
+use baton_protocol::provenance::{FixedFile, FixedInput, Parent, Provenance, ShownAmendment};
 
 use crate::{
     args::RunArgs,
@@ -44,8 +44,14 @@ async fn list_files(client: &Client, id: &str, format: Format) -> Result<()> {
     }
 }
 
-fn describe(Provenance { id, owner, submitted_at_ms, workflow, params, data, inputs, .. }: &Provenance) -> Lines {
+fn describe(provenance: &Provenance) -> Lines {
+    let Provenance { id, owner, submitted_at_ms, workflow, params, data, inputs, amendments, .. } = provenance;
     let mut text = Lines::from(format!("{id}, submitted by {owner} at {}", show::moment(*submitted_at_ms)));
+    if let Some(Parent { run, version }) = &provenance.parent {
+        let given =
+            String::from_iter(provenance.given_state.iter().map(|table| format!(", with other rows for {table}")));
+        text = text.and(format!("A fork of {run} at version {version}{given}"));
+    }
     if !params.is_empty() {
         let values = params.iter().map(|(name, value)| format!("  {name} = {value}"));
         text = text.and("").and("Parameters:").and(Lines::from_iter(values));
@@ -55,7 +61,23 @@ fn describe(Provenance { id, owner, submitted_at_ms, workflow, params, data, inp
         text = text.and("").and(format!("Inputs in {data}, as they were fixed (--files lists their files):"));
         text = text.and(show::table(&heading, inputs.iter().map(input_row).collect()));
     }
+    if !amendments.is_empty() {
+        let rows = amendments.iter().map(amendment_row).collect();
+        text = text.and("").and("Amendments:").and(show::table(&["VERSION", "TABLE", "BY", "AT", "ID", ""], rows));
+    }
     text.and("").and("Workflow:").and(Lines::from_iter(workflow.lines().map(|line| format!("  {line}"))))
+}
+
+fn amendment_row(ShownAmendment { id, version, table, by, at_ms, void, replaced }: &ShownAmendment) -> Vec<String> {
+    let fate = [(*void, "void"), (*replaced, "replaced")].into_iter().find_map(|(is, word)| is.then_some(word));
+    vec![
+        version.to_string(),
+        table.clone(),
+        by.clone(),
+        show::moment(*at_ms),
+        id.clone(),
+        fate.unwrap_or_default().into(),
+    ]
 }
 
 fn input_row(FixedInput { name, path, version, file_count, bytes, rows, digest, .. }: &FixedInput) -> Vec<String> {

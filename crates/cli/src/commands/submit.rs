@@ -32,12 +32,16 @@ pub async fn submit(args: Args, format: Format) -> Result<()> {
 
 /// Submits, and explains a failure.
 pub async fn send(client: &Client, source: &Source, submission: &Submit, format: Format) -> Result<RunStatus> {
-    client.submit(submission).await.map_err(|error| match error {
+    client.submit(submission).await.map_err(|error| explain(error, source, &submission.id, format))
+}
+
+/// Why a request for a new run with this id has failed.
+pub fn explain(error: Error, source: &Source, id: &str, format: Format) -> anyhow::Error {
+    match error {
         Error::Refused(Refusal::Diagnostics(diagnostics)) => show::diagnostics(source, &diagnostics, format),
         Error::Refused(Refusal::Unavailable(_)) | Error::Unreachable(_) => anyhow::anyhow!(
-            "{error}; the run may or may not have been accepted; try again with `--id {}`, which starts no second one",
-            submission.id
+            "{error}; the run may or may not have been accepted; try again with `--id {id}`, which starts no second one"
         ),
         error => error.into(),
-    })
+    }
 }

@@ -9,11 +9,12 @@ use std::{
 use anyhow::{Result, ensure};
 use arrow::{
     array::{ArrayRef, Int64Array, RecordBatch},
+    compute::concat_batches,
     datatypes::{DataType, Field, Schema, SchemaRef},
     ipc::writer::StreamWriter,
 };
 use baton_api::csv;
-use baton_client::{Event, Until};
+use baton_client::{Client, Event, Until};
 use baton_columns::ipc;
 use baton_protocol::{Version, view::Page};
 use baton_types::{convert_for_file, in_stream};
@@ -42,45 +43,90 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Form {
+pub enum Form {
     Arrow,
     Csv,
 }
 
+/// Some versions of `sinks/NAME` or `state/NAME` of a run.
+pub struct Table<'a> {
+    client: &'a Client,
+    id: &'a str,
+    name: &'a str,
+    from: Version,
+    /// It must be saved. Left out, the newest that is.
+    to: Option<Version>,
+}
+
 pub async fn table(args: Args) -> Result<()> {
-    let may_write = args.format == Form::Csv || !io::stdout().is_terminal();
+    let client = &args.run.cluster.client()?;
+    write(&Table { client, id: &args.run.id, name: &args.table, from: args.from, to: args.to }, args.format, args.bom)
+        .await
+}
+
+/// Writes the table to stdout.
+pub async fn write(table: &Table<'_>, form: Form, has_mark: bool) -> Result<()> {
+    let may_write = form == Form::Csv || !io::stdout().is_terminal();
     ensure!(may_write, "this writes an Arrow stream; send it to a file or to another program, or add --format csv");
-    let (client, id) = (args.run.cluster.client()?, &args.run.id);
-    let is_sink = args.table.starts_with("sinks/");
-    let mut versions = client.versions(id, args.from, is_sink, Until::Saved);
-    let mut output = None;
-    while let Some(Event::Page(page)) = versions.next().await? {
-        let (position, table) = page.columns.find(&args.table)?;
-        let columns = ipc::schema_of(&table.arrow)?;
-        let writer = match &mut output {
-            Some(writer) => writer,
-            None => {
-                let saved = page.status.saved_version;
-                ensure!(args.to.is_none_or(|to| to <= saved), "run {id} is saved only up to version {saved}");
-                output.insert(Writer::begin(&args, &page, &columns)?)
-            }
-        };
-        for saved in page.versions.iter().filter(|saved| args.to.is_none_or(|to| saved.version <= to)) {
-            if !is_sink {
-                writer.write(saved.version, &ipc::decode(&saved.state[position].arrow)?)?;
-                continue;
-            }
-            let batches = saved.sinks[position].iter().map(|batch| (&*page, batch));
-            let mut fetched = client.sink_rows(position, batches, Until::Saved);
-            while let Some(rows) = fetched.try_next().await? {
-                writer.write(saved.version, &ipc::from_wire(&columns, rows)?)?;
-            }
-        }
-        if args.to.zip(page.versions.last()).is_some_and(|(to, last)| to <= last.version) {
-            break;
-        }
+    table.read(|page, columns| Writer::begin(form, has_mark, page, columns), Writer::write).await?.finish()
+}
+
+impl<'a> Table<'a> {
+    pub fn of_version(client: &'a Client, id: &'a str, name: &'a str, version: Version) -> Self {
+        Self { client, id, name, from: version, to: Some(version) }
     }
-    output.expect("a reader gives a page before it ends").finish()
+
+    /// All its rows, in memory.
+    pub async fn collect(&self) -> Result<RecordBatch> {
+        let keep = |(_, batches): &mut (_, Vec<_>), _, rows: &RecordBatch| {
+            batches.push(rows.clone());
+            Ok(())
+        };
+        let (columns, batches) = self.read(|_, columns| Ok((columns.clone(), Vec::new())), keep).await?;
+        Ok(concat_batches(&columns, &batches)?)
+    }
+
+    /// Has `begin` make something for the table's columns, and `add` each batch of rows to that, with its version.
+    pub async fn read<T>(
+        &self,
+        begin: impl Fn(&Page, &SchemaRef) -> Result<T>,
+        add: impl Fn(&mut T, Version, &RecordBatch) -> Result<()>,
+    ) -> Result<T> {
+        let (Self { client, id, name, from, to }, is_sink) = (self, self.name.starts_with("sinks/"));
+        let mut versions = client.versions(id, *from, is_sink, Until::Saved);
+        let mut output = None;
+        while let Some(Event::Page(page)) = versions.next().await? {
+            let (position, table) = page.columns.find(name)?;
+            let columns = ipc::schema_of(&table.arrow)?;
+            let output = match &mut output {
+                Some(output) => output,
+                None => {
+                    let (first, saved) = (page.status.first_version(), page.status.saved_version);
+                    ensure!(to.is_none_or(|to| to <= saved), "run {id} is saved only up to version {saved}");
+                    ensure!(
+                        to.is_none_or(|to| to.max(1) >= first),
+                        "run {id} is a fork, whose first version is {first}"
+                    );
+                    output.insert(begin(&page, &columns)?)
+                }
+            };
+            for saved in page.versions.iter().filter(|saved| to.is_none_or(|to| saved.version <= to)) {
+                if !is_sink {
+                    add(output, saved.version, &ipc::decode(&saved.state[position].arrow)?)?;
+                    continue;
+                }
+                let batches = saved.sinks[position].iter().map(|batch| (&*page, batch));
+                let mut fetched = client.sink_rows(position, batches, Until::Saved);
+                while let Some(rows) = fetched.try_next().await? {
+                    add(output, saved.version, &ipc::from_wire(&columns, rows)?)?;
+                }
+            }
+            if to.zip(page.versions.last()).is_some_and(|(to, last)| to <= last.version) {
+                break;
+            }
+        }
+        Ok(output.expect("a reader gives a page before it ends"))
+    }
 }
 
 enum Writer {
@@ -89,9 +135,9 @@ enum Writer {
 }
 
 impl Writer {
-    fn begin(args: &Args, page: &Page, columns: &Schema) -> Result<Self> {
-        if args.format == Form::Csv {
-            let mark = if args.bom { "\u{feff}" } else { "" };
+    fn begin(form: Form, has_mark: bool, page: &Page, columns: &Schema) -> Result<Self> {
+        if form == Form::Csv {
+            let mark = if has_mark { "\u{feff}" } else { "" };
             show::print_records([format!("{mark}{}", csv::header(columns))]);
             return Ok(Self::Csv);
         }

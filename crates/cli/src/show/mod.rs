@@ -17,7 +17,7 @@ pub use progress::Progress;
 use serde_json::json;
 pub use table::{rows, table};
 pub use terminal::{Lines, note, print, print_json, print_records};
-pub use why::{key, why};
+pub use why::{cells_of, key, why, why_not};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {

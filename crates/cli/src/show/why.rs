@@ -1,11 +1,11 @@
-//! Why a row is in a sink: its history, and then the state that judged it.
+//! Why a row is in a sink: its history, and then the state that judged it. Or why it is not.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 use baton_protocol::{
     Version,
-    review::{Appearance, InForce, Rows, Why},
+    review::{Appearance, InForce, Rows, Why, WhyNot},
 };
 use serde_json::value::RawValue;
 
@@ -23,7 +23,7 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<Lines> {
         "{} is in {sink} in {} of {}: {}",
         key(&why.key),
         appearances.len(),
-        count(why.next - 1, "saved version"),
+        count(why.next - why.first, "saved version"),
         stretches.join(", ")
     ))];
 
@@ -41,17 +41,32 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<Lines> {
         parts.push(format!("Not all rows with this key are shown, but {}.", cut_off.join(", ")).into());
     }
 
-    for state in &shown.in_force {
-        parts.push(in_force(state, shown.version)?);
+    with_state(parts, &shown.in_force, &shown.carried, shown.version)
+}
+
+pub fn why_not(sink: &str, why_not: &WhyNot) -> Result<Lines> {
+    let WhyNot { version, step, found, path, .. } = why_not;
+    let verdict = format!("{} is not in {sink} in version {version}", key(&why_not.key));
+    let Some(from) = &why_not.from else {
+        return Ok(format!("{verdict}, nor in {step}, which is the first table that has this key.").into());
+    };
+    let passed = Vec::from_iter(path.iter().filter(|(_, has_row)| *has_row).map(|(name, _)| name.as_str()));
+    let rows = table(&Vec::from_iter(found.columns.iter().map(String::as_str)), cells(found)?);
+    let parts = vec![
+        format!("{verdict}: it dropped out at the step {step}. It is in {}.", passed.join(", ")).into(),
+        Lines::from(format!("As {step} got it from {from}:")).and(rows),
+    ];
+    with_state(parts, &why_not.in_force, &why_not.carried, *version)
+}
+
+fn with_state(mut parts: Vec<Lines>, state: &[InForce], carried: &[String], version: Version) -> Result<Lines> {
+    for table in state {
+        parts.push(in_force(table, version)?);
     }
-    if !shown.carried.is_empty() {
+    if !carried.is_empty() {
+        let names = carried.join(" and ");
         parts.push(
-            format!(
-                "The row also depends on the carried {}, whose past versions are not kept. To see such values here, \
-             select them into the sink.",
-                shown.carried.join(" and ")
-            )
-            .into(),
+            format!("The row also depends on the carried {names}, which `baton preview --at {version}` shows.").into(),
         );
     }
     Ok(parts.into_iter().reduce(|above, part| above.and("").and(part)).unwrap_or_default())
@@ -92,10 +107,18 @@ fn versions(stretch: &[Appearance]) -> String {
 }
 
 fn cells(rows: &Rows) -> Result<Vec<Vec<String>>> {
-    let objects: Vec<BTreeMap<String, &RawValue>> = serde_json::from_str(rows.rows.get())?;
-    let cell = |value: Option<&&RawValue>| match value.map(|value| value.get()) {
+    serde_json::from_str::<Vec<&RawValue>>(rows.rows.get())?
+        .into_iter()
+        .map(|row| cells_of(row, &rows.columns))
+        .collect()
+}
+
+/// Some values of a row in JSON, as a table shows them.
+pub fn cells_of(row: &RawValue, columns: &[String]) -> Result<Vec<String>> {
+    let object: BTreeMap<String, &RawValue> = serde_json::from_str(row.get())?;
+    let cell = |column| match object.get(column).map(|value| value.get()) {
         None | Some("null") => "NULL".to_owned(),
         Some(json) => serde_json::from_str::<String>(json).unwrap_or(json.into()),
     };
-    Ok(objects.iter().map(|object| rows.columns.iter().map(|column| cell(object.get(column))).collect()).collect())
+    Ok(columns.iter().map(cell).collect())
 }

@@ -57,6 +57,11 @@ impl Iteration {
         _ = self.with_rules(call.is_newest).bound(call.state, &call.scope);
     }
 
+    /// Whether the rule set of a call is valid there.
+    pub fn check_rules(&self, call: &RuleCall) -> Result<(), EvalError> {
+        self.bound(call.state, &call.scope).map(drop)
+    }
+
     /// The shape of the rule set that a call applies, and its numbers: the weights, and then those in each predicate.
     /// `None` if the rules are bad, or have a weight that a float cannot stand for.
     pub fn rule_numbers(&self, call: &RuleCall) -> Option<(RuleShape, Vec<f64>)> {

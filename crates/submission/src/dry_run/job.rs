@@ -19,7 +19,7 @@ use baton_sql::{InputPath, Location, Workflow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::predicates::NewPredicates;
+use super::{predicates::NewPredicates, state_rows::StateRows};
 use crate::{Definition, Tuning, demand, outline, submission::facts};
 
 /// For a program's list of the tasks that a sandbox can do.
@@ -41,6 +41,7 @@ pub(super) enum Job {
     Diagnostics(String, Params, Vec<Option<Snapshot>>),
     Check { definition: Definition, is_sandboxed: bool },
     Predicates(NewPredicates),
+    StateRows(Definition, usize, StateRows),
 }
 
 /// What the child tells its parent as it goes.
@@ -113,6 +114,7 @@ impl Job {
                     .map(drop),
             ),
             Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
+            Self::StateRows(definition, table, rows) => reply(state_rows(definition, table, &rows)),
             Self::Predicates(predicates) => {
                 predicates.compile();
                 reply(Ok(()))
@@ -157,6 +159,15 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
         false => (footprint_bytes(), prepared_tables()),
     };
     Ok(Summary::of(&workflow, &graph, footprint_bytes, prepared_tables))
+}
+
+fn state_rows(
+    definition: Definition,
+    table: usize,
+    rows: &StateRows,
+) -> Result<Result<Bytes, String>, Vec<Diagnostic>> {
+    let graph = compile(&definition.parse()?, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
+    Ok(rows.check(&graph, table).map_err(|cause| format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())))
 }
 
 /// The analyst is waiting. Both threads count against the same limits.
@@ -222,7 +233,7 @@ impl Summary {
                 state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
                 sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
             },
-            tables: outline::tables(graph),
+            tables: outline::tables(workflow, graph),
             destinations: workflow.destinations(),
             prepared_tables,
         }

@@ -8,17 +8,20 @@
 mod job;
 mod predicates;
 mod queue;
+mod state_rows;
 
 use std::time::{Duration, Instant};
 
 use baton_connectors::Snapshot;
 use baton_protocol::{
     codec,
+    experiments::GivenRows,
     params::Params,
     view::{Diagnostic, Refusal},
 };
 use baton_sandbox::{Limits, Stop};
 use baton_sql::Location;
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use self::job::{Job, Progress};
@@ -64,6 +67,18 @@ pub(crate) fn check(definition: Definition, mut may_compile: impl FnMut()) -> Re
             may_compile();
         }
     })
+}
+
+/// The rows that a user gives for the state table at this position, as that table will have them; or what is wrong with them.
+pub(crate) fn state_rows(
+    definition: Definition,
+    table: usize,
+    rows: &GivenRows,
+) -> Result<Result<Bytes, String>, Refusal> {
+    match run(&Job::StateRows(definition, table, rows.into()), || ()) {
+        Err(Refusal::Diagnostics(diagnostics)) => Ok(Err(diagnostics.into_iter().map(|it| it.cause).collect())),
+        outcome => outcome,
+    }
 }
 
 fn run<T: DeserializeOwned>(job: &Job, mut compiled: impl FnMut()) -> Result<T, Refusal> {

@@ -1,4 +1,4 @@
-//! Reads a key's text as a value, exactly: it is the inverse of how rows are shown, and rounds nothing but floats.
+//! Reads a text as a value, exactly: it is the inverse of how rows are shown, and rounds nothing but floats.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use arrow::{
 };
 
 /// An array of that one value, or `None` if the type has no such value.
-pub fn parse(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+pub fn parse_literal(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     let texts = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
     let source = match data_type {
         DataType::Binary | DataType::FixedSizeBinary(_) => Arc::new(BinaryArray::from_iter_values([from_hex(text)?])),

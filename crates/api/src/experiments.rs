@@ -1,0 +1,62 @@
+//! The requests that change a run without starting again, or start several at once.
+
+use axum::{
+    Extension, Json, Router,
+    extract::{
+        Path, Query,
+        rejection::{JsonRejection, QueryRejection},
+    },
+    routing::post,
+};
+use baton_frontend::{Terms, Worker};
+use baton_protocol::{
+    experiments::{Amend, Amended, Fork, Sweep, SweptRun},
+    view::RunStatus,
+};
+
+use crate::{
+    answer::Answer,
+    guard::Caller,
+    routes::{OrderQuery, own_run},
+};
+
+pub fn routes() -> Router {
+    Router::new()
+        .route("/v1/runs/{id}/fork", post(fork))
+        .route("/v1/runs/{id}/amend", post(amend))
+        .route("/v1/sweeps", post(sweep))
+}
+
+async fn fork(
+    Extension(worker): Extension<Worker>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    query: Result<Query<OrderQuery>, QueryRejection>,
+    body: Result<Json<Fork>, JsonRejection>,
+) -> Answer<Json<RunStatus>> {
+    let (fork, Terms { quote, uid, .. }) = (body?.0, query?.0.terms(&caller));
+    let fork = Fork { owner: caller.name().map_or(fork.owner, str::to_owned), ..fork };
+    own_run(&caller, worker.fork((&id, uid), fork, quote).await?)
+}
+
+async fn amend(
+    Extension(worker): Extension<Worker>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    query: Result<Query<OrderQuery>, QueryRejection>,
+    body: Result<Json<Amend>, JsonRejection>,
+) -> Answer<Json<Amended>> {
+    let (amend, terms) = (body?.0, Terms { quote: Default::default(), ..query?.0.terms(&caller) });
+    let amend = Amend { by: caller.name().map_or(amend.by, str::to_owned), ..amend };
+    Ok(Json(worker.amend(&id, amend, terms).await?))
+}
+
+async fn sweep(
+    Extension(worker): Extension<Worker>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Sweep>, JsonRejection>,
+) -> Answer<Json<Vec<SweptRun>>> {
+    let sweep = body?.0;
+    let sweep = Sweep { owner: caller.name().map_or(sweep.owner, str::to_owned), ..sweep };
+    Ok(Json(worker.sweep(sweep, caller.name()).await?))
+}

@@ -1,0 +1,73 @@
+//! `fork`.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use baton_protocol::{Version, experiments::Fork};
+
+use super::{control::OrderArgs, submit};
+use crate::{
+    args::{self, Source, parse_id, parse_setting},
+    config,
+    show::Format,
+    state_file::StateFile,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    parent: OrderArgs,
+    /// The saved version to go on from. The fork's first is the one after it
+    #[arg(long, value_name = "VERSION")]
+    at: Version,
+    /// Go on with this workflow. It keeps the inputs, `in_flight`, and the state and carried tables, and may add more
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Give a parameter another value than it has in the parent; may be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
+    set: Vec<(String, String)>,
+    /// Give a state table the rows of a CSV or Parquet file; may be repeated
+    #[arg(long, value_name = "TABLE=FILE", value_parser = StateFile::parse)]
+    state: Vec<StateFile>,
+    /// Read this input as it is now, and not as the parent fixed it; may be repeated
+    #[arg(long, value_name = "INPUT")]
+    refresh: Vec<String>,
+    /// Deliver the sinks to the databases that the workflow names
+    #[arg(long)]
+    deliver: bool,
+    /// Name the fork. The same id again starts no second one
+    #[arg(long = "id", value_name = "ID", value_parser = parse_id)]
+    name: Option<String>,
+}
+
+pub async fn fork(args: Args, format: Format) -> Result<()> {
+    let OrderArgs { run, uid } = &args.parent;
+    let file =
+        args.file.as_ref().map_or_else(|| format!("the workflow of {}", run.id), |file| file.display().to_string());
+    let workflow = args.file.as_ref().map(std::fs::read_to_string).transpose();
+    let workflow = workflow.with_context(|| format!("cannot read the workflow {file}"))?;
+    let mut state = BTreeMap::new();
+    for given in &args.state {
+        ensure!(state.insert(given.table.clone(), given.read()?).is_none(), "--state gives `{}` twice", given.table);
+    }
+    let source = Source {
+        file,
+        text: workflow.clone().unwrap_or_default(),
+        data: String::new(),
+        params: args::params(&args.set)?,
+    };
+    let fork = Fork {
+        id: args.name.unwrap_or_else(|| args::new_id("fork")),
+        version: args.at,
+        workflow,
+        params: source.params.clone(),
+        state,
+        refresh: args.refresh,
+        deliver: args.deliver,
+        owner: config::get().owner(),
+    };
+    let status = run.cluster.client()?.fork(&run.id, uid.as_deref(), &fork).await;
+    let status = status.map_err(|error| submit::explain(error, &source, &fork.id, format))?;
+    format.answer(&status, &status.id);
+    Ok(())
+}

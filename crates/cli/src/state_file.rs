@@ -1,0 +1,74 @@
+//! `--state TABLE=FILE`: rows on the client's machine, for a state table. It is the cluster that checks and casts them.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use arrow::{
+    array::RecordBatch,
+    compute::cast,
+    datatypes::{DataType, SchemaRef},
+    ipc::{
+        CompressionType,
+        writer::{IpcWriteOptions, StreamWriter},
+    },
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use baton_protocol::experiments::GivenRows;
+use baton_types::{DeclaredColumn, InputSpec};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+#[derive(Clone)]
+pub struct StateFile {
+    pub table: String,
+    path: PathBuf,
+}
+
+impl StateFile {
+    pub fn parse(text: &str) -> Result<Self, &'static str> {
+        let (table, path) = text.split_once('=').ok_or("write TABLE=FILE, as in rules=rules.csv")?;
+        Ok(Self { table: table.into(), path: path.into() })
+    }
+
+    pub fn read(&self) -> Result<GivenRows> {
+        let is_parquet = self.path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("parquet"));
+        let read = if is_parquet { read_parquet(&self.path) } else { read_csv(&self.path) };
+        let (schema, batches) = read.with_context(|| format!("cannot read {}", self.path.display()))?;
+        let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::ZSTD))?;
+        let mut stream = StreamWriter::try_new_with_options(Vec::new(), &schema, options)?;
+        batches.iter().try_for_each(|batch| stream.write(batch))?;
+        Ok(GivenRows::Arrow(BASE64_STANDARD.encode(stream.into_inner()?)))
+    }
+}
+
+fn read_parquet(path: &Path) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
+    Ok((
+        reader.schema().clone(),
+        reader.with_batch_size(baton_connectors::BATCH_ROWS).build()?.collect::<Result<_, _>>()?,
+    ))
+}
+
+/// As an input is read, but with every column as text: only the table knows whether `007` is a number.
+fn read_csv(path: &Path) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let path = path.canonicalize()?;
+    let (folder, name) = path.parent().zip(path.file_name()).context("it is not a file")?;
+    let (root, mut spec) = (folder.to_string_lossy(), InputSpec::from(&*name.to_string_lossy()));
+    let found = baton_connectors::pin(&root, &spec)?.schema();
+    let names = found.fields().iter().map(|field| field.name().clone());
+    spec.columns = names.map(|name| DeclaredColumn { name, data_type: DataType::Utf8 }).collect();
+    let (pinned, spec) = (baton_connectors::pin(&root, &spec)?, Arc::new(spec));
+    let (schema, mut batches) = (pinned.schema(), Vec::new());
+    let all = Vec::from_iter(0..schema.fields().len());
+    for split in baton_connectors::split(&pinned.files, u64::MAX) {
+        for batch in baton_connectors::read(&root, &split, &spec, &pinned.mapping, &schema, &all)? {
+            let texts =
+                batch?.columns().iter().map(|column| cast(column, &DataType::Utf8)).collect::<Result<_, _>>()?;
+            batches.push(RecordBatch::try_new(schema.clone(), texts)?);
+        }
+    }
+    Ok((schema, batches))
+}

@@ -1,0 +1,73 @@
+//! Giving a live run new rows for a state table. See [`baton_protocol::amendments`].
+
+use baton_coordinator::amendments_of;
+use baton_protocol::{
+    Digest,
+    amendments::{Amendment, Amendments, MAX_RECENT_AMENDMENTS},
+    checkpoint::{ID_RULE, is_valid_id},
+    experiments::{Amend, Amended},
+    record::RunRecord,
+    stored,
+    view::{Read, Refusal},
+};
+
+use crate::{
+    Terms, Worker,
+    forks::{check_state_size, out_of_reach},
+    runs::check_owner,
+    unavailable,
+};
+
+impl Worker {
+    /// Returns once the amendment is durable. Its id makes it safe to repeat, so the `terms` need quote nothing.
+    pub async fn amend(&self, id: &str, request: Amend, mut terms: Terms) -> Result<Amended, Refusal> {
+        let parts = &self.parts;
+        if !is_valid_id(&request.id) {
+            return Err(Refusal::Invalid(format!("an amendment's id is like a run's: {ID_RULE}")));
+        }
+        let run = self.load_run(id, &mut terms.uid).await?;
+        check_owner(&run.record, terms.owner.as_deref())?;
+        let checked = run.submission.state_rows(&parts.plans, self.turn(), (&request.table, &request.rows));
+        let (table, rows) = self.while_it_fits(checked).await??;
+        let (digest, by) = (Digest::of(&rows), request.by.as_str().into());
+        let new = Amendment { id: request.id, version: 0, table, rows: digest, by, at_ms: parts.fleet.host.now_ms() };
+        let mut seen = run.record;
+        loop {
+            let known = amendments_of(&parts.store, &seen).await.map_err(out_of_reach)?;
+            if let Some(made) = known.iter().find(|made| made.id == new.id) {
+                parts.registry.confirm(&seen).await.map_err(unavailable)?;
+                let is_same = (made.table, made.rows) == (table, digest);
+                let taken = || format!("run {id} has an amendment {} with other rows; choose another id", new.id);
+                return if is_same { Ok(Amended { version: made.version }) } else { Err(Refusal::Invalid(taken())) };
+            }
+            let mut earlier = seen.amendments.clone();
+            if !seen.phase.has_ended() {
+                for newest in self.read(id, Read { from: None, sinks: false, wait_ms: 0 }).await?.versions {
+                    let mut state = Vec::from_iter(newest.state.into_iter().map(|table| table.arrow));
+                    state.get_mut(table).into_iter().for_each(|old| *old = rows.clone());
+                    check_state_size(&run.graph, &state)?;
+                }
+                self.keep(&seen.run, rows.clone()).await?;
+                if earlier.recent.len() >= MAX_RECENT_AMENDMENTS {
+                    let file = self.keep(&seen.run, stored::encode(&earlier)).await?;
+                    earlier = Amendments { earlier: Some(file.digest), recent: Vec::new() };
+                }
+            }
+            let add = |record: &mut RunRecord| {
+                if record.amendments != seen.amendments {
+                    return Err(Refusal::Outdated(record.orders));
+                } else if record.phase.has_ended() || record.facts.stops_after.is_some() {
+                    return Err(Refusal::Invalid(format!("run {id} has ended; `baton fork --state` goes on from it")));
+                }
+                let version = record.amendable_version(run.graph.in_flight);
+                record.amendments = earlier.clone();
+                record.amendments.recent.push(Amendment { version, ..new.clone() });
+                Ok(())
+            };
+            seen = match self.change(id, terms.clone(), add).await {
+                Err(Refusal::Outdated(_)) => self.load_run(id, &mut terms.uid).await?.record,
+                written => written?,
+            };
+        }
+    }
+}

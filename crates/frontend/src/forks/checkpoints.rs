@@ -1,0 +1,107 @@
+//! A run's checkpoint after any of its saved versions.
+//!
+//! Every version of the state is kept. Carried tables are kept from their newest snapshot on, unless the run has finished.
+//! Earlier ones are computed again, by a scratch run that is the run without its sinks.
+
+use baton_coordinator::{amended_back_edge, checkpoint_of, first_checkpoint};
+use baton_protocol::{
+    Version,
+    checkpoint::Head,
+    record::RunRecord,
+    view::{Read, Refusal},
+};
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use super::{LoadedRun, handover::Checkpoint, out_of_reach, scratch::Scratch};
+use crate::Worker;
+
+/// How much of a checkpoint is needed.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted {
+    /// So many versions of its back edge.
+    pub states: u64,
+    pub carried: bool,
+}
+
+impl Worker {
+    /// `version` is saved, or is the one before the run's first. Any work that this takes is the `owner`'s.
+    pub(super) async fn checkpoint_at(
+        &self,
+        run: &LoadedRun,
+        version: Version,
+        wanted: Wanted,
+        owner: &str,
+    ) -> Result<Checkpoint, Refusal> {
+        let base = run.record.base_version();
+        if version == base {
+            return self.first_checkpoint_of(run).await;
+        } else if let Some(kept) = self.kept_checkpoint(run, version, wanted).await? {
+            return Ok(kept);
+        }
+        let scratch = Scratch { parent: run, base, stops_after: version, queries: Vec::new(), refresh: &[], owner };
+        let computed = self.finish_scratch(&scratch, async |_| self.first_checkpoint_of(run).await).await;
+        let computed = computed.map_err(|refusal| match refusal {
+            Refusal::Invalid(cause) => Refusal::Invalid(format!(
+                "what run {} had after version {version} is no longer kept, and cannot be computed again: {cause}",
+                run.record.run.id
+            )),
+            refusal => refusal,
+        })?;
+        Ok(Checkpoint::new(&computed, &run.graph, self.newest_head(&computed).await?))
+    }
+
+    async fn first_checkpoint_of(&self, run: &LoadedRun) -> Result<Checkpoint, Refusal> {
+        let (store, record) = (&self.parts.store, &run.record);
+        let mut head = first_checkpoint(store, record, &run.submission).await.map_err(out_of_reach)?;
+        head.pending = amended_back_edge(store, record, &head).await.map_err(out_of_reach)?;
+        Ok(Checkpoint::new(record, &run.graph, head))
+    }
+
+    async fn kept_checkpoint(
+        &self,
+        run: &LoadedRun,
+        version: Version,
+        wanted: Wanted,
+    ) -> Result<Option<Checkpoint>, Refusal> {
+        let record = &run.record;
+        let newest = self.newest_head(record).await?;
+        // In disk format 8 a head does not name its snapshot, and that of a run that has ended has no back edge.
+        let snapshot = newest.snapshot.or((!newest.pending.is_empty()).then_some(newest.version));
+        if wanted.carried && snapshot.is_none_or(|snapshot| snapshot > version) {
+            return Ok(None);
+        }
+        let mut pending = self.saved_states(record, version + 1, newest.version.min(version + wanted.states)).await?;
+        pending.extend(amended_back_edge(&self.parts.store, record, &newest).await.map_err(out_of_reach)?);
+        pending.truncate(wanted.states as usize);
+        let is_whole = pending.len() as u64 == wanted.states;
+        let head = Head { version, pending, carried: newest.carried, ..Head::default() };
+        Ok(is_whole.then(|| Checkpoint::new(record, &run.graph, head)))
+    }
+
+    async fn newest_head(&self, record: &RunRecord) -> Result<Head, Refusal> {
+        let began = Instant::now();
+        match checkpoint_of(&self.parts.store, record).await {
+            Ok(head) => Ok(head),
+            Err(missing) => self.note_miss(&record.run, missing.file, began).await.and(Err(out_of_reach(missing))),
+        }
+    }
+
+    async fn saved_states(
+        &self,
+        record: &RunRecord,
+        first: Version,
+        last: Version,
+    ) -> Result<Vec<Vec<Bytes>>, Refusal> {
+        let (id, mut states) = (&record.run.id, Vec::new());
+        while let Some(from) = Some(first + states.len() as Version).filter(|from| *from <= last) {
+            let page = self.read(id, Read { from: Some(from), sinks: false, wait_ms: 0 }).await?;
+            if page.versions.is_empty() || page.status.uid != record.status().uid {
+                return Err(Refusal::Unavailable(format!("version {from} of run {id} cannot be read just now")));
+            }
+            let wanted = page.versions.into_iter().filter(|saved| saved.version <= last);
+            states.extend(wanted.map(|saved| Vec::from_iter(saved.state.into_iter().map(|table| table.arrow))));
+        }
+        Ok(states)
+    }
+}

@@ -1,0 +1,126 @@
+//! Runs that go on from a saved version of another.
+//!
+//! A fork is an ordinary run with two differences: its submission is derived from its parent's, and names a checkpoint to begin
+//! with. Whatever else needs a past iteration is a fork too, called a scratch run. See journal/forks.md.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `fork` | a user's fork |
+//! | `questions` | queries about one version: previews, and the way of a row that is not in a sink |
+//! | `checkpoints` | a run's checkpoint after any saved version, be it kept or computed again |
+//! | `handover` | making such a checkpoint a new run's own |
+//! | `scratch` | beginning scratch runs, waiting for them, and deleting them |
+
+mod checkpoints;
+mod fork;
+mod handover;
+mod questions;
+mod scratch;
+
+use std::sync::Arc;
+
+use baton_coordinator::amendments_of;
+use baton_plan::Graph;
+use baton_protocol::{
+    Digest, Version,
+    access::Sources,
+    checkpoint::{FileName, RunKey},
+    record::RunRecord,
+    view::{Refusal, Submit},
+};
+use baton_store::Missing;
+use baton_submission::{Basis, NoPlan, Submission, Summary};
+use bytes::Bytes;
+
+pub use self::questions::{KeyPath, Question};
+use crate::{Worker, unavailable};
+
+/// A submission that has passed its checks.
+pub(crate) type Checked = (Submission, Summary, Sources);
+
+/// A run as of one moment. Nothing in its record will be taken back.
+pub(crate) struct LoadedRun {
+    pub record: RunRecord,
+    pub submission: Arc<Submission>,
+    pub graph: Arc<Graph>,
+}
+
+/// A fork or a scratch run that has passed its checks, and has no files or record yet.
+struct Offspring {
+    request: Submit,
+    /// The parent's version that it goes on from.
+    base: Version,
+    checked: Checked,
+    graph: Arc<Graph>,
+}
+
+impl Worker {
+    /// The run with this id, if it has this `uid`. With none, it is the one that is meant from now on.
+    pub(crate) async fn load_run(&self, id: &str, uid: &mut Option<String>) -> Result<LoadedRun, Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, uid).await?.clone();
+        self.parts.registry.confirm(&record).await.map_err(unavailable)?;
+        let submission = self.parts.submissions.load(&record).await.map_err(Refusal::Unavailable)?;
+        Ok(LoadedRun { graph: self.graph_of(&submission).await?, record, submission })
+    }
+
+    async fn graph_of(&self, submission: &Submission) -> Result<Arc<Graph>, Refusal> {
+        self.compile(submission).await?.map_err(|error| match error {
+            NoPlan::NoRoom(_) => Refusal::Unavailable(error.to_string()),
+            NoPlan::OtherRelease(_) => Refusal::Invalid(error.to_string()),
+        })
+    }
+
+    /// See [`Submission::new`].
+    pub(crate) async fn check(&self, request: &Submit, basis: Option<Basis<'_>>) -> Result<Checked, Refusal> {
+        let parts = &self.parts;
+        let sizes = (&parts.coordinator.tuning, parts.fleet.me.table_bytes);
+        self.while_it_fits(Submission::new(&parts.plans, &parts.inputs, sizes, request, basis, &self.clearance, |_| ()))
+            .await?
+    }
+
+    /// Checks a run that is to go on from the `parent`'s version `base`.
+    async fn conceive(
+        &self,
+        (parent, base): (&LoadedRun, Version),
+        request: Submit,
+        refresh: &[String],
+        queries: Option<Vec<String>>,
+    ) -> Result<Offspring, Refusal> {
+        request.validate()?;
+        let amendments = amendments_of(&self.parts.store, &parent.record).await.map_err(out_of_reach)?;
+        let has_amended_rules = parent.submission.has_amended_rules(&amendments);
+        let basis =
+            Basis { parent: &parent.submission, refresh, reads_first_batch: base == 0, has_amended_rules, queries };
+        let checked = self.check(&request, Some(basis)).await?;
+        baton_coordinator::plan_ahead(&self.parts.coordinator, &request, &checked.0.definition);
+        Ok(Offspring { graph: self.graph_of(&checked.0).await?, request, base, checked })
+    }
+
+    /// Gives a run a file that cannot be computed again.
+    pub(crate) async fn keep(&self, run: &RunKey, contents: Bytes) -> Result<FileName, Refusal> {
+        let name = FileName::irreplaceable(baton_host::in_place(contents.len(), || Digest::of(&contents)));
+        let kept = self.parts.store.put(run, name, contents).await;
+        kept.map(|()| name).map_err(|error| Refusal::Unavailable(format!("too few workers: {error}")))
+    }
+}
+
+pub(crate) fn out_of_reach(missing: Missing) -> Refusal {
+    Refusal::Unavailable(format!("a file of the run is out of reach ({missing})"))
+}
+
+/// Refuses a version of the state that a user's rows have made too large.
+pub(crate) fn check_state_size(graph: &Graph, state: &[Bytes]) -> Result<(), Refusal> {
+    let (bytes, limit) = (state.iter().map(Bytes::len).sum::<usize>() as u64, graph.max_state_bytes);
+    let refusal = || format!("with these rows the state would take {bytes} bytes, and one version may take {limit}");
+    if bytes <= limit { Ok(()) } else { Err(Refusal::Invalid(refusal())) }
+}
+
+/// The refusal of a request for a version that the run has not saved.
+fn not_saved(record: &RunRecord, version: Version) -> Refusal {
+    let saved = match record.saved_version() {
+        0 => "none".into(),
+        newest => format!("{} to {newest}", record.base_version() + 1),
+    };
+    Refusal::NotFound(format!("run {} has not saved version {version}; it has saved {saved}", record.run.id))
+}

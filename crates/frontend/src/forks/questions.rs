@@ -1,0 +1,134 @@
+//! Queries about one version of a run. A scratch run repeats that iteration, with the queries as its sinks.
+
+use baton_plan::{Graph, Passage, StateLink};
+use baton_protocol::{
+    Version,
+    view::{Diagnostic, Phase, Refusal},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{checkpoints::Wanted, not_saved, scratch::Scratch};
+use crate::Worker;
+
+/// Some queries over the tables of one version.
+pub struct Question {
+    /// Left out, the newest that is saved. It may also be the one in which the run has failed.
+    pub version: Option<Version>,
+    /// Each may read what a step may.
+    pub queries: Vec<String>,
+    /// The inputs that are to be read as they are now.
+    pub refresh: Vec<String>,
+    /// Who asks. Left out, the work counts as that of the run's owner.
+    pub asker: Option<String>,
+    /// See [`crate::Terms::uid`].
+    pub uid: Option<String>,
+}
+
+/// The tables that a sink's key passes through, each after those that it has the key from.
+pub type KeyPath = Vec<PassedTable>;
+
+/// One of a [`KeyPath`].
+#[derive(Serialize, Deserialize)]
+pub struct PassedTable {
+    /// Its name.
+    pub name: String,
+    /// Those of its columns that are made from what the run has fixed.
+    pub columns: Vec<String>,
+    /// What it calls the key's columns.
+    pub key: Vec<String>,
+    /// The columns that hold `rules_hit`, each with its rule set.
+    pub rules_hit: Vec<(String, String)>,
+    /// The carried tables that it is made from.
+    pub carried: Vec<String>,
+    /// The tables before it.
+    pub sources: Vec<KeySource>,
+}
+
+/// A table that a [`PassedTable`] has the key from.
+#[derive(Serialize, Deserialize)]
+pub struct KeySource {
+    /// Its position in the path.
+    pub position: usize,
+    /// See [`Graph::links_met`]. They count in its [`PassedTable::columns`].
+    pub links: Vec<Option<Vec<StateLink>>>,
+}
+
+impl Worker {
+    /// Gives the id of a run whose only version has the rows of each query as a sink.
+    pub async fn ask(
+        &self,
+        id: &str,
+        Question { version, queries, refresh, asker, mut uid }: Question,
+    ) -> Result<String, Refusal> {
+        let parent = &self.load_run(id, &mut uid).await?;
+        let (record, graph) = (&parent.record, &parent.graph);
+        let newest = if record.phase == Phase::Failed { record.reached_version() + 1 } else { record.saved_version() };
+        let version = version.unwrap_or(record.saved_version().max(record.base_version() + 1));
+        if !(record.base_version() + 1..=newest).contains(&version) || record.facts.stops_after.is_some() {
+            return Err(not_saved(record, version));
+        }
+        let owner = asker.as_deref().unwrap_or(&record.facts.owner);
+        let checkpoint = async |asking: std::sync::Arc<Graph>| {
+            let read = Vec::from_iter(asking.sinks.iter().flat_map(|sink| asking.carried_read_by(sink.from)));
+            let wanted = Wanted { states: 1, carried: !read.is_empty() };
+            let mut checkpoint = self.checkpoint_at(parent, version - 1, wanted, owner).await?;
+            checkpoint
+                .carried_to
+                .iter_mut()
+                .for_each(|to| *to = to.filter(|&it| read.contains(&graph.carried[it].name)));
+            // No query reads the later versions of the back edge.
+            let without_rows = Vec::from_iter(parent.submission.columns.state.iter().map(|table| table.arrow.clone()));
+            checkpoint.head.pending.truncate(1);
+            checkpoint.head.pending.resize(graph.in_flight as usize, without_rows);
+            Ok(checkpoint)
+        };
+        let scratch = Scratch { parent, base: version - 1, stops_after: version, queries, refresh: &refresh, owner };
+        match self.finish_scratch(&scratch, checkpoint).await {
+            Err(Refusal::Diagnostics(diagnostics)) => {
+                Err(Refusal::Invalid(diagnostics.iter().take(1).map(in_words).collect()))
+            }
+            finished => Ok(finished?.run.id),
+        }
+    }
+
+    /// The way of these columns of the sink at this position.
+    pub async fn key_path(&self, (id, uid): (&str, &str), sink: usize, key: Vec<usize>) -> Result<KeyPath, Refusal> {
+        let run = self.load_run(id, &mut Some(uid.into())).await?;
+        let omitted = Vec::from_iter(run.submission.inputs.iter().map(|input| input.scope.omitted.clone()));
+        self.compute(move || describe(&run.graph, &run.graph.key_path(run.graph.sinks[sink].from, key), &omitted)).await
+    }
+}
+
+/// A query is in no file, so its place would mean nothing.
+fn in_words(Diagnostic { cause, hint, .. }: &Diagnostic) -> String {
+    let cause =
+        cause.split_once("`: ").filter(|(origin, _)| origin.starts_with("step `query ")).map_or(&**cause, |it| it.1);
+    if hint.is_empty() { cause.into() } else { format!("{cause}; {hint}") }
+}
+
+fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>]) -> KeyPath {
+    let (is_unfixed, rules_hit) = (graph.columns_made_from(omitted), graph.rules_hit_columns());
+    let shown =
+        |passage: &Passage| Vec::from_iter((0..graph.width(passage.node)).filter(|&it| !is_unfixed[passage.node][it]));
+    let table = |passage: &Passage| {
+        let name = |&column: &usize| graph.nodes[passage.node].schema.field(column).name().clone();
+        let rule_set = |column| Some((name(column), graph.state[rules_hit[passage.node][*column]?].name.clone()));
+        let source = |&position: &usize| {
+            let (shown, mut links) = (shown(&path[position]), graph.links_met(passage, &path[position]));
+            let renumber =
+                |link: &mut StateLink| shown.binary_search(&link.row.column).map(|it| link.row.column = it).is_ok();
+            links.iter_mut().flatten().for_each(|links| links.retain_mut(renumber));
+            KeySource { position, links }
+        };
+        let columns = shown(passage);
+        PassedTable {
+            name: passage.name.clone(),
+            columns: columns.iter().map(name).collect(),
+            key: passage.key.iter().map(name).collect(),
+            rules_hit: columns.iter().filter_map(rule_set).collect(),
+            carried: graph.carried_read_by(passage.node),
+            sources: passage.sources.iter().map(source).collect(),
+        }
+    };
+    path.iter().map(table).collect()
+}
