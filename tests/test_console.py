@@ -1,6 +1,7 @@
 """The web console, in a real browser against a real cluster. Any error in a page fails its test."""
 
 import contextlib
+import csv
 import json
 import os
 import re
@@ -13,6 +14,7 @@ from playwright.sync_api import expect, sync_playwright
 import oracle
 from harness import Cluster, baton, load_cases
 from harness.command import ROOT, TIMEOUT_S
+from harness.experiments import CASE, answers, check_output
 from harness.feed import FedRun
 from harness.postgres import Postgres
 from harness.secured import SecuredCluster
@@ -378,3 +380,67 @@ def look_at_every_tab(page, cluster, case, folder):
         page.locator("tr.clickable").last.click()
         expect(page.locator("aside")).to_contain_text(re.compile("saved version|cannot|no value"))
         assert page.locator("aside .history").count() == 1, (case.name, page.inner_text("aside"))
+
+
+def test_a_queue_is_sorted_filtered_and_downloaded_and_why_is_in_view(page, cluster, claims):
+    cluster.wait_for_phase(run := cluster.submit(ROOT / "examples/calibrate.yaml", claims), "finished")
+    queue = answers(cluster, "preview", run, "shortlist")
+    want = sorted((row for row in queue if row["region"] == 1), key=lambda row: -row["amount_cents"])
+    page.set_viewport_size({"width": 600, "height": 500})
+    page.goto(address(cluster, f"runs/{run}/queue?sort=amount_cents"))
+    page.get_by_role("link", name="amount_cents ↑").click()
+    expect(page.get_by_role("link", name="amount_cents ↓")).to_be_visible()
+    page.get_by_label("Filter").fill("region=1")
+    page.keyboard.press("Enter")
+    expect(page.locator("tr.clickable td:nth-child(3)")).to_have_text([str(row["claim_id"]) for row in want[:25]])
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download").click()
+    saved = csv.DictReader(download.value.path().read_text("utf-8-sig").splitlines())
+    assert [int(row["claim_id"]) for row in saved] == [row["claim_id"] for row in want] != []
+    page.locator("tr.clickable").last.click()
+    expect(page.locator("aside")).to_contain_text("thresholds in force")
+    expect(page.locator("aside h2")).to_be_in_viewport()
+
+    (low,) = answers(cluster, "preview", run, "judged", "--where", "NOT is_flagged", "--limit", 1)
+    page.get_by_label("Key").fill(str(low["claim_id"]))
+    page.keyboard.press("Enter")
+    expect(page.locator("aside")).to_contain_text("It dropped out at the step flagged")
+
+
+def test_a_run_is_amended_forked_previewed_and_compared(page, tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        run = FedRun(cluster, tmp_path, case=CASE)
+        run.advance(4)
+        page.goto(address(cluster, f"runs/{run.id}/change"))
+        for predicate, words in [("cents >", "are refused"), ("extra = 1", "these rows in version 7")]:
+            page.get_by_label("rules").fill(json.dumps([{"rule_id": BIG, "predicate": predicate, "weight": 30}]))
+            card(page, "rules").get_by_role("button").click()
+            expect(page.locator(".outcome")).to_contain_text(words)
+        run.advance(run.last)
+        page.get_by_label("$least").fill("60")
+        page.get_by_label("Id", exact=True).fill("stricter")
+        page.get_by_role("button", name="Fork at version 4").click()
+        page.wait_for_url("**/stricter/compare")
+        rules = [(7, "rules", f"SELECT {BIG}, 'extra = 1', 30")]
+        knobs = check_output(cluster, run.id, run.data, amendments=rules)["state/knob"].to_pylist()
+        cluster.wait_for_phase("stricter", "finished")
+
+        page.goto(address(cluster, f"runs/{run.id}/state?version=9"))
+        expect(card(page, "knob").locator("tbody td.number")).to_have_text([str(it) for it in knobs[8].values()][1:])
+        page.goto(address(cluster, "runs/stricter/preview?version=1&step=enriched"))
+        expect(page.locator("tbody tr")).to_have_count(
+            len(answers(cluster, "preview", "stricter", "enriched", "--at", 5))
+        )
+
+        page.goto(address(cluster))
+        page.get_by_label("Search").fill("least=60")
+        expect(card(page, "Runs").get_by_role("link")).to_have_text(["stricter"])
+        page.get_by_label("Search").fill("least")
+        page.get_by_label("Tick all").check()
+        page.get_by_role("button", name="Compare").click()
+        expect(page.locator("path.line[d^=M]")).to_have_count(2)
+        differences = answers(cluster, "diff", run.id, "stricter", "queue", "--key", "id")
+        expect(card(page, "Differences").locator(".pill")).to_have_text([it["change"] for it in differences])
+        os.kill((victim := cluster.nodes("worker")[2])["pid"], signal.SIGKILL)
+        page.goto(address(cluster))
+        expect(page.locator("#view > :first-child")).to_have_text(f"1 worker down: {victim['name']}")

@@ -6,6 +6,7 @@ import { askForToken, token } from "./token.js";
 
 const RETRY_MS = 1000;
 const OVERDUE_MS = 4000;
+const JSON_TYPE = "application/json";
 const SILENT = "This worker does not answer";
 const outage = document.getElementById("outage");
 /** Why the page is stale, by request. */
@@ -15,19 +16,47 @@ const troubles = new Map();
 export class Refusal extends Error {}
 
 /** `get(["runs", id], {from: 1}, signal)`. What is undefined in the query is left out. */
-export async function get(path, query, signal) {
+export const get = (path, query, signal) => call(path, query, { signal });
+
+/** The same, for an answer that the cluster has to compute, which may take any time. */
+export const compute = (path, query, signal) => call(path, query, { signal, isSlow: true });
+
+/** The `body` has an id, so that it does no harm to send it again. */
+export const post = (path, query, body, signal) => call(path, query, { signal, isSlow: true, body });
+
+/** Has the browser save a table as CSV. A plain link would lack the token. */
+export async function download(run, query, signal) {
+  const csv = await call(["runs", run, "csv"], query, { signal, isSlow: true });
+  // By that mark a spreadsheet knows UTF-8.
+  const href = URL.createObjectURL(new Blob(["\ufeff", csv], { type: "text/csv" }));
+  const name = `${run}-${query.table.split("/")[1]}-${query.version}.csv`;
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
+/** `{value}`, or else `{refusal}` with the cluster's words, for a view that goes on after one. */
+export async function outcomeOf(request) {
+  try {
+    return { value: await request };
+  } catch (error) {
+    if (error instanceof Refusal) return { refusal: error.message };
+    throw error;
+  }
+}
+
+async function call(path, query, { signal, isSlow, body: sentBody }) {
   const pairs = Object.entries(query).filter(([, value]) => value !== undefined);
   const url = `/v1/${path.map(encodeURIComponent).join("/")}?${new URLSearchParams(pairs)}`;
   const request = Symbol(url);
   try {
     for (;;) {
       const sent = token();
-      const overdue = setTimeout(() => troubles.has(request) || report(request, SILENT), OVERDUE_MS);
-      const { status, body } = await attempt(url, sent, signal);
+      const overdue = setTimeout(() => isSlow || troubles.has(request) || report(request, SILENT), OVERDUE_MS);
+      const { status, body } = await attempt(url, sent, signal, sentBody);
       clearTimeout(overdue);
       signal.throwIfAborted();
       if (body && status === 200) return body;
-      const cause = String(Object.values(body ?? {})[0] ?? SILENT);
+      const cause = body?.diagnostics?.map(inWords).join("\n") ?? String(Object.values(body ?? {})[0] ?? SILENT);
       const isOutage = !body || status >= 500;
       report(request, isOutage && cause);
       if (isOutage) await sleep(RETRY_MS, signal);
@@ -38,6 +67,8 @@ export async function get(path, query, signal) {
     report(request, false);
   }
 }
+
+const inWords = ({ line, cause, hint }) => `line ${line}: ${cause}${hint && `; ${hint}`}`;
 
 function report(request, trouble) {
   if (trouble) troubles.set(request, trouble);
@@ -61,16 +92,19 @@ export async function poll(gapMs, signal, work) {
 /** The state tables of one saved version. */
 export async function savedState(run, version, signal) {
   const { versions } = await get(["runs", run, "state"], { from: version }, signal);
-  if (!versions.length) throw new Refusal(`run ${run} has not saved version ${version}`);
+  if (versions[0]?.version !== version) throw new Refusal(`run ${run} has not saved version ${version}`);
   return versions[0].tables;
 }
 
+export const firstVersion = (status) => (status.parent?.version ?? 0) + 1;
 export const hasEnded = (status) => ["finished", "failed", "cancelled"].includes(status.phase);
 
-async function attempt(url, token, signal) {
+async function attempt(url, token, signal, body) {
+  const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(body && { "Content-Type": JSON_TYPE }) };
   try {
-    const response = await fetch(url, { signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });
-    return { status: response.status, body: parse(await response.text()) };
+    const response = await fetch(url, { signal, headers, method: body ? "POST" : "GET", body: JSON.stringify(body) });
+    const text = await response.text();
+    return { status: response.status, body: response.headers.get("Content-Type").includes("csv") ? text : parse(text) };
   } catch {
     return {};
   }

@@ -2,7 +2,7 @@
 // Content-Security-Policy has the browser refuse `innerHTML` and its like.
 
 const SVG = "http://www.w3.org/2000/svg";
-const HANDLERS = ["onclick", "onchange", "onsubmit", "onkeydown", "onpointermove", "onpointerleave"];
+const HANDLERS = ["onclick", "onchange", "oninput", "onsubmit", "onkeydown", "onpointermove", "onpointerleave"];
 
 /** `h("a.quiet", {href}, "text", [more])`. The attributes may be left out. What is null or false is skipped. */
 export const h = (tag, ...rest) => build((name) => document.createElement(name), tag, rest);
@@ -48,6 +48,8 @@ function update(old, wanted) {
     // Once the user has touched an input, it no longer follows its attribute.
     if (name === "value" && old instanceof HTMLInputElement) old.value = value;
   }
+  if (old.type === "checkbox") old.checked = wanted.checked;
+  if (old instanceof HTMLOptionElement && wanted.defaultSelected) old.selected = true;
   for (const handler of HANDLERS) old[handler] = wanted[handler];
   render(old, [...wanted.childNodes]);
 }

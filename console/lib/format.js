@@ -6,6 +6,7 @@ export const whole = (number) => number.toLocaleString("en");
 export const roughly = (number) => short.format(number);
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const time = (seconds) => (seconds < 1 ? `${(seconds * 1e3).toFixed(1)} ms` : `${seconds.toFixed(2)} s`);
+export const parentInWords = ({ run, version }) => `${run} at version ${version}`;
 export const isNumber = (value) => typeof value === "number" || value instanceof LongNumber;
 
 /** A number that a double cannot hold. It is plotted as the nearest, and shown with all its digits. */
@@ -16,6 +17,10 @@ export class LongNumber extends Number {
   }
 
   toString() {
+    return this.digits;
+  }
+
+  toJSON() {
     return this.digits;
   }
 }

@@ -1,6 +1,6 @@
 // What several views are made of.
 
-import { hasEnded } from "./api.js";
+import { firstVersion, hasEnded } from "./api.js";
 import { h } from "./dom.js";
 import { elapsed, isNumber, text } from "./format.js";
 import { Place } from "./place.js";
@@ -44,14 +44,36 @@ export function table(columns, rows, attributesOf = () => ({})) {
 }
 
 /** Rows of a state table or a sink. An empty last column takes the spare width, and keeps the others together. */
-export function dataTable(names, rows, attributesOf) {
+export function dataTable(names, rows, attributesOf, titleOf = (name) => name) {
   const column = (name) => [
-    name,
+    titleOf(name),
     (row) => (row[name] === null ? h("span.quiet", "NULL") : text(row[name])),
     rows.some((row) => isNumber(row[name])) && "number",
   ];
   return table([...names.map(column), ["", () => "", "spare"]], rows, attributesOf);
 }
+
+/** A form, whose fields go to `submit` by their names. */
+export function form(kind, submit, ...children) {
+  const onsubmit = (event) => {
+    event.preventDefault();
+    submit(Object.fromEntries(new FormData(event.target, event.submitter)));
+  };
+  return h(`form.${kind}`, { onsubmit }, children);
+}
+
+export const field = (label, control) => h("label.field", h("span.quiet", label), control);
+
+/** One of `choices`, which is `name` in the query of `here`. */
+export const chooser = (label, name, here, choices) =>
+  field(
+    label,
+    h(
+      "select",
+      { onchange: ({ target }) => here.with({ [name]: target.value }).go() },
+      choices.map((choice) => h("option", { value: choice, selected: choice === here.query[name] }, choice)),
+    ),
+  );
 
 /** Links, of which one is the current. `choices` are `[title, place, whether it is current]`. */
 export const switcher = (choices) =>
@@ -61,25 +83,30 @@ export const switcher = (choices) =>
   );
 
 /** A saved version, by number or by a step. It is `name` in the query of `here`, which spells out all that is shown. */
-export function versionPicker(label, name, here, newest) {
+export function versionPicker(label, name, here, status) {
+  const [first, newest] = [firstVersion(status), status.saved_version];
   const version = here.query[name];
   // The box and the address may be ahead of what is drawn, so a change starts from them.
   const go =
     (choose) =>
     ({ currentTarget }) => {
       const box = currentTarget.parentNode.querySelector("input");
-      const picked = Math.max(1, Math.min(newest, Math.round(choose(box.valueAsNumber)) || 1));
+      const picked = Math.max(first, Math.min(newest, Math.round(choose(box.valueAsNumber)) || 1));
       box.value = box.defaultValue = picked;
       here.with({ ...Place.current().query, [name]: picked }).go();
     };
   const step = (by, sign, title) =>
-    h("button", { onclick: go((now) => now + by), disabled: version + by < 1 || version + by > newest, title }, sign);
+    h(
+      "button",
+      { onclick: go((now) => now + by), disabled: version + by < first || version + by > newest, title },
+      sign,
+    );
   const onchange = go((typed) => typed);
   return h(
     "span.picker",
     h("span.quiet", label),
     step(-1, "‹", "The version before"),
-    h("input", { type: "number", min: 1, max: newest, value: version, "aria-label": label, onchange }),
+    h("input", { type: "number", min: first, max: newest, value: version, "aria-label": label, onchange }),
     step(1, "›", "The version after"),
     h("button", { onclick: go(() => newest), disabled: version === newest }, "Newest"),
   );

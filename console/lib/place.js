@@ -15,6 +15,11 @@ export class Place {
     return new Place(this.run, this.tab, { ...this.query, ...changes });
   }
 
+  /** What the query has under `name` if that is one of `choices`, and else the first of those. */
+  choice(name, choices) {
+    return choices.includes(this.query[name]) ? this.query[name] : choices[0];
+  }
+
   /** A whole number of the query, within bounds. */
   number(name, fallback, least, most) {
     const number = Number.parseInt(this.query[name]);

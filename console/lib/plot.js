@@ -5,7 +5,7 @@ import { roughly } from "./format.js";
 
 const [WIDTH, HEIGHT] = [620, 270];
 const [LEFT, RIGHT, TOP, BOTTOM] = [58, 606, 26, 244];
-const HUES = 6;
+export const HUES = 6;
 
 /**
  * A line is `{name, points: [[version, value]]}`. `pointed` is `{line, version}` or undefined, and `point` is told

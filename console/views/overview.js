@@ -2,7 +2,7 @@
 
 import { get, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { count } from "../lib/format.js";
+import { count, parentInWords } from "../lib/format.js";
 import { card, duration, empty, phase, progress, table } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 
@@ -10,10 +10,15 @@ const RUNS_GAP_MS = 1000;
 /** The worker that is asked calls every other one. */
 const WORKERS_GAP_MS = 5000;
 const MAX_RUNS = 200;
+const NAMED_WORKERS = 12;
+/** What the user has typed and ticked. It outlasts a visit to a run. */
+const choice = { search: "", ticked: new Set() };
 
 export async function overview({ signal, draw }) {
   let runs, workers;
-  const redraw = () => runs && draw(listRuns(runs), workers && listWorkers(workers, runs));
+  const redraw = () =>
+    runs &&
+    draw(h("div", workers && downWorkers(workers)), listRuns(runs, redraw), workers && listWorkers(workers, runs));
   await Promise.all([
     poll(RUNS_GAP_MS, signal, async () => {
       runs = await get(["runs"], {}, signal);
@@ -26,13 +31,43 @@ export async function overview({ signal, draw }) {
   ]);
 }
 
-function listRuns(runs) {
+function downWorkers(workers) {
+  const names = workers.filter((worker) => !worker.up && !worker.drained).map((worker) => worker.name);
+  const listed = names.slice(0, NAMED_WORKERS).join(", ") + (names.length > NAMED_WORKERS ? ", …" : "");
+  return names.length > 0 && h("p.notice.outcome.down.now", `${count(names.length, "worker")} down: ${listed}`);
+}
+
+function listRuns(runs, redraw) {
   if (!runs.length) return card("Runs", null, empty("No runs yet. Start one with ", h("code", "baton submit"), "."));
   const isActive = (run) => ["queued", "running", "paused"].includes(run.phase);
-  const shown = runs.toSorted((a, b) => isActive(b) - isActive(a) || b.submitted_at_ms - a.submitted_at_ms);
+  const words = choice.search.toLowerCase().split(/\s+/);
+  const textOf = (run) =>
+    [run.id, run.name, run.owner, run.phase, run.settings, run.parent?.run].join(" ").toLowerCase();
+  const found = runs.filter((run) => words.every((word) => textOf(run).includes(word)));
+  const tick = (ids, label) => {
+    const onchange = ({ target }) => {
+      for (const id of ids) choice.ticked[target.checked ? "add" : "delete"](id);
+      redraw();
+    };
+    return h("input", {
+      type: "checkbox",
+      checked: ids.every((id) => choice.ticked.has(id)),
+      "aria-label": label,
+      onchange,
+    });
+  };
+  const shown = found.toSorted((a, b) => isActive(b) - isActive(a) || b.submitted_at_ms - a.submitted_at_ms);
   const columns = [
+    [
+      tick(
+        shown.slice(0, MAX_RUNS).map((run) => run.id),
+        "Tick all",
+      ),
+      (run) => tick([run.id], `Tick ${run.id}`),
+    ],
     ["Run", (run) => h("a", { href: new Place(run.id, "graph").href }, run.id)],
-    ["Workflow", (run) => run.name],
+    ["Workflow", (run) => [run.name, run.parent && h("div.quiet", `fork of ${parentInWords(run.parent)}`)]],
+    ["Parameters", (run) => run.settings, "prose"],
     ["Owner", (run) => run.owner],
     ["Phase", phase],
     ["Saved versions", progress],
@@ -41,9 +76,17 @@ function listRuns(runs) {
     ["Duration", duration, "number"],
     ["Reason", (run) => run.reason?.split("\n")[0], "quiet prose"],
   ];
-  const more = runs.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
+  const more = found.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
   const summary = h("span.quiet.now", `${runs.filter(isActive).length} active of ${runs.length}${more}`);
-  return card("Runs", summary, table(columns, shown.slice(0, MAX_RUNS)));
+  const oninput = ({ target }) => redraw(Object.assign(choice, { search: target.value }));
+  const [first, ...others] = shown.map((run) => run.id).filter((id) => choice.ticked.has(id));
+  const onclick = () => new Place(first, "compare", { with: others.join(",") }).go();
+  const tools = [
+    summary,
+    h("input", { type: "search", value: choice.search, placeholder: "Search", "aria-label": "Search", oninput }),
+    h("button", { onclick, disabled: !others.length, title: "Tick two runs or more" }, "Compare"),
+  ];
+  return card("Runs", tools, table(columns, shown.slice(0, MAX_RUNS)));
 }
 
 function listWorkers(workers, runs) {

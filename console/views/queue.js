@@ -1,9 +1,9 @@
 // The tab that pages through what one saved version gave a sink. The version stays put while the run goes on.
 
-import { get } from "../lib/api.js";
+import { download, firstVersion, get, outcomeOf } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { text, whole } from "../lib/format.js";
-import { card, dataTable, empty, switcher, versionPicker } from "../lib/parts.js";
+import { card, dataTable, empty, form, switcher, versionPicker } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 import { search, whyCard } from "./why.js";
 
@@ -12,10 +12,17 @@ const PAGE_ROWS = 25;
 export async function queue({ place, signal, draw, live, tables }) {
   const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
   if (!sink) return draw(h("div.card", empty("This workflow has no sink.")));
-  const version = place.number("version", Infinity, 1, live.status.saved_version);
+  const version = place.number("version", Infinity, firstVersion(live.status), live.status.saved_version);
   const here = place.with({ sink: sink.name, version });
   const path = ["runs", place.run, "sinks", sink.name];
-  const { offset, page } = await pageAt(place, path, version, signal);
+  const { filter, sort, descending } = place.query;
+  const [query, top] = [{ version, filter, sort, descending }, here.with({ offset: undefined, end: undefined })];
+  let { value, refusal } = await outcomeOf(pageAt(place, path, query, signal));
+  const { offset, page } = value ?? { offset: 0, page: { rows: [], total: 0 } };
+  const save = async () => {
+    ({ refusal } = await outcomeOf(download(place.run, { table: `sinks/${sink.name}`, ...query }, signal)));
+    redraw();
+  };
 
   const keyOf = (row) => (row[sink.key] === null ? undefined : `${sink.key}=${text(row[sink.key])}`);
   const clickable = (row) => {
@@ -32,21 +39,21 @@ export async function queue({ place, signal, draw, live, tables }) {
   ]);
   const rows = () =>
     page.rows.length
-      ? dataTable(page.columns, page.rows, clickable)
-      : empty(`Version ${version} gave this sink no ${page.total ? "more " : ""}rows.`);
+      ? dataTable(page.columns, page.rows, clickable, (name) => sorter(top, name))
+      : empty(`Version ${version} gave this sink no ${page.total ? "more " : filter ? "such " : ""}rows.`);
   const why = place.query.why ? { key: place.query.why, appearances: [] } : undefined;
   const redraw = () => {
-    const picker = versionPicker("Version", "version", here, live.status.saved_version);
+    const picker = versionPicker("Version", "version", here, live.status);
     draw(
-      h("div.toolbar", sinks.length > 1 && switcher(sinks), picker, finder(sink, here)),
+      h("div.toolbar", sinks.length > 1 && switcher(sinks), picker, filterBox(top), finder(sink, here)),
       h(
         "div.review",
         { class: why && "with-why" },
         card(
           sink.name,
-          pager(here, offset, page),
-          rows(),
-          h("p.card-foot.quiet", "Click a row to see why it is here."),
+          [pager(here, offset, page), h("button", { onclick: save }, "Download")],
+          refusal ? h("p.empty.bad", refusal) : rows(),
+          h("p.card-foot.quiet", "Click a row to see why it is here, or type a key to see why a row is not."),
         ),
         why && whyCard(why, here, version),
       ),
@@ -54,14 +61,19 @@ export async function queue({ place, signal, draw, live, tables }) {
   };
   live.onchange = redraw;
   redraw();
-  if (why) await search(why, path, signal, redraw);
+  if (!why) return;
+  // In a narrow window the panel is above the rows, and the row that was clicked may be far below.
+  const reveal = () =>
+    signal.aborted || document.querySelector("aside .card-head")?.scrollIntoView({ block: "nearest" });
+  reveal();
+  await search(why, path, { version, status: live.status }, signal, () => reveal(redraw()));
 }
 
 /** A worker cuts a page of wide rows short. The page before a row must still reach that row, which `end` names. */
-async function pageAt(place, path, version, signal) {
+async function pageAt(place, path, query, signal) {
   const [first, end] = ["offset", "end"].map((name) => place.number(name, 0, 0, Number.MAX_SAFE_INTEGER));
   for (let offset = first; ;) {
-    const { table: page } = await get(path, { version, offset, limit: PAGE_ROWS }, signal);
+    const { table: page } = await get(path, { ...query, offset, limit: PAGE_ROWS }, signal);
     if (!page.rows.length || offset + page.rows.length >= Math.min(end, page.total)) return { offset, page };
     offset += page.rows.length;
   }
@@ -79,10 +91,21 @@ function pager(here, offset, { rows, total }) {
 }
 
 function finder(sink, here) {
-  const onsubmit = (event) => {
-    event.preventDefault();
-    here.with({ why: event.target.elements.key.value.trim() }).go();
-  };
   const input = h("input", { name: "key", placeholder: sink.key, "aria-label": "Key", required: true });
-  return h("form.finder", { onsubmit }, input, h("button", "Why?"));
+  return form("finder", ({ key }) => here.with({ why: key.trim() }).go(), input, h("button", "Why?"));
+}
+
+function filterBox(top) {
+  const attributes = { name: "filter", value: top.query.filter ?? "", "aria-label": "Filter" };
+  const input = h("input", { type: "search", placeholder: "a text, or column=value", ...attributes });
+  const submit = ({ filter }) => top.with({ filter: filter.trim() || undefined }).go();
+  return form("picker.filter", submit, input, h("button", "Filter"));
+}
+
+/** A column's title. Clicks go from ascending to descending, and back to the sink's own order. */
+function sorter(top, name) {
+  const { sort, descending } = top.query;
+  const next = sort !== name ? [name] : descending ? [] : [name, true];
+  const href = top.with({ sort: next[0], descending: next[1] }).href;
+  return h("a", { href, title: "Sort" }, name, sort === name && (descending ? " ↓" : " ↑"));
 }

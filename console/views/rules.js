@@ -1,6 +1,6 @@
 // The tab that shows what changed in the rule sets between two saved versions.
 
-import { savedState } from "../lib/api.js";
+import { firstVersion, savedState } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { isNumber, text } from "../lib/format.js";
 import { card, empty, table, versionPicker } from "../lib/parts.js";
@@ -10,10 +10,10 @@ const MAX_RULES = 1000;
 export async function rules({ place, signal, draw, live, tables }) {
   const ruleSets = tables.state.filter((outline) => outline.is_rule_set);
   if (!ruleSets.length) return draw(h("div.card", empty("This workflow has no rule set.")));
-  const newest = live.status.saved_version;
-  const [from, to] = [place.number("from", 1, 1, newest), place.number("to", newest, 1, newest)];
+  const [first, newest] = [firstVersion(live.status), live.status.saved_version];
+  const [from, to] = [place.number("from", first, first, newest), place.number("to", newest, first, newest)];
   const [before, after] = await Promise.all([from, to].map((version) => savedState(place.run, version, signal)));
-  const picker = (label, name) => versionPicker(label, name, place.with({ from, to }), live.status.saved_version);
+  const picker = (label, name) => versionPicker(label, name, place.with({ from, to }), live.status);
   live.onchange = () =>
     draw(
       h("div.toolbar", picker("From version", "from"), picker("To version", "to")),

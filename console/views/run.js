@@ -2,10 +2,13 @@
 
 import { get, hasEnded, poll, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { count } from "../lib/format.js";
+import { count, parentInWords } from "../lib/format.js";
 import { duration, empty, phase, progress } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
+import { change } from "./change.js";
+import { compare } from "./compare.js";
 import { graph } from "./graph.js";
+import { preview } from "./preview.js";
 import { queue } from "./queue.js";
 import { rules } from "./rules.js";
 import { state } from "./state.js";
@@ -19,6 +22,9 @@ const TABS = new Map([
   ["state", { title: "State", view: state, needsSaved: true }],
   ["rules", { title: "Rules", view: rules, needsSaved: true }],
   ["queue", { title: "Review queue", view: queue, needsSaved: true }],
+  ["preview", { title: "Steps", view: preview, needsSaved: true }],
+  ["compare", { title: "Compare", view: compare, needsSaved: true }],
+  ["change", { title: "Fork or amend", view: change, needsSaved: true }],
   ["workflow", { title: "Workflow", view: workflow }],
 ]);
 
@@ -58,6 +64,7 @@ export async function run(page) {
 }
 
 function heading(status, place) {
+  const { parent } = status;
   const fact = (name, value) => h("div", h("dt", name), h("dd", value));
   const link = ([name, { title }]) =>
     h("a", { href: new Place(place.run, name).href, "aria-current": name === place.tab }, title);
@@ -70,6 +77,7 @@ function heading(status, place) {
         fact("Saved versions", progress(status)),
         duration(status) && fact("Duration", duration(status)),
         fact("Owner", status.owner),
+        parent && fact("Fork of", h("a", { href: new Place(parent.run, place.tab).href }, parentInWords(parent))),
         fact("Runs on", count(status.workers.length, "worker")),
         status.coordinator && fact("Coordinator", status.coordinator),
         fact("Epoch", status.epoch ?? "not confirmed"),

@@ -1,58 +1,43 @@
-// The tab that plots the saved state over the versions.
+// The tab that plots the saved state over the versions, and lists that of one.
 
-import { get, hasEnded, poll } from "../lib/api.js";
+import { download, firstVersion, savedState } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { count, isNumber, text, whole } from "../lib/format.js";
-import { card, dataTable, empty } from "../lib/parts.js";
+import { count, whole } from "../lib/format.js";
+import { followHistory, linesOf, shapeOf } from "../lib/history.js";
+import { card, dataTable, empty, versionPicker } from "../lib/parts.js";
 import { plot } from "../lib/plot.js";
 
-const GAP_MS = 500;
-/** The oldest versions are left out beyond either of these. */
-const MAX_VERSIONS = 2000;
-const MAX_HISTORY_ROWS = 500_000;
 const MAX_LINES = 1000;
 const MAX_TABLE_ROWS = 500;
 
 export async function state({ place, signal, draw, live, tables }) {
   if (!tables.state.length) return draw(h("div.card", empty("This workflow has no state.")));
-  const rowsIn = (saved) => Object.values(saved.tables).reduce((sum, rows) => sum + rows.length, 1);
+  const version = place.number("version", Infinity, firstVersion(live.status), live.status.saved_version);
+  // Unless a version is picked, the tables follow the run.
+  const picked = place.query.version && { version, tables: await savedState(place.run, version, signal) };
   const pointed = new Map();
-  let history = [];
-  let from = Math.max(1, live.status.saved_version - MAX_VERSIONS + 1);
-  let cards = () => [];
-  const redraw = () => draw(cards({ pointed, redraw }));
-  let isBehind = false;
-  await poll(
-    () => (isBehind ? 0 : GAP_MS),
-    signal,
-    async () => {
-      const { status, versions } = await get(["runs", place.run, "state"], { from }, signal);
-      if (versions.length) {
-        const room = Math.min(MAX_VERSIONS, Math.ceil(MAX_HISTORY_ROWS / rowsIn(versions.at(-1))));
-        history = [...history, ...versions].slice(-room);
-        from = versions.at(-1).version + 1;
-        // What would only be dropped again is not fetched.
-        if (from <= status.saved_version - room) [history, from] = [[], status.saved_version - room + 1];
-        if (history.length) {
-          const prepared = tables.state.map((outline) => tableCard(outline, history));
-          cards = (pointer) => prepared.map((make) => make(pointer));
-          redraw();
-        }
-      }
-      isBehind = from <= status.saved_version;
-      return isBehind || !hasEnded(status);
-    },
-  );
+  await followHistory(live.status, signal, (history) => {
+    const listed = picked || history.at(-1);
+    const save = (name) => download(place.run, { table: `state/${name}`, version: listed.version }, signal);
+    const cards = tables.state.map((outline) => tableCard(outline, history, listed, save));
+    const status = { ...live.status, saved_version: history.at(-1).version };
+    const redraw = () =>
+      draw(
+        h(
+          "div.toolbar",
+          versionPicker("Tables of version", "version", place.with({ version: listed.version }), status),
+        ),
+        cards.map((make) => make({ pointed, redraw })),
+      );
+    redraw();
+  });
 }
 
 /** Works out the lines once, and gives what draws them: that is done again whenever the pointer moves. */
-function tableCard({ name, columns, is_rule_set }, history) {
-  const newest = history.at(-1);
-  const rows = newest.tables[name];
-  const lengths = is_rule_set ? [] : history.map((saved) => keyLength(columns, saved.tables[name]));
-  const key = is_rule_set ? ["rule_id"] : columns.slice(0, Math.max(...lengths));
-  const hasNumbers = (column) => history.some((saved) => saved.tables[name].some((row) => isNumber(row[column])));
-  const values = columns.filter((column) => !key.includes(column) && hasNumbers(column));
+function tableCard(outline, history, saved, save) {
+  const { name, columns } = outline;
+  const [newest, rows] = [history.at(-1), saved.tables[name]];
+  const { key, values } = shapeOf(outline, history);
   const plots = values.map((column) => ({ title: column, lines: linesOf(history, name, key, column) }));
   const sizes = history.map(({ version, tables }) => [version, tables[name].length]);
   plots.push({ title: "number of rows", lines: [{ name: "", points: sizes }] });
@@ -78,32 +63,12 @@ function tableCard({ name, columns, is_rule_set }, history) {
     };
     const listing = h(
       "div.listing",
-      h("div.caption", `version ${newest.version}: ${count(rows.length, "row")}${cutOff}`),
+      h("div.caption", `version ${saved.version}: ${count(rows.length, "row")}${cutOff}`),
       dataTable(columns, listed),
     );
-    return card(name, h("span.quiet", note), h("div.plots", shown.map(figure), listing));
+    const tools = [h("span.quiet", note), h("button", { onclick: () => save(name) }, "Download")];
+    return card(name, tools, h("div.plots", shown.map(figure), listing));
   };
 }
 
 const byEnd = (a, b) => a.points.at(-1)[0] - b.points.at(-1)[0];
-const keyLengths = new WeakMap();
-
-/** A state table declares no key. It is taken to be the fewest leading columns that tell the rows apart. */
-function keyLength(columns, rows) {
-  const isKey = (length) =>
-    new Set(rows.map((row) => text(columns.slice(0, length).map((column) => row[column])))).size === rows.length;
-  if (!keyLengths.has(rows)) keyLengths.set(rows, [...columns.keys()].find(isKey) ?? columns.length);
-  return keyLengths.get(rows);
-}
-
-function linesOf(history, table, key, column) {
-  const lines = new Map();
-  for (const { version, tables } of history) {
-    for (const row of tables[table]) {
-      const name = key.map((column) => `${column} ${text(row[column])}`).join(", ");
-      if (!lines.has(name)) lines.set(name, { name, points: [] });
-      if (isNumber(row[column])) lines.get(name).points.push([version, Number(row[column])]);
-    }
-  }
-  return [...lines.values()].filter((line) => line.points.length);
-}

@@ -1,68 +1,79 @@
 // "Why was this claim flagged?": the versions in which a row appeared, and the state that judged it in one of them.
 
-import { get, Refusal } from "../lib/api.js";
+import { compute, firstVersion, get, outcomeOf } from "../lib/api.js";
 import { h, s } from "../lib/dom.js";
 import { count, span, stretches, text } from "../lib/format.js";
 import { card, dataTable, empty } from "../lib/parts.js";
 
 const STRIP_WIDTH = 1000;
+const SEARCHED_VERSIONS = 1000;
 const MAX_STRETCHES = 12;
 const RULE_COLUMNS = ["rule_id", "weight", "predicate"];
 
-/** Fills `why` in, a stretch of versions at a time, through those that were saved when it began. */
-export async function search(why, sinkPath, signal, redraw) {
-  try {
-    for (let from = 1; !why.isDone;) {
-      const { status, key, appearances, next } = await get([...sinkPath, "why"], { key: why.key, from }, signal);
-      why.goal ??= status.saved_version;
-      why.title = key.map((term) => term.join(" ")).join(", ");
-      Object.assign(why, {
-        appearances: why.appearances.concat(appearances),
-        searched: next - 1,
-        isDone: next > why.goal,
-      });
-      from = next;
-      redraw();
-    }
-  } catch (error) {
-    if (!(error instanceof Refusal)) throw error;
-    why.refusal = error.message;
-    redraw();
+/** Fills `why` in, a stretch of the versions around this `version` at a time. If that lacks the row, it also finds out why. */
+export async function search(why, sinkPath, { version, status }, signal, redraw) {
+  why.goal = Math.min(status.saved_version, Math.max(version + SEARCHED_VERSIONS / 2, SEARCHED_VERSIONS));
+  why.first = Math.max(firstVersion(status), why.goal - SEARCHED_VERSIONS + 1);
+  for (let from = why.first; !why.isDone; from = why.searched + 1) {
+    const { value, refusal } = await outcomeOf(get([...sinkPath, "why"], { key: why.key, from, to: why.goal }, signal));
+    if (refusal) return redraw(Object.assign(why, { refusal }));
+    const { key, appearances, next } = value;
+    why.title = key.map((term) => term.join(" ")).join(", ");
+    why.appearances = why.appearances.concat(appearances);
+    redraw(Object.assign(why, { searched: next - 1, isDone: next > why.goal }));
   }
+  if (why.appearances.some((appearance) => appearance.version === version)) return;
+  redraw(Object.assign(why, { not: {} }));
+  why.not = await outcomeOf(compute([...sinkPath, "why-not"], { key: why.key, version }, signal));
+  redraw();
 }
 
-export function whyCard({ key, title, appearances, searched, goal, isDone, refusal }, here, version) {
+function whyNot({ value, refusal }, version) {
+  const title = h("h3", `Why not in version ${version}?`);
+  if (!value) return [title, h("p.words", { class: refusal ? "bad" : "quiet" }, refusal ?? "Following the row…")];
+  const { step, from, found, in_force } = value;
+  if (!from) return [title, h("p.words", `It is not in ${step}, which is the first table that has this key.`)];
+  return [
+    title,
+    h("p.words", "It dropped out at the step ", h("strong", step), `, which got it from ${from} like this.`),
+    fieldsOrTable(found),
+    in_force.map(inForce),
+  ];
+}
+
+export function whyCard({ key, title, appearances, first, searched, goal, isDone, refusal, not }, here, version) {
   const close = h("button", { onclick: () => here.with({ why: undefined }).go() }, "Close");
-  const frame = (...body) => h("aside", card(`Why ${title ?? key}?`, close, body));
+  const frame = (...body) => h("aside", card(`Why ${title ?? key}?`, close, not && whyNot(not, version), body));
+  const range = `${count(searched + 1 - first, "saved version")}${first > 1 ? ` from ${first} on` : ""}`;
   if (refusal) return frame(h("p.empty.bad", refusal));
   if (!appearances.length) {
-    return frame(empty(isDone ? `It is in none of the ${count(searched, "saved version")}.` : "Searching…"));
+    return frame(empty(isDone ? `It is in none of the ${range}.` : "Searching…"));
   }
   const versions = appearances.map((appearance) => appearance.version);
   const shown = appearances.findLast((appearance) => appearance.version <= version) ?? appearances[0];
   const words = stretches(versions).map((stretch) => span(...stretch));
   const listed = [...words.slice(0, MAX_STRETCHES), ...(words.length > MAX_STRETCHES ? ["…"] : [])].join(", ");
-  const summary = `In ${versions.length} of ${count(searched, "saved version")}${isDone ? "" : " so far"}: ${listed}`;
+  const summary = `In ${versions.length} of ${range}${isDone ? "" : " so far"}: ${listed}`;
   const elsewhere = shown.version === version ? "" : ` (it is not in version ${version})`;
   const { rows, total } = shown.found;
   const cutOff = rows.length < total ? ` · the first ${rows.length} of ${total}` : "";
   return frame(
-    h("div.history", h("p", summary), strip(versions, Math.max(goal, searched), shown.version, here)),
+    h("div.history", h("p", summary), strip(versions, [first, goal], shown.version, here)),
     h("h3", `The row in version ${shown.version}`, h("span.quiet", elsewhere + cutOff)),
     fieldsOrTable(shown.found),
     shown.in_force.map(inForce),
-    shown.carried.map((name) => h("p.quiet", `The carried table ${name} had a say too; its past versions are not kept.`)),
+    shown.carried.map((name) => h("p.words.quiet", `The carried table ${name} had a say too: see it under Steps.`)),
   );
 }
 
-/** All versions, from left to right. A click goes to the nearest that has the row. */
-function strip(versions, last, shown, here) {
-  const step = STRIP_WIDTH / last;
+/** The versions that were searched, from left to right. A click goes to the nearest that has the row. */
+function strip(versions, [least, last], shown, here) {
+  const step = STRIP_WIDTH / (last + 1 - least);
   const block = (kind, first, through) =>
-    s("rect", { class: kind, x: (first - 1) * step, width: Math.max(3, (through + 1 - first) * step), height: 20 });
+    s("rect", { class: kind, x: (first - least) * step, width: Math.max(3, (through + 1 - first) * step), height: 20 });
   const onclick = ({ clientX, currentTarget }) => {
     const { left, width } = currentTarget.getBoundingClientRect();
-    const distance = (version) => Math.abs(version - 0.5 - ((clientX - left) / width) * last);
+    const distance = (version) => Math.abs((version - least + 0.5) * step - ((clientX - left) / width) * STRIP_WIDTH);
     here.with({ version: versions.reduce((a, b) => (distance(b) < distance(a) ? b : a)) }).go();
   };
   return [
@@ -73,7 +84,7 @@ function strip(versions, last, shown, here) {
       stretches(versions).map((stretch) => block("fill", ...stretch)),
       block("shown", shown, shown),
     ),
-    h("div.ends.quiet", h("span", "v1"), h("span", `v${last}`)),
+    h("div.ends.quiet", h("span", `v${least}`), h("span", `v${last}`)),
   ];
 }
 

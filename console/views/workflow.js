@@ -18,12 +18,21 @@ const INPUTS = [
   ["Rows", (input) => whole(input.rows), "number"],
   ["Digest", (input) => h("code", input.digest)],
 ];
+const AMENDMENTS = [
+  ["Version", (it) => it.version, "number"],
+  ["Table", (it) => it.table],
+  ["By", (it) => it.by],
+  ["At", (it) => new Date(it.at_ms).toLocaleString()],
+  ["Id", (it) => it.id],
+  ["", (it) => ["void", "replaced"].filter((fate) => it[fate]).map((fate) => h("span.pill", fate)), "spare"],
+];
 
 export async function workflow({ place, signal, draw }) {
   const given = await get(["runs", place.run, "show"], {}, signal);
   const params = Object.entries(given.params);
   draw(
     params.length > 0 && card("Parameters", null, table(PARAMETERS, params)),
+    given.amendments.length > 0 && card("Amendments", null, table(AMENDMENTS, given.amendments)),
     given.inputs.length > 0 &&
       card("Inputs", h("span.quiet", `in ${given.data}, as they were fixed`), table(INPUTS, given.inputs)),
     card("Workflow", null, h("pre.scroll.source", given.workflow)),

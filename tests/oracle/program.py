@@ -19,17 +19,21 @@ class _BadRows(Exception):
     """Rows that break a rule of the workflow language, though DuckDB has nothing against them."""
 
 
-def run(workflow, data, out, *, views=False, threads=None):
+def run(workflow, data, out, *, views=False, threads=None, amendments=(), forks=None):
     """Writes the answer under `out`, and returns the last version.
 
     A step with several readers is stored once in each iteration, or with `views` computed again for each reader.
+    An amendment is a version, a state table, and a query for its rows.
+    `forks` has, by version, the workflow that takes over after it.
     """
     out, iteration = Path(out), 1
     with duckdb.connect(config={"threads": threads} if threads else {}) as db:
-        program = _Program(db, workflow, Path(data), out, views)
+        program = _Program(db, workflow, Path(data), out, views, amendments)
         try:
             program.start()
             while not program.iterate(iteration):
+                if forks and iteration in forks:
+                    program.go_on_as(forks[iteration], iteration)
                 iteration += 1
         except (duckdb.Error, _BadRows) as error:
             for file in out.glob(f"*/*/{_file_name(iteration)}"):
@@ -41,12 +45,23 @@ def run(workflow, data, out, *, views=False, threads=None):
 class _Program:
     """State table `t` at version 7 is the table `t@7`, and `t` is a view of whichever version is being shown."""
 
-    def __init__(self, db, workflow, data, out, views):
-        self.db, self.workflow, self.data, self.out = db, workflow, data, out
+    def __init__(self, db, workflow, data, out, views, amendments=()):
+        self.db, self.data, self.out, self.views, self.amendments = db, data, out, views, amendments
+        self.types = {}
+        self._follow(workflow)
+
+    def _follow(self, workflow):
+        self.workflow = workflow
         self.varying = workflow.varying_steps()
         # `next` is shown a newer state than the steps were, so what it reads of them cannot stay a view.
-        self.stored = workflow.steps_fed_back() | (set() if views else workflow.shared_steps())
-        self.types = {}
+        self.stored = workflow.steps_fed_back() | (set() if self.views else workflow.shared_steps())
+
+    def go_on_as(self, workflow, version):
+        """What a fork does: only a new table's `start` is run."""
+        for name in self.workflow.steps:
+            self.db.execute(f'DROP {"VIEW" if name in set(self.varying) - self.stored else "TABLE"} "{name}"')
+        self._follow(workflow)
+        self._begin(range(version + 1, version + workflow.in_flight + 1))
 
     def start(self):
         workflow = self.workflow
@@ -54,14 +69,20 @@ class _Program:
             self.db.execute(setting)
         for name in workflow.inputs:
             self._open(name, 1)
+        self._begin([workflow.in_flight])
+
+    def _begin(self, versions):
+        workflow = self.workflow
         for name, sql in workflow.steps.items():
             if name not in self.varying:
                 self.db.execute(f'CREATE TABLE "{name}" AS {sql}')
         for name, table in workflow.state.items():
-            self._create(name, f"{name}@{workflow.in_flight}", table["start"])
+            for version in [] if name in self.types else versions:
+                self._create(name, f"{name}@{version}", table["start"])
         for name, table in workflow.carry.items():
-            self._create(name, name, table["start"])
-            self._check_key(name, table["key"])
+            if name not in self.types:
+                self._create(name, name, table["start"])
+                self._check_key(name, table["key"])
 
     def iterate(self, i):
         """Runs iteration `i`, and says whether it was the last."""
@@ -106,6 +127,9 @@ class _Program:
         self._show_state(version - 1)
         for name, table in self.workflow.state.items():
             self._create(name, f"{name}@{version}", self._bind(table.get("next", f'FROM "{name}"'), i))
+        for amended, name, sql in self.amendments:
+            if amended == version:
+                self._create(name, f"{name}@{version}", sql)
 
     def _show_state(self, version):
         for name in self.workflow.state:

@@ -1,0 +1,127 @@
+// The tab that puts other runs beside this one: their state on one plot, and the rows in which a sink differs.
+
+import { compute, get, outcomeOf } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { text } from "../lib/format.js";
+import { followHistory, linesOf, shapeOf } from "../lib/history.js";
+import { card, chooser, duration, empty, form, phase, table } from "../lib/parts.js";
+import { Place } from "../lib/place.js";
+import { HUES, plot } from "../lib/plot.js";
+
+const MAX_DIFFERENCES = 200;
+const TONES = { entered: "added", left: "removed", changed: "changed" };
+
+export async function compare({ place, signal, draw, live, tables }) {
+  const named = (place.query.with ?? live.status.parent?.run ?? "").split(/[\s,]+/).filter(Boolean);
+  const found = await Promise.all(named.map((id) => outcomeOf(get(["runs", id], {}, signal))));
+  const statuses = [live.status, ...found.flatMap(({ value }) => value ?? [])];
+  const runs = statuses.map((status) => ({ status, history: [] }));
+  const other = place.choice(
+    "other",
+    statuses.slice(1).map((status) => status.id),
+  );
+  const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
+  const key = sink && place.choice("key", [sink.key, ...sink.columns]);
+  const here = place.with({ other, sink: sink?.name, key });
+  let pointed, differences;
+  const point = (at) => {
+    pointed = at;
+    redraw();
+  };
+  const redraw = () =>
+    draw(
+      card(
+        "Runs",
+        form(
+          "finder",
+          (fields) => place.with(fields).go(),
+          h("input.long", { name: "with", value: named.join(", "), placeholder: "ids", "aria-label": "Other runs" }),
+          h("button", "Compare"),
+        ),
+        table(RUNS, statuses),
+        found.map(({ refusal }) => refusal && h("p.card-foot.bad", refusal)),
+      ),
+      tables.state.length > 0 && runs[0].history.length > 0 && plotCard(place, tables.state, runs, pointed, point),
+      other && sink && differenceCard(here, tables.sinks, sink, statuses, differences),
+    );
+  const follow = (run) =>
+    followHistory(run.status, signal, (history) => redraw(Object.assign(run, { history })), runs.length);
+  const diff = async () => {
+    if (!other || !sink) return;
+    differences = await outcomeOf(compute(["runs", other, "sinks", sink.name, "diff", place.run], { key }, signal));
+    redraw();
+  };
+  redraw();
+  await Promise.all([diff(), ...runs.map(follow)]);
+}
+
+const RUNS = [
+  ["", (_, position) => h("span.swatch", { class: `hue-${position % HUES}` })],
+  ["Run", (run) => h("a", { href: new Place(run.id, "state").href }, run.id)],
+  ["Parameters", (run) => run.settings],
+  ["Phase", phase],
+  ["Duration", duration, "number"],
+  ["", () => "", "spare"],
+];
+
+/** One number of the state, with a line for each run. */
+function plotCard(place, outlines, runs, pointed, point) {
+  const outline = outlines.find(({ name }) => name === place.query.table) ?? outlines[0];
+  const { key, values } = shapeOf(outline, runs[0].history);
+  const column = place.choice("column", values);
+  const all = runs.map(({ history }) => linesOf(history, outline.name, key, column));
+  const rows = all[0].map(({ name }) => name);
+  const here = place.with({ table: outline.name, column, row: place.choice("row", rows) });
+  const lines = runs.map(({ status }, run) => ({
+    name: status.id,
+    points: all[run].find(({ name }) => name === here.query.row)?.points ?? [],
+  }));
+  const tools = [
+    chooser(
+      "Table",
+      "table",
+      here,
+      outlines.map(({ name }) => name),
+    ),
+    chooser("Column", "column", here, values),
+    key.length > 0 && chooser("Row", "row", here, rows),
+  ];
+  return card("One plot", tools, column ? h("div.plots", plot(lines, pointed, point)) : empty("It has no numbers."));
+}
+
+function differenceCard(here, sinks, sink, statuses, differences) {
+  const tools = [
+    chooser(
+      "From",
+      "other",
+      here,
+      statuses.slice(1).map(({ id }) => id),
+    ),
+    chooser(
+      "Sink",
+      "sink",
+      here,
+      sinks.map(({ name }) => name),
+    ),
+    chooser("Key", "key", here, sink.columns),
+  ];
+  const frame = (...body) => card("Differences", tools, body);
+  if (!differences?.value) return frame(differences ? h("p.empty.bad", differences.refusal) : empty("Comparing…"));
+  const all = differences.value;
+  const cell =
+    (column) =>
+    ({ before, after }) => {
+      const [old, now] = [before ?? after, after ?? before].map((row) => text(row[column]));
+      return old === now ? now : [h("del", old), " ", h("ins", now)];
+    };
+  const columns = [
+    ["", ({ change }) => h("span.pill", { class: TONES[change] }, change)],
+    ...sink.columns.map((column) => [column, cell(column)]),
+  ];
+  const tallies = Object.keys(TONES).map((change) => `${all.filter((row) => row.change === change).length} ${change}`);
+  const limit = all.length > MAX_DIFFERENCES ? [`the first ${MAX_DIFFERENCES} are shown`] : [];
+  return frame(
+    h("p.card-foot", ["In the newest saved versions", ...tallies, ...limit].join(" · ")),
+    all.length > 0 && table(columns, all.slice(0, MAX_DIFFERENCES)),
+  );
+}
