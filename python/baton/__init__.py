@@ -15,6 +15,7 @@ from ._provenance import Input, InputFile, Provenance
 from ._rows import Rows
 from ._run import Run
 from ._status import Delivery, Phase, Status
+from ._sweep import Sweep
 
 __all__ = [
     "BatonError",
@@ -29,6 +30,7 @@ __all__ = [
     "Run",
     "RunError",
     "Status",
+    "Sweep",
     "WorkflowError",
     "generate",
     "local",

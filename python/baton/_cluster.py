@@ -1,22 +1,17 @@
 """A cluster, and one on this host to try things on."""
 
 import contextlib
-import datetime
-import json
 import os
-import re
 import tempfile
-import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from ._command import Caller, answers
-from ._errors import BatonError, Diagnostic, WorkflowError
+from ._files import Place, Value, as_file
 from ._run import Run
 from ._status import Status
-
-Place = str | os.PathLike[str]
+from ._sweep import Sweep
 
 
 class Cluster:
@@ -46,7 +41,7 @@ class Cluster:
         workflow: Place | Mapping[str, Any],
         data: Place,
         *,
-        params: Mapping[str, bool | int | float | datetime.date | str] | None = None,
+        params: Mapping[str, Value] | None = None,
         id: str | None = None,
         workers: int | None = None,
     ) -> Run:
@@ -59,16 +54,29 @@ class Cluster:
         given = {"data": os.fspath(data), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None]
         options += [f"--set={name}={value}" for name, value in (params or {}).items()]
-        lines = []
-        with _as_file(workflow) as file:
-            try:
-                for line in self._caller.answers("submit", *options, "--", file):
-                    lines.append(line)
-            except BatonError as error:
-                if diagnostics := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"]) for it in lines]:
-                    raise WorkflowError(str(error), diagnostics) from None
-                raise
-        return Run(self._caller, Status.parse(lines[0]))
+        with as_file(workflow) as file:
+            return Run(self._caller, Status.parse(*self._caller.new_runs("submit", *options, "--", file)))
+
+    def sweep(
+        self,
+        workflow: Place | Mapping[str, Any],
+        data: Place,
+        values: Mapping[str, Sequence[Value]],
+        *,
+        id: str | None = None,
+        workers: int | None = None,
+        deliver: bool = False,
+    ) -> Sweep:
+        """Like `submit`, with a run for each combination of the `values`. Databases need `deliver`."""
+        given = {"data": os.fspath(data), "id": id, "workers": workers}
+        options = [f"--{name}={value}" for name, value in given.items() if value is not None] + ["--deliver"] * deliver
+        for name, listed in values.items():
+            escaped = (str(value).replace("\\", "\\\\").replace(",", "\\,") for value in listed)
+            options.append(f"--set={name}={','.join(escaped)}")
+        with as_file(workflow) as file:
+            return Sweep(
+                [(it["params"], self.run(it["id"])) for it in self._caller.new_runs("sweep", *options, "--", file)]
+            )
 
     def run(self, id: str) -> Run:
         """A run that was submitted earlier."""
@@ -94,27 +102,3 @@ def local(workers: int = 2) -> Iterator[Cluster]:
 def generate(folder: Place, claims: int, *, seed: int = 1) -> None:
     """Writes made-up claims, policies and providers, as `baton gen` does."""
     list(answers("gen", f"--claims={claims}", f"--seed={seed}", "--", os.fspath(folder)))
-
-
-@contextlib.contextmanager
-def _as_file(workflow: Place | Mapping[str, Any]) -> Iterator[str]:
-    if not isinstance(workflow, Mapping):
-        yield os.fspath(workflow)
-        return
-    with tempfile.TemporaryDirectory() as folder:
-        file = Path(folder, "workflow.yaml")
-        # JSON is YAML, but for its way of escaping characters beyond 16 bits.
-        file.write_text(_as_yaml(workflow), encoding="utf-8")
-        yield str(file)
-
-
-def _as_yaml(workflow: Mapping[str, Any]) -> str:
-    """JSON, but for dates. Those have no quotes, or a parameter would take them for texts."""
-    mark = uuid.uuid4().hex
-
-    def marked(value: object) -> str:
-        if type(value) is not datetime.date:
-            raise TypeError(f"a workflow cannot hold a {type(value).__name__}")
-        return f"{mark}{value}"
-
-    return re.sub(f'"{mark}(.*?)"', r"\1", json.dumps(dict(workflow), indent=2, ensure_ascii=False, default=marked))

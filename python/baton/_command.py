@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import Generator, Iterator, Mapping
 from typing import IO, Any
 
-from ._errors import BatonError
+from ._errors import BatonError, Diagnostic, WorkflowError
 
 
 @functools.cache
@@ -67,6 +67,18 @@ class Caller:
     def answer(self, verb: str, *arguments: object) -> dict[str, Any]:
         (only,) = self.answers(verb, *arguments)
         return only
+
+    def new_runs(self, verb: str, *arguments: object) -> list[dict[str, Any]]:
+        """The answers of a command that checks a workflow. If it fails, those are its diagnostics."""
+        lines = []
+        try:
+            for line in self.answers(verb, *arguments):
+                lines.append(line)
+        except BatonError as error:
+            if diagnostics := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"]) for it in lines]:
+                raise WorkflowError(str(error), diagnostics) from None
+            raise
+        return lines
 
     def output(self, verb: str, *arguments: object) -> contextlib.AbstractContextManager[IO[bytes]]:
         return output(verb, *self._options, *arguments, variables=self._variables)

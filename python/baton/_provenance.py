@@ -48,6 +48,8 @@ class Provenance:
     data: str
     inputs: tuple[Input, ...]
     parent: dict[str, Any] | None
+    given_state: list[str]
+    """The state tables whose rows it was given when it was forked."""
     amendments: list[dict[str, Any]]
 
     @classmethod

@@ -2,13 +2,14 @@
 
 import contextlib
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Literal
 
 import pyarrow as pa
 
 from ._command import Caller
 from ._errors import BatonError, RunError
+from ._files import Place, Value, as_file, state_options
 from ._provenance import InputFile, Provenance
 from ._rows import Rows
 from ._status import Status
@@ -91,6 +92,68 @@ class Run:
         self.status()  # It fails if the id has become another run's.
         return text
 
+    def preview(
+        self,
+        step: str,
+        version: int | None = None,
+        *,
+        where: str | None = None,
+        limit: int | None = None,
+        refresh: Sequence[str] = (),
+    ) -> Rows:
+        """The rows of any step in a saved version, or of a carried table as that iteration read it."""
+        options = _options(at=version, where=where, limit=limit, refresh=refresh, format="arrow")
+        with self._caller.output("preview", *options, "--", self.id, step) as output:
+            stream = output.read()
+        self.status()  # It fails if the id has become another run's.
+        return Rows(pa.ipc.open_stream(stream).read_all().replace_schema_metadata())
+
+    def why(self, sink: str, key: Value | Mapping[str, Value], version: int | None = None) -> list[dict[str, Any]]:
+        """The versions in which the row is in the sink, each with the state that judged it."""
+        return self._why(sink, key, _options(at=version))
+
+    def why_not(
+        self, sink: str, key: Value | Mapping[str, Value], version: int | None = None, *, refresh: Sequence[str] = ()
+    ) -> dict[str, Any]:
+        """The `step` at which the row dropped out, with its values and the state that it met there."""
+        return self._why(sink, key, ["--not", *_options(at=version, refresh=refresh)])[0]
+
+    def diff(self, other: "Run", sink: str, key: str | Sequence[str]) -> list[dict[str, Any]]:
+        """From this run's newest saved version to the other's: each row's `change`, `key`, `before`, `after`."""
+        differences = list(self._caller.answers("diff", *_options(key=key), "--", self.id, other.id, sink))
+        for run in (self, other):
+            run.status()
+        return differences
+
+    def fork(
+        self,
+        version: int,
+        *,
+        workflow: Place | Mapping[str, Any] | None = None,
+        params: Mapping[str, Value] | None = None,
+        state: Mapping[str, Any] | None = None,
+        refresh: Sequence[str] = (),
+        deliver: bool = False,
+        id: str | None = None,
+    ) -> "Run":
+        """A new run that goes on from a saved version of this one. `state` is by table; see `amend`."""
+        settings = [f"{name}={value}" for name, value in (params or {}).items()]
+        with (
+            state_options(state or {}) as given,
+            contextlib.nullcontext() if workflow is None else as_file(workflow) as file,
+        ):
+            options = _options(at=version, file=file, set=settings, refresh=refresh, id=id, uid=self._uid)
+            answers = self._caller.new_runs("fork", *options, *given, *["--deliver"] * deliver, "--", self.id)
+        return Run(self._caller, Status.parse(*answers))
+
+    def amend(self, table: str, rows: Any, *, id: str | None = None) -> int:
+        """Gives a state table new rows, and returns the version that has them. The same `id` again amends nothing.
+
+        `rows` is a CSV or Parquet file, a list of dicts, or a table of Arrow, pandas or Polars.
+        """
+        with state_options({table: rows}) as given:
+            return int(self._order("amend", *given, *_options(id=id))["version"])
+
     def pause(self) -> Status:
         """Stops the run at its saved version."""
         return self._parse(self._order("pause"))
@@ -105,6 +168,12 @@ class Run:
     def delete(self, *, force: bool = False) -> None:
         """Removes the run and all that it released. Only by `force` do versions go that PostgreSQL still lacks."""
         self._order("delete", *(["--force"] if force else []))
+
+    def _why(self, sink: str, key: Value | Mapping[str, Value], options: list[str]) -> list[dict[str, Any]]:
+        terms = [f"{column}={value}" for column, value in key.items()] if isinstance(key, Mapping) else [str(key)]
+        answers = list(self._caller.answers("why", *options, "--", self.id, sink, *terms))
+        self.status()  # It fails if the id has become another run's.
+        return answers
 
     def _order(self, verb: str, *options: str) -> dict[str, Any]:
         return self._caller.answer(verb, *options, f"--uid={self._uid}", "--", self.id)
@@ -128,3 +197,9 @@ class Run:
     def _check(self, uid: str) -> None:
         if uid != self._uid:
             raise BatonError(f"run {self.id} was deleted, and another has its id")
+
+
+def _options(**given: str | int | Sequence[str] | None) -> list[str]:
+    """`--name=value` for what is not `None`, and for each item of a list."""
+    lists = {name: [it] if isinstance(it, str) or not isinstance(it, Sequence) else it for name, it in given.items()}
+    return [f"--{name}={value}" for name, values in lists.items() for value in values if value is not None]

@@ -1,0 +1,42 @@
+# Amendments: one write, and a new epoch
+
+An analyst gives a live run new rows for a state table. They must hold from one version `A` on, for every operator, through any failure, exactly once.
+
+## Which version
+
+With `L` in flight and `S` saved, the checkpoint holds the states `S + 1` to `S + L`, and each was made from the one before by a
+saved iteration. So `S + L` is the earliest that can change: no saved work has read it. `S + 1`, the obvious choice, would leave `L - 1` states
+that were made from the old rows.
+
+| option | for | against |
+| --- | --- | --- |
+| Ask the coordinator, which holds Loop End back, writes the record, and uses the first version that it has not made | No work is done twice. | Loop End waits for the catalog. A paused or queued run has no coordinator, and one may die halfway, so the next option is needed as well. |
+| **Any worker writes the record, with `A = S + L`** | One path for every phase. The answer waits for no iteration. A stream that waits for tomorrow's batch uses the rows tomorrow. | The unsaved versions are done again, and carried tables are restored. |
+| The same with `A = S + L + 1` | No checkpoint ever has a state that lacks its amendment. | An idle daily stream would use the rows only the day after tomorrow. |
+
+Only the second was built. It adds no message and no kind of recovery: the epoch ends as it does for a new plan.
+
+## Why it is safe
+
+- The write that records an amendment computes `A` from the record that it swaps. So `A` is unsaved at that moment.
+- A commit swaps the same record, and does nothing if its amendments are not those that the epoch began with (`coordinator/saver.rs`). That also
+  covers the end of the run: it cannot fail, or finish by `until`, on rows that have been replaced.
+- Every state passes through `LoopEnd::set_state`, be it from `start`, `next` or a checkpoint, and the rows are put in there. Doing so twice changes nothing.
+  A replay and a fork use the same code.
+- The rows are an irreplaceable file before the record names them. The amendment counts as an order, so it is confirmed as a pause is.
+
+The coordinator keeps its fence. Taking that away, as a pause does, would be one line shorter, but the run would then wait for a takeover.
+
+## What else it touched
+
+- **A rule set without a `next` was taken to be constant.** With several versions in flight, a `next` that applies rules must use the newest, which
+  only the coordinator has. For a set that never changes, the compiler let any worker use those of the version at hand. After an amendment that is wrong for `L - 1` versions. Always
+  using the newest would send such workflows' rows to one worker. So an epoch's definition says whether a rule set has been amended, and a fork inherits that.
+  It was found by reading every use of `start` and `next` in the compiler and the optimizer. The others are estimates, or are checked as the run goes.
+- **The record is written at every checkpoint**, so it cannot hold a year of daily amendments. It has the newest eight, and the name of a file with those before.
+- **Rows are sorted as `next` sorts them**, or two equal states would have different digests.
+- **CSV is sent as text**, and is cast by the cluster. Inferring types first would make 7 of the code `007`.
+
+## Limits
+
+Amendments that follow each other faster than an epoch can begin and save a version keep the run from saving for as long as they come.

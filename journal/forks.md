@@ -1,0 +1,44 @@
+# Forks, and one mechanism for every question about the past
+
+Twenty settings took twenty edited files. One bad row ended a long run for good. Nothing could say why a claim was not flagged. All three need
+the same thing: to go on from a saved version with a change.
+
+## A fork is a run with a first checkpoint
+
+A run with nothing saved began from an empty head. Now its submission may name another, in irreplaceable files. Admission, recovery, replay
+and delivery are unchanged, and the prepared tables are found by their fingerprints, as by any second run. The submission is derived from the parent's, so no file is pinned again.
+
+The fork gets copies of its first carried rows, and of the inputs that its parent has copied. Sharing the parent's files would need counts of references in repair, drains and deletes.
+The copies pass through one worker, which will not do for carried tables of terabytes.
+
+## Carried tables at an old version
+
+| option | cost |
+| --- | --- |
+| Keep every checkpoint | A table that changes wholly in each of 30 iterations takes 30 times its size, three times over, for a fork that may never come. A stream grows without end. |
+| Let the fork's own first epoch repeat the parent's iterations | One run with two workflows, or with a chain of them for a fork of a fork. It could not outlive the old batches, and would fail after it had been accepted. |
+| **A scratch run repeats them, and the command waits** | The parent's time up to that version, without its sinks. |
+
+What is there anyway is used first: a checkpoint has a snapshot and all changes since, each with its version. A run that fails or is cancelled now keeps that, and every run keeps
+its back edge. So mending a failed stream needs none of its old batches. Each saved version also has the digest of its batches now, and the scratch run's must match.
+
+A scratch run cannot simply have `iterations: V`, as a last iteration evaluates no `next` or `update`, and sees `$last`. So Loop End ends the run after `V` and does not tell the workers.
+
+## Previews and "why not" are scratch runs
+
+A preview of version `V` is a fork at `V - 1` whose only sink is `SELECT * FROM step WHERE ...`, and which stops after `V`. `why --not` follows the key's columns back through
+the graph, and asks such a query of every table on the way, in one run. So both have the engine's exact answers, its limits, its queue and its recovery. An evaluator
+in the worker that takes the request would be quicker for small data, but would be a second engine, and could not rank a row among ten billion.
+
+A scratch run is named by the digest of its question. A client whose worker dies asks another, and finds the work under way. It is deleted ten minutes after its end, or with its parent.
+
+`why --not` works by steps, not by operators: conditions are merged into joins, so an operator means nothing to the analyst. It leaves out the columns that the
+run never fixed, or it would have to read `notes` for no reason.
+
+## `why` searches a window
+
+It took 4 s after 100,000 versions, as it searched them all, also with `--at`. An index of keys would cost every run time and disk. It now searches 1,000 versions, and only the one with `--at --json`.
+
+## Wrong guesses
+
+- A carried table that is new in a fork was at first saved like any other, by its changes. No checkpoint then has its `start` rows, and the first failure would lose them. Such a fork's first version is a snapshot.

@@ -1,0 +1,61 @@
+"""Workflows and rows, as the files that the `baton` command takes."""
+
+import contextlib
+import datetime
+import json
+import os
+import re
+import tempfile
+import uuid
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+Place = str | os.PathLike[str]
+Value = bool | int | float | datetime.date | str
+
+
+@contextlib.contextmanager
+def state_options(tables: Mapping[str, Any]) -> Iterator[list[str]]:
+    """`--state` for each table. Its rows are a CSV or Parquet file, a list of dicts, or what `pyarrow.table` takes."""
+    with tempfile.TemporaryDirectory() as folder:
+        yield [
+            f"--state={name}={_as_rows_file(rows, Path(folder, f'{number}.parquet'))}"
+            for number, (name, rows) in enumerate(tables.items())
+        ]
+
+
+def _as_rows_file(rows: Any, spare: Path) -> str:
+    if isinstance(rows, str | os.PathLike):
+        return str(os.fspath(rows))
+    table = pa.Table.from_pylist(rows) if isinstance(rows, list) else pa.table(rows)
+    # That is the index of a pandas frame from which rows were removed.
+    pq.write_table(table.drop_columns([it for it in table.column_names if it == "__index_level_0__"]), spare)
+    return str(spare)
+
+
+@contextlib.contextmanager
+def as_file(workflow: Place | Mapping[str, Any]) -> Iterator[str]:
+    if not isinstance(workflow, Mapping):
+        yield os.fspath(workflow)
+        return
+    with tempfile.TemporaryDirectory() as folder:
+        file = Path(folder, "workflow.yaml")
+        # JSON is YAML, but for its way of escaping characters beyond 16 bits.
+        file.write_text(_as_yaml(workflow), encoding="utf-8")
+        yield str(file)
+
+
+def _as_yaml(workflow: Mapping[str, Any]) -> str:
+    """JSON, but for dates. Those have no quotes, or a parameter would take them for texts."""
+    mark = uuid.uuid4().hex
+
+    def marked(value: object) -> str:
+        if type(value) is not datetime.date:
+            raise TypeError(f"a workflow cannot hold a {type(value).__name__}")
+        return f"{mark}{value}"
+
+    return re.sub(f'"{mark}(.*?)"', r"\1", json.dumps(dict(workflow), indent=2, ensure_ascii=False, default=marked))
