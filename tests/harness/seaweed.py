@@ -20,16 +20,18 @@ PORTS = [f"{server}.port{kind}" for server in ("s3", "master", "volume", "filer"
 class Seaweed(S3):
     """Up inside a `with` block, on the loopback address, with the bucket `lake`."""
 
+    _more_ports, _checks_logins = (), True
+
     def __init__(self, folder, volume_mib=64):
         self.folder, self._volume_mib = Path(folder), volume_mib
 
     def __enter__(self):
-        self._reserved = {name: reserve_port() for name in PORTS}
-        ports = {name: reserved.getsockname()[1] for name, reserved in self._reserved.items()}
+        self._reserved = {name: reserve_port() for name in [*PORTS, *self._more_ports]}
+        self.ports = ports = {name: reserved.getsockname()[1] for name, reserved in self._reserved.items()}
         self.port = ports["s3.port"]
         user = {"name": "tests", "credentials": [{"accessKey": KEY, "secretKey": SECRET}], "actions": ["Admin"]}
         (self.folder / "users.json").write_text(json.dumps({"identities": [user]}))
-        options = ports | {
+        options = {
             "dir": self.folder,
             "ip": "127.0.0.1",
             "ip.bind": "127.0.0.1",
@@ -38,11 +40,11 @@ class Seaweed(S3):
             "volume.max": 32,
             "volume.minFreeSpace": "10MiB",
             "s3": "true",
-            "s3.config": self.folder / "users.json",
+            "s3.config": self.folder / "users.json" if self._checks_logins else "",
             "s3.localSocket": "s3.sock",
             "filer.localSocket": "filer.sock",
             "s3.port.iceberg": 0,
-        }
+        } | ports
         command = [WEED, "server", *(f"-{name}={value}" for name, value in options.items())]
         with (self.folder / "log").open("w") as log:
             self._server = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
@@ -77,3 +79,16 @@ class Seaweed(S3):
         self._server.wait()
         for reserved in self._reserved.values():
             reserved.close()
+
+
+class IcebergCatalog(Seaweed):
+    """Also a REST catalog, with the warehouse `s3://warehouse/`. Its only login is SigV4, so it asks for none."""
+
+    _more_ports, _checks_logins = ("s3.port.iceberg",), False
+
+    def create_warehouse(self):
+        """Gives the catalog's URL."""
+        master = f"-master=127.0.0.1:{self.ports['master.port']}.{self.ports['master.port.grpc']}"
+        order = "s3tables.bucket -create -name warehouse -account admin\n"
+        subprocess.run([WEED, "shell", master], input=order, text=True, cwd=self.folder, check=True)
+        return f"http://127.0.0.1:{self.ports['s3.port.iceberg']}"

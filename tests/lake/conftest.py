@@ -104,12 +104,21 @@ def folder_lake(readers, tmp_path):
     return Lake(readers, tmp_path)
 
 
+def unpacked(cache, name):
+    def unpack(folder):
+        with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
+            archive.extractall(folder, filter="data")
+
+    return made_once(cache / name, unpack)
+
+
 @pytest.fixture(scope="session")
 def spark(cache):
     """See write_with_spark.py."""
+    return unpacked(cache, "spark")
 
-    def unpack(folder):
-        with tarfile.open(Path(__file__).with_name("spark.tar.xz")) as archive:
-            archive.extractall(folder, filter="data")
 
-    return made_once(cache / "spark", unpack)
+@pytest.fixture(scope="session")
+def iceberg(cache):
+    """See write_iceberg.py."""
+    return unpacked(cache, "iceberg")

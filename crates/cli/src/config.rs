@@ -185,7 +185,12 @@ pub fn variables(cli: &Command) -> BTreeMap<String, Arg> {
 /// A misspelt name must not pass for a setting that has taken effect. No value is quoted, as it may be a secret.
 pub fn refuse_unknown_variables(cli: &Command) -> Result<()> {
     let (known, postgres) = (variables(cli), delivery::variable(""));
-    let is_exempt = |name: &str| FOREIGN_PREFIXES.iter().chain([&&*postgres]).any(|prefix| name.starts_with(prefix));
+    let is_exempt = |name: &str| {
+        FOREIGN_PREFIXES
+            .iter()
+            .chain([&&*postgres, &baton_connectors::ICEBERG_VARIABLES])
+            .any(|prefix| name.starts_with(prefix))
+    };
     let is_unknown = |name: &String| name.starts_with("BATON_") && !known.contains_key(name) && !is_exempt(name);
     let Some(name) = environment().map(|(name, _)| name).find(is_unknown) else { return Ok(()) };
     let distance = |known: &&String| strsim::damerau_levenshtein(known, &name);

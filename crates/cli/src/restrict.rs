@@ -19,7 +19,7 @@ pub struct Restrict {
     /// for each
     #[arg(long, value_name = "ROOT=GROUP,...")]
     restrict_data: Vec<String>,
-    /// Only tokens of these groups may deliver to this PostgreSQL connection. Give it once for each
+    /// Only tokens of these groups may use this connection, to PostgreSQL or an Iceberg catalog. Give it once for each
     #[arg(long, value_name = "NAME=GROUP,...")]
     restrict_postgres: Vec<String>,
 }

@@ -40,6 +40,8 @@ pub(crate) struct Part {
     pub rows: Option<u64>,
     pub deleted: Option<Deleted>,
     pub selection: Selection,
+    /// What its path is relative to, if that is not the run's data root. A catalog says where its tables are.
+    pub root: Option<std::sync::Arc<str>>,
 }
 
 /// What a run reads of a file, once its input has been [pruned](crate::prune).
@@ -110,10 +112,19 @@ impl File {
         Self { path, bytes, revision, layout, real_place: None, part: Part::default() }
     }
 
-    /// If a symbolic link led to it: where it really was when it was listed, or where its folder was. Copies on other
+    /// If a symbolic link or a table's metadata led to it: where it really was when it was listed, or where its folder was. Copies on other
     /// machines may be elsewhere, so no digest has this.
     pub fn real_place(&self) -> Option<&str> {
         self.real_place.as_deref()
+    }
+
+    /// What its path is relative to, in a run with this data `root`.
+    pub(crate) fn root_or<'a>(&'a self, root: &'a str) -> &'a str {
+        self.part.root.as_deref().unwrap_or(root)
+    }
+
+    pub(crate) fn is_captured(&self) -> bool {
+        matches!(self.revision, Revision::Captured(_))
     }
 
     /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before
@@ -200,7 +211,7 @@ pub fn identity(files: &[File]) -> u128 {
         let contents = match &file.revision {
             Revision::Contents(digests) => digests.as_bytes(),
             Revision::Object { tag, .. } => tag.as_bytes(),
-            Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } => &[],
+            Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } | Revision::Captured(_) => &[],
         };
         for part in [file.path.as_bytes(), &file.bytes.to_le_bytes(), contents] {
             digester.add(part);
@@ -222,6 +233,8 @@ pub(crate) enum Revision {
     Synthetic,
     /// In a table with a log, whose writers never use a name twice. A reader checks its size and its count of rows.
     Logged { modified_ms: i64, is_object: bool },
+    /// It exists only as the run's own copy, and has this digest.
+    Captured(u128),
 }
 
 /// What the file system says about a file's last change. Stamps are compared for equality, and never put in order.

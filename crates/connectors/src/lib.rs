@@ -1,4 +1,4 @@
-//! Reads a run's inputs: Parquet and CSV files and Delta tables in a folder or in S3, streams of files, and synthetic claims.
+//! Reads a run's inputs: Parquet and CSV files and Delta and Iceberg tables in a folder or in S3, streams of files, and synthetic claims.
 //!
 //! An input is first *pinned*, which fixes its files and their contents. That has four steps: [`list`] and [`survey`] come before
 //! the workflow is compiled, and then [`prune`] and [`digest`], which a fleet can share. The pinned files are cut into splits
@@ -56,7 +56,11 @@ pub use snapshot::{
     Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, look_at,
     omissible_columns, pin, preview, survey,
 };
-pub use source::delta::DELTA_LOG_TASK;
+pub use source::{
+    captured::Capture,
+    delta::DELTA_LOG_TASK,
+    iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES},
+};
 pub use split::{Cut, Split, split, split_like};
 pub use store::{
     copy::{InputCopy, read_pinned},

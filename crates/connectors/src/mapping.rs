@@ -15,11 +15,15 @@ pub struct ColumnMapping {
 }
 
 /// What a table's files call a column, or a child of one. That stays the same when it is renamed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct StoredColumn {
     pub name: String,
+    /// Other names that it has in files without ids.
+    pub aliases: Vec<String>,
     /// Its Parquet field id, if that counts and not its name.
     pub id: Option<i64>,
+    /// Its value in a file that lacks it, written as a partition's is, if that is not NULL.
+    pub default: Option<String>,
     /// One for each child of its type in a plan.
     pub children: Vec<StoredColumn>,
 }

@@ -40,7 +40,11 @@ impl Probe {
         let mut files = split.pieces.iter().map(|piece| &piece.file);
         // An error about the data root names none of the files.
         let file = files.clone().find(|file| file.path == *path).or(files.next())?;
-        (!(file.is_object() && error.is_local())).then(|| Self { file: file.clone(), offset, neighbours: Vec::new() })
+        (!(file.is_captured() || file.is_object() && error.is_local())).then(|| Self {
+            file: file.clone(),
+            offset,
+            neighbours: Vec::new(),
+        })
     }
 
     /// Notes the paths of the files that the run has seen. Only if one of those is still there can this one count as
@@ -64,6 +68,7 @@ impl Probe {
     pub fn check(&self, root: &str) -> Result<(), InputError> {
         let path = &self.file.path;
         self.neighbours.iter().chain([path]).try_for_each(|path| inside(path).map(drop))?;
+        let root = self.file.root_or(root);
         let source = source::open(root)?;
         let Some(store) = source.store() else { return Ok(()) };
         let offset = self.offset.min(self.file.bytes);
@@ -79,7 +84,7 @@ impl Probe {
         if let Revision::Logged { .. } = self.file.revision {
             // A vacuum may leave none of the files, but it leaves the log.
             let mut folders = Path::new(&self.file.path).ancestors().skip(1).filter_map(Path::to_str);
-            return Ok(folders.any(|folder| source::delta::is_at(store, folder)));
+            return Ok(folders.any(|folder| source::table::is_at(store, folder)));
         } else if self.file.part.partition.is_empty() {
             return store.is_removed(&self.file.path, &self.neighbours);
         }

@@ -27,7 +27,8 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
     let mut files = std::mem::take(&mut snapshot.files);
     let mut kept = Vec::new();
     if spec.filter != Filter::ALWAYS {
-        let pruning = Pruning { source: &*source::open(root)?, spec, snapshot, columns: spec.filter.columns() };
+        let source = source::open(files.first().map_or(root, |file| file.root_or(root)))?;
+        let pruning = Pruning { root, source: &*source, spec, snapshot, columns: spec.filter.columns() };
         kept = pruning.by_partitions(&mut files);
         if kept.iter().any(|known| known.len() < pruning.columns.len()) {
             pruning.by_log(&mut files)?;
@@ -56,6 +57,7 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
 }
 
 struct Pruning<'a> {
+    root: &'a str,
     source: &'a dyn Source,
     spec: &'a InputSpec,
     snapshot: &'a Snapshot,
@@ -90,8 +92,11 @@ impl Pruning<'_> {
     fn by_log(&self, files: &mut [File]) -> Result<()> {
         let Some(table) = &self.snapshot.table else { return Ok(()) };
         let (spec, mut marked) = (InputSpec { version: Some(table.version), ..self.spec.clone() }, Vec::new());
-        let again = unless_lasting(self.source.survey(&spec, &mut marked))?;
-        if again.is_some_and(|again| again.table.as_ref() == Some(table)) {
+        let again = unless_lasting(source::survey(self.root, &spec, &mut marked))?;
+        // The filter goes by position, and an Iceberg table's columns can change without a new snapshot.
+        let has_same_columns =
+            |again: &source::Survey| again.mapping == *self.snapshot.mapping && again.schema == *self.snapshot.schema();
+        if again.is_some_and(|again| again.table.as_ref() == Some(table) && has_same_columns(&again)) {
             let excluded = BTreeSet::from_iter(marked.iter().filter(|file| file.is_pruned()).map(|file| &file.path));
             let files = files.iter_mut().filter(|file| excluded.contains(&file.path));
             files.for_each(|file| file.part.selection = Selection::Nothing);

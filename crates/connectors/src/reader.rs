@@ -99,7 +99,7 @@ impl Iterator for Reader {
 impl Reader {
     /// Turns to the input's `copy` if the original does not give the pinned bytes.
     pub fn or_from(mut self, copy: Option<Arc<dyn InputCopy>>) -> Self {
-        if copy.as_ref().is_some_and(|copy| copy.is_in_use()) {
+        if copy.as_ref().is_some_and(|copy| copy.is_in_use() || self.pieces.iter().any(|it| it.file.is_captured())) {
             self.turn_to_copy();
         }
         Self { copy, ..self }
@@ -146,7 +146,7 @@ impl Reader {
             } else if let Some(piece) = self.pieces.pop_front() {
                 let ((piece, _), wanted) = (self.begun.insert((piece, 0)), self.wanted.clone());
                 self.current = Some(match self.copy.as_ref().filter(|_| self.is_copy_used) {
-                    Some(copy) => self.source.decode_from(copy::open(copy, &piece.file)?, piece, wanted)?,
+                    Some(copy) => source::decode(copy::open(copy, &piece.file)?, piece, wanted)?,
                     None => open(&*self.source, piece, wanted)?,
                 });
             } else {
@@ -176,5 +176,8 @@ impl Reader {
 
 fn open(source: &dyn Source, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     inside(&piece.file.path)?;
-    source.decode(piece, wanted)
+    match &piece.file.part.root {
+        Some(root) => source::open(root)?.decode(piece, wanted),
+        None => source.decode(piece, wanted),
+    }
 }

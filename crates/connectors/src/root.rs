@@ -11,8 +11,8 @@ pub fn is_folder(root: &str) -> Result<bool, InputError> {
 }
 
 /// Whether one machine's listing of an input may be wrong, so that others must confirm it.
-pub fn needs_confirmation(root: &str, _spec: &InputSpec) -> bool {
-    is_folder(root) == Ok(true)
+pub fn needs_confirmation(root: &str, spec: &InputSpec) -> bool {
+    spec.service.is_none() && is_folder(root) == Ok(true)
 }
 
 /// Whether a data root is in an object store, where every read waits for a network.

@@ -68,12 +68,15 @@ pub struct Snapshot {
     /// If it is a table with a log.
     #[serde(default)]
     pub table: Option<TableVersion>,
+    /// The bytes of its file, if it has just been [captured](crate::Capture).
+    #[serde(skip)]
+    pub captured: Option<bytes::Bytes>,
 }
 
 /// Which version of which table a snapshot is of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableVersion {
-    /// `delta`.
+    /// `delta`, `iceberg` or `run`.
     pub format: String,
     /// Tells the table from an earlier one at the same path.
     pub id: String,
@@ -131,7 +134,7 @@ fn survey_listed(root: &str, spec: &InputSpec, listed: Vec<File>) -> Result<Snap
 
 /// [`look_at`], without the files. It gives `None` where that would read much more than a few footers, or on any error.
 pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
-    (!is_bucket(root)).then_some(())?;
+    (!is_bucket(root) && spec.service.is_none()).then_some(())?;
     let listed = list(root, spec).ok().filter(|listed| (1..=MOST_PREVIEWED_FILES).contains(&listed.len()))?;
     let read_whole = listed.iter().filter(|file| file.needs_early_digest());
     (read_whole.map(|file| file.bytes).sum::<u64>() <= MOST_PREVIEWED_BYTES).then_some(())?;
@@ -141,6 +144,9 @@ pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
 /// The files of the input, or of its first batch if it is a stream. There are none only for a table with a log, whose
 /// [`survey`] finds them.
 pub fn list(root: &str, spec: &InputSpec) -> Result<Vec<File>, InputError> {
+    if spec.service.is_some() {
+        return Ok(Vec::new());
+    }
     let own = spec.clone();
     on_one_helper(root, &spec.path, move |root, _| source::open(root)?.list(&own))
 }
@@ -237,12 +243,16 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 /// Finds the columns and rows of an input with these `files`, of which none [needs a digest](File::needs_early_digest) for that.
 /// Every Parquet footer is read, and all of a CSV file.
 pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let mut survey = source::open(root)?.survey(spec, &mut files)?;
+    let mut survey = source::survey(root, spec, &mut files)?;
     let has_texts = |file: &File| matches!(file.layout, Layout::Records { .. }) || !file.part.partition.is_empty();
     if spec.csv != CsvOptions::default() && !spec.path.contains(ITERATION) && !files.iter().any(has_texts) {
         return Err(InputError::path(&spec.path, "has no CSV file; remove `csv`"));
     }
     format::declare(&mut survey, spec)?;
+    Ok(assemble(root, spec, files, survey))
+}
+
+pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: Survey) -> Snapshot {
     let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
@@ -251,10 +261,10 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let InputSpec { path, columns, csv, version: _, is_literal: _, filter: _ } = spec;
+    let InputSpec { path, columns, csv, version: _, service: _, is_literal: _, filter: _ } = spec;
     let (stream, table_id) = (path.contains(ITERATION).then_some(path), table.as_ref().map(|table| &table.id));
     let lineage = fingerprint((root, stream, columns, csv, &schema, &mapping, table_id));
-    Ok(Snapshot {
+    Snapshot {
         files,
         rows,
         pruned: Pruned::default(),
@@ -270,7 +280,8 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         schema,
         mapping: mapping.into(),
         table,
-    })
+        captured: None,
+    }
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

@@ -1,5 +1,8 @@
 //! The databases that an operator has named. Their URLs go no further than the sink that reads them.
 
+use std::sync::Arc;
+
+use baton_frontend::Readable;
 use baton_protocol::delivery::{is_valid_connection, variable};
 
 use crate::sink::{KINDS, Sink};
@@ -9,7 +12,7 @@ pub struct Connection {
     pub(crate) name: String,
     /// Its place in [`KINDS`].
     pub(crate) kind: usize,
-    pub(crate) sink: Box<dyn Sink>,
+    pub(crate) sink: Arc<dyn Sink>,
 }
 
 /// A connection's variable cannot be used. This never quotes its value.
@@ -31,6 +34,11 @@ impl Connection {
         &self.name
     }
 
+    /// The way to its tables.
+    pub fn readable(&self) -> Arc<dyn Readable> {
+        self.sink.clone()
+    }
+
     fn parse(name: &str, url: &str) -> Result<Self, String> {
         if !is_valid_connection(name) {
             return Err("a connection's name is 1 to 24 letters, digits and underscores".into());
@@ -38,7 +46,7 @@ impl Connection {
         let Some(kind) = KINDS.iter().position(|kind| kind.schemes.iter().any(|scheme| url.starts_with(scheme))) else {
             return Err(format!("write {}", Vec::from_iter(KINDS.iter().map(|kind| kind.usage)).join("; or ")));
         };
-        Ok(Self { name: name.into(), kind, sink: (KINDS[kind].parse)(url)? })
+        Ok(Self { name: name.into(), kind, sink: (KINDS[kind].parse)(url)?.into() })
     }
 }
 

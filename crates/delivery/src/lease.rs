@@ -30,6 +30,7 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 /// Has the worker stand by as the sink writer of each connection, and be that whenever no other is.
 pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>) {
     for connection in connections {
+        worker.add_readable(&connection.name, connection.readable());
         let serving = tokio::spawn(serve(worker.clone(), catalog.clone(), connection));
         // It ends only by a panic, which is a broken invariant.
         tokio::spawn(async { serving.await.unwrap_or_else(|_| std::process::abort()) });

@@ -36,7 +36,7 @@ type Encode = fn(&RecordBatch, &Origin, emit: fn(&[u8])) -> Result<(), ArrowErro
 
 /// One database.
 #[async_trait]
-pub trait Sink: Send + Sync {
+pub trait Sink: baton_frontend::Readable {
     async fn connect(&self) -> Result<Box<dyn Session>>;
 }
 

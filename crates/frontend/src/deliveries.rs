@@ -221,7 +221,7 @@ async fn writer_of(parts: &Parts, report: &Report) -> Result<Member, String> {
     members.iter().find(has_written).cloned().ok_or_else(restarted)
 }
 
-async fn report(parts: &Parts, connection: &str) -> Result<Option<Report>, Unavailable> {
+pub(crate) async fn report(parts: &Parts, connection: &str) -> Result<Option<Report>, Unavailable> {
     let entry = parts.catalog.get(&format!("{REPORTS}{connection}")).await?;
     Ok(entry.and_then(|entry| stored::decode(&entry.value).ok()))
 }

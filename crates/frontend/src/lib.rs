@@ -5,7 +5,7 @@
 //!
 //! | file | what it holds |
 //! | --- | --- |
-//! | `submit` | accepting a run |
+//! | `submit`, `capture` | accepting a run; reading its inputs that are not files |
 //! | `sweep`, `amend` | accepting a run for each of many settings; giving a live run new rows for its state |
 //! | `forks/` | runs that go on from a saved version of another, and the questions that such runs answer |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
@@ -18,6 +18,7 @@
 //! | `revocations` | revoked tokens |
 
 mod amend;
+mod capture;
 mod deliveries;
 mod explain;
 mod forks;
@@ -55,6 +56,7 @@ pub use baton_columns::ipc::{
 };
 
 pub use crate::{
+    capture::{Decode, Readable, Reading},
     forks::{KeyPath, Question},
     metrics::WorkerMetrics,
     room::Reservation,
@@ -71,6 +73,8 @@ pub struct Worker {
     permission: Option<Arc<Permission>>,
     misses: Arc<Misses>,
     room: Arc<Room>,
+    /// The databases that inputs can be read from, by connection.
+    readables: Arc<parking_lot::Mutex<std::collections::BTreeMap<String, Arc<dyn Readable>>>>,
     /// Held while a request has a run planned again, so that all such requests together take one thread.
     planning: Arc<tokio::sync::Mutex<()>>,
     /// Held while a submission with long lists of files is stored.
@@ -119,6 +123,7 @@ impl Worker {
             permission: None,
             misses: Arc::default(),
             room,
+            readables: Arc::default(),
             planning: Arc::default(),
             storing: Arc::default(),
             request: None,

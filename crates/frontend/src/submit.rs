@@ -52,7 +52,7 @@ impl Worker {
                 (tuning, table_bytes),
                 &request,
                 None,
-                &self.clearance,
+                self.capturing(),
                 may_compile,
             );
             let checked = self.while_it_fits(checked).await?;

@@ -50,6 +50,7 @@ impl Worker {
             let request = Submit { params: self.parts.plans.params_of(request).await?, ..Submit::clone(request) };
             let basis = Basis {
                 parent: &first.0,
+                sources: &first.2,
                 refresh: &[],
                 reads_first_batch: true,
                 has_amended_rules: false,

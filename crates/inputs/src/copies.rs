@@ -50,8 +50,14 @@ impl Stored for Index {
     type Format8 = stored::Never;
 }
 
-/// Gives the `run` a durable copy of these pinned `files`, and returns its name.
-pub async fn make_copy(root: DataRoot<'_>, store: &Store, run: &RunKey, files: &[File]) -> Result<Digest, InputError> {
+/// Gives the `run` a durable copy of these pinned `files`, and returns its name. A file that was `captured` is given.
+pub async fn make_copy(
+    root: DataRoot<'_>,
+    store: &Store,
+    run: &RunKey,
+    files: &[File],
+    captured: Option<Bytes>,
+) -> Result<Digest, InputError> {
     // The number of replicas goes by the number of machines.
     root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(root.name, error))?;
     let (mut offsets, mut jobs, mut offset) = (BTreeMap::new(), Vec::<Vec<(File, Range<u64>)>>::new(), 0);
@@ -72,7 +78,9 @@ pub async fn make_copy(root: DataRoot<'_>, store: &Store, run: &RunKey, files: &
     let copy = async |ranges: Vec<(File, Range<u64>)>| {
         let bytes: u64 = ranges.iter().map(|(_, range)| range.end - range.start).sum();
         let _room = root.inputs.copying.acquire_many(bytes as u32).await;
-        let chunks = root.with(move |root| baton_connectors::read_pinned(root, &ranges).map(cut)).await?;
+        let given = captured.as_ref().map(|all| all.slice(ranges[0].1.start as usize..ranges[0].1.end as usize));
+        let read = move |root: &str| given.map_or_else(|| baton_connectors::read_pinned(root, &ranges), Ok);
+        let chunks = root.with(|root| read(root).map(cut)).await?;
         futures::future::try_join_all(Vec::from_iter(chunks.into_iter().map(save))).await
     };
     let copied = stream::iter(Vec::from_iter(jobs.into_iter().map(copy))).buffered(JOBS_AT_ONCE);

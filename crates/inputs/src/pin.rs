@@ -83,6 +83,7 @@ pub async fn pin_input(
     let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
     let source = Source { spec, batch: None, omitted: unread.into() };
     match origin {
+        _ if source.spec.is_captured() => return Ok((snapshot, scope)),
         Origin::Copies | Origin::Inherited if !more_columns && wanted.filter == scope.filter => {
             return Ok((snapshot, wanted));
         }

@@ -7,7 +7,7 @@
 //! A submission is judged by names, and `baton-connectors` sees to it that no symbolic link gives a restricted file a name
 //! that is not restricted. A link that was read before the restriction shows in the run's [`RealPlaces`].
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use crate::{
     view::Refusal,
 };
 
+/// The most connections that one run reads from.
+pub(crate) const MAX_READ_CONNECTIONS: usize = 16;
 const SYNTHETIC: &str = "synthetic:";
 
 /// Something that only some groups may use.
@@ -35,7 +37,7 @@ pub struct Restriction {
 pub struct Restrictions {
     /// On reading.
     pub data: Vec<Restriction>,
-    /// On delivering to a database.
+    /// On a database or a catalog.
     pub connections: Vec<Restriction>,
 }
 
@@ -48,6 +50,12 @@ pub struct Sources {
     pub(crate) paths: Vec<String>,
     /// The restrictions that applied at submission. A worker that lacks one, perhaps by mistake, must not show the run.
     pub(crate) restricted_by: Vec<String>,
+    /// The connections that it has read from, or a run whose table it reads.
+    #[serde(default)]
+    pub(crate) connections: BTreeSet<String>,
+    /// What those runs have read.
+    #[serde(default)]
+    pub(crate) inherited: RealPlaces,
 }
 
 /// What one client may use. The default may use everything.
@@ -67,30 +75,39 @@ impl Clearance {
             self.require(restriction, "the data in")?;
             sources.restricted_by.push(restriction.name.clone());
         }
-        if json_bytes(&sources.restricted_by) > MAX_RESTRICTED_BY_BYTES {
-            return Err(Refusal::Invalid("the inputs fall under too many restrictions; name fewer folders".into()));
+        sources.check_size().map(|()| sources)
+    }
+
+    /// Notes that the run reads from a connection, if the client may.
+    pub fn add_connection(&self, sources: &mut Sources, name: &str) -> Result<(), Refusal> {
+        self.check_connection(name)?;
+        if sources.connections.insert(name.into()) && self.restrictions.connections.iter().any(|it| it.name == name) {
+            sources.restricted_by.push(name.into());
         }
-        Ok(sources)
+        sources.check_size()
     }
 
     /// Whether the client may read a run with these sources.
     pub fn may_read(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
-        let data = &self.restrictions.data;
+        let Restrictions { data, connections } = &*self.restrictions;
         let is_known_and_met = |name: &String| {
-            data.iter().find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
+            let mut known = data.iter().chain(connections);
+            known.find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
         };
-        let applies = |it: &Restriction| it.applies_to(sources) || real_places.iter().any(|place| it.overlaps(place));
+        let places = || real_places.iter().chain(sources.inherited.iter());
+        let applies = |it: &Restriction| it.applies_to(sources) || places().any(|place| it.overlaps(place));
         self.groups.is_none()
             || (sources.restricted_by.iter().all(is_known_and_met)
-                && data.iter().all(|it| self.meets(it) || !applies(it)))
+                && data.iter().all(|it| self.meets(it) || !applies(it))
+                && sources.connections.iter().all(|name| self.check_connection(name).is_ok()))
     }
 
     /// Whether there is data that the client may not read.
     pub fn is_limited(&self) -> bool {
-        !self.restrictions.data.iter().all(|it| self.meets(it))
+        !self.restrictions.data.iter().chain(&self.restrictions.connections).all(|it| self.meets(it))
     }
 
-    /// Refuses a database connection that the client may not deliver to.
+    /// Refuses a connection that the client may not use.
     pub fn check_connection(&self, name: &str) -> Result<(), Refusal> {
         let mut applying = self.restrictions.connections.iter().filter(|it| it.name == name);
         applying.try_for_each(|it| self.require(it, "the connection"))
@@ -132,7 +149,27 @@ impl Sources {
             paths = vec![String::new()];
         }
         let root = if is_synthetic { SYNTHETIC.into() } else { tidy(root) };
-        Self { root, paths, restricted_by: Vec::new() }
+        Self { root, paths, ..Self::default() }
+    }
+
+    /// Adds all that another run has read.
+    pub fn take_in(&mut self, other: &Self, real_places: &RealPlaces) -> Result<(), Refusal> {
+        self.inherited.add(other.paths.iter().map(|path| Path::new(&other.root).join(path)));
+        self.inherited.add(real_places.iter().chain(other.inherited.iter()));
+        self.connections.extend(other.connections.iter().cloned());
+        self.restricted_by.extend(other.restricted_by.iter().cloned());
+        self.restricted_by.sort();
+        self.restricted_by.dedup();
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<(), Refusal> {
+        if json_bytes(&self.restricted_by) > MAX_RESTRICTED_BY_BYTES {
+            return Err(Refusal::Invalid("the inputs fall under too many restrictions; name fewer folders".into()));
+        } else if self.connections.len() > MAX_READ_CONNECTIONS {
+            return Err(Refusal::Invalid(format!("the inputs come from over {MAX_READ_CONNECTIONS} connections")));
+        }
+        Ok(())
     }
 }
 

@@ -108,6 +108,10 @@ mod tests {
                     root: "\u{1}".repeat(MAX_PATH_BYTES),
                     paths: vec![long(MAX_SOURCE_BYTES)],
                     restricted_by: vec![long(MAX_RESTRICTED_BY_BYTES)],
+                    connections: (0..crate::access::MAX_READ_CONNECTIONS)
+                        .map(|number| format!("{number:024}"))
+                        .collect(),
+                    inherited: crate::real_places::RealPlaces([long(MAX_SOURCE_BYTES).into()].into()),
                 },
                 settings: full(),
                 parent: Some(Parent { run: long(128), version: MOST }),

@@ -22,7 +22,8 @@ impl Submission {
         self.inputs.iter().any(PinnedInput::is_stream)
     }
 
-    /// If it has a stream, gives the `run` a durable copy of each fixed input whose files have at most `most_bytes`.
+    /// Gives the `run` a durable copy of each captured input. With a stream, it also gets one of each fixed input whose
+    /// files have at most `most_bytes`.
     pub async fn copy_small_inputs(
         &mut self,
         root: DataRoot<'_>,
@@ -31,14 +32,13 @@ impl Submission {
         most_bytes: u64,
     ) -> Result<(), Refusal> {
         let has_files = baton_connectors::is_bucket(root.name) || baton_connectors::is_folder(root.name) == Ok(true);
-        if !self.has_stream() || !has_files {
-            return Ok(());
-        }
+        let has_stream = self.has_stream();
         let copying = async {
             for input in &mut self.inputs {
                 let bytes = input.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-                if input.copy.is_none() && !input.is_stream() && (1..=most_bytes).contains(&bytes) {
-                    let copy = make_copy(root, store, run, &input.files).await;
+                let is_small = !input.is_stream() && (1..=most_bytes).contains(&bytes);
+                if input.captured.is_some() || (input.copy.is_none() && has_stream && has_files && is_small) {
+                    let copy = make_copy(root, store, run, &input.files, input.captured.take()).await;
                     input.copy = Some(copy.map_err(|error| refusal(&input.scope.path, &error))?);
                 }
             }

@@ -12,6 +12,8 @@ use crate::{Definition, Submission};
 pub struct Basis<'a> {
     /// The submission whose inputs it takes over.
     pub parent: &'a Submission,
+    /// What that one has read.
+    pub sources: &'a baton_protocol::access::Sources,
     /// The inputs that are fixed anew instead.
     pub refresh: &'a [String],
     /// Whether it runs iteration 1, and so reads the batches that were fixed at submission.
@@ -50,6 +52,7 @@ impl Basis<'_> {
     pub(crate) fn surveyed(&self, position: usize) -> Surveyed {
         let (input, mut snapshot) = (&self.parent.inputs[position], self.parent.definition.inputs[position].clone());
         snapshot.files = [&input.files[..], &input.pruned].concat();
+        snapshot.captured = input.captured.clone();
         let mut scope = input.scope.clone();
         // A first batch that only gives the columns may be long gone.
         scope.omitted.retain(|_| self.reads_first_batch || !input.is_stream());

@@ -27,6 +27,7 @@ mod pinning;
 mod plans;
 mod recent;
 mod slots;
+mod sources;
 mod submission;
 mod tuning;
 
@@ -35,6 +36,7 @@ pub use crate::{
     derive::Basis,
     dry_run::{DRY_RUN_TASK, Summary},
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
+    sources::Captor,
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
     tuning::Tuning,
 };

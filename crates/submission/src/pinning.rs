@@ -3,18 +3,19 @@
 //! Only the dry run can tell which those are, and it needs the inputs' schemas. So the inputs are surveyed before it, and
 //! pinned after it. Both happen before the submission is accepted.
 
-use std::mem::take;
+use std::{future::ready, mem::take};
 
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_inputs::{DataRoot, InputScope, Origin, Surveyed, pin_input, survey_input};
 use baton_protocol::{
+    access::Sources,
     codec,
     view::{Diagnostic, Refusal},
 };
 use baton_sql::InputPath;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 
-use crate::{Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled};
+use crate::{Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled};
 
 const INPUTS_AT_ONCE: usize = 8;
 
@@ -29,12 +30,23 @@ pub(crate) async fn survey(
     paths: &[InputPath],
     inherited: impl Fn(usize) -> Option<Surveyed>,
     table_bytes: u64,
+    mut captor: impl Captor,
+    sources: &mut Sources,
 ) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<(InputScope, Origin)>), Refusal> {
-    let survey = async |position| match inherited(position) {
-        Some(surveyed) => Ok(surveyed),
-        None => survey_input(root, &paths[position].spec).await,
-    };
-    let surveys = Vec::from_iter((0..paths.len()).map(survey));
+    let mut surveys = Vec::new();
+    for (position, input) in paths.iter().enumerate() {
+        surveys.push(if let Some(surveyed) = inherited(position) {
+            ready(Ok(surveyed)).left_future()
+        } else if input.spec.is_captured() {
+            let snapshot = captor.capture(&input.spec, sources).await.map_err(|refusal| uncaptured(input, refusal))?;
+            let scope = InputScope { path: input.spec.path.clone(), ..InputScope::default() };
+            ready(Ok((snapshot, scope, Origin::Here))).left_future()
+        } else {
+            survey_input(root, &input.spec).right_future()
+        });
+    }
+    // That ends its transactions.
+    drop(captor);
     let (mut surveys, mut room) = (stream::iter(surveys).buffered(INPUTS_AT_ONCE), Room::new(table_bytes));
     let (mut snapshots, mut scopes) = (Vec::new(), Vec::new());
     while let Some(surveyed) = surveys.next().await {
@@ -129,13 +141,25 @@ fn refusal(input: &InputPath, error: &InputError, origin: Origin, data: &str) ->
     }
 }
 
+fn uncaptured(InputPath { name, line, column, .. }: &InputPath, refusal: Refusal) -> Refusal {
+    let say = |cause| format!("input `{name}`: {cause}");
+    match refusal {
+        Refusal::Invalid(cause) | Refusal::NotFound(cause) => {
+            let hint = "such a table is read whole, when the workflow is submitted".into();
+            Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause: say(cause), hint }])
+        }
+        Refusal::Unavailable(cause) => Refusal::Unavailable(say(cause)),
+        refusal => refusal,
+    }
+}
+
 pub(crate) fn diagnostic(
     InputPath { name, line, column, .. }: &InputPath,
     error: &InputError,
     data: &str,
 ) -> Diagnostic {
     let hint = format!(
-        "give a Parquet or CSV file, a folder or glob of them, or a Delta table, relative to the data root {data}"
+        "give a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table, relative to the data root {data}"
     );
     Diagnostic { line: *line, column: *column, cause: format!("input `{name}`: {error}"), hint }
 }

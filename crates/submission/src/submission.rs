@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use baton_connectors::{File, InputError, Snapshot};
+use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_host::Turn;
 use baton_inputs::{DataRoot, InputScope, Inputs};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest,
-    access::{Clearance, Sources},
+    access::Sources,
     admission::Demand,
     amendments::Amendment,
     checkpoint::RunKey,
@@ -23,16 +23,21 @@ use baton_sql::{EDITION, InputFacts, InputPath, Predicates, Workflow, as_in_edit
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Plans, Summary, Tuning, demand,
+    Basis, Captor, Plans, Summary, Tuning, demand,
     dry_run::{self, VettedPredicates},
     pinning::{self, Pinning},
 };
 
-/// Checks a workflow against the inputs under the data root, as a submission would.
-pub fn check(workflow: &str, data: &str, settings: &Params) -> Result<Arc<Graph>, Refusal> {
+/// Checks a workflow against the inputs under the data root, as a submission would. `look_at` surveys one.
+pub fn check(
+    workflow: &str,
+    data: &str,
+    settings: &Params,
+    look_at: impl Fn(&InputSpec) -> Result<Snapshot, InputError>,
+) -> Result<Arc<Graph>, Refusal> {
     let needs = dry_run::needs(workflow.into())?;
     let (params, paths) = (needs.params(settings)?, needs.paths);
-    let surveys = paths.iter().map(|input| baton_connectors::look_at(data, &input.spec)).collect();
+    let surveys = paths.iter().map(|input| look_at(&input.spec)).collect();
     let (mut definition, inputs) = Definition::new(workflow, data, params, &paths, surveys)?;
     let summary = pinning::prune_here(&paths, &mut definition, inputs)?;
     definition.drop_values(&summary);
@@ -76,6 +81,9 @@ pub struct PinnedInput {
     /// The name of the run's own copy of them, if it has one.
     #[serde(default)]
     pub copy: Option<Digest>,
+    /// See [`Snapshot::captured`]. They are kept until the copy is made.
+    #[serde(skip)]
+    pub(crate) captured: Option<bytes::Bytes>,
 }
 
 /// A workflow that has passed its checks, with its inputs pinned. It is stored for as long as its run exists.
@@ -146,6 +154,7 @@ impl Definition {
             pruned: Vec::new(),
             files: std::mem::take(&mut snapshot.files),
             copy: None,
+            captured: snapshot.captured.take(),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
         Ok((
@@ -250,7 +259,7 @@ impl Submission {
         (tuning, table_bytes): (&Tuning, u64),
         request: &Submit,
         basis: Option<Basis<'_>>,
-        clearance: &Clearance,
+        captor: impl Captor,
         may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
@@ -264,12 +273,14 @@ impl Submission {
             }
             None => vec![None; paths.len()],
         };
-        // Before any file is looked at, as even a diagnostic would tell of its columns.
-        let sources =
-            clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.spec.path.clone())))?;
+        let mut sources = crate::sources::cleared(captor.clearance(), &request.data, &paths)?;
+        let inherits_rows = paths.iter().zip(&inherited).any(|(input, old)| old.is_some() && input.spec.is_captured());
+        if let Some(basis) = basis.as_ref().filter(|_| inherits_rows) {
+            sources.take_in(basis.sources, &Default::default())?;
+        }
         let root = DataRoot { inputs, name: &request.data, turn };
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
-        let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes).await?;
+        let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut sources).await?;
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;

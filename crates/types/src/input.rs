@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 /// An input's path and options. They are never stored, but taken from the workflow's text.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InputSpec {
-    /// Relative to the data root. That of a stream has `{iteration}`.
+    /// Relative to the data root. That of a stream has `{iteration}`. With a `service` it is only what messages call the input.
     pub path: String,
+    /// Who has the table, if it is not in the data root.
+    pub service: Option<Service>,
     /// Which version to read of a table with a log, if not the newest.
     pub version: Option<u64>,
     /// The columns whose types are not to be inferred.
@@ -19,6 +21,51 @@ pub struct InputSpec {
     pub is_literal: bool,
     /// What it is pruned by. That is set only while it is being pinned, once the workflow has been compiled.
     pub filter: crate::Filter,
+}
+
+/// A table that is found by its name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// In an Iceberg REST catalog.
+    Iceberg(ConnectedTable),
+    /// A table or a view in PostgreSQL.
+    Postgres(ConnectedTable),
+    /// What another run has saved.
+    Run {
+        /// That run's.
+        id: String,
+        /// Such as `state/thresholds` or `sinks/queue`.
+        table: String,
+    },
+}
+
+/// A table behind a connection that the operator has given the workers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConnectedTable {
+    /// The connection's name.
+    pub connection: String,
+    /// With dots between the parts of its name.
+    pub table: String,
+}
+
+impl Service {
+    /// The name of the connection that it takes.
+    pub fn connection(&self) -> Option<&str> {
+        match self {
+            Self::Iceberg(table) | Self::Postgres(table) => Some(&table.connection),
+            Self::Run { .. } => None,
+        }
+    }
+}
+
+impl std::fmt::Display for Service {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Iceberg(ConnectedTable { connection, table }) => write!(out, "iceberg:{connection}/{table}"),
+            Self::Postgres(ConnectedTable { connection, table }) => write!(out, "postgres:{connection}/{table}"),
+            Self::Run { id, table } => write!(out, "run:{id}/{table}"),
+        }
+    }
 }
 
 /// An entry of an input's `columns`.
@@ -49,6 +96,11 @@ pub struct CsvOptions {
 }
 
 impl InputSpec {
+    /// Whether its rows cannot be read a second time, so that a submission copies them.
+    pub fn is_captured(&self) -> bool {
+        matches!(self.service, Some(Service::Postgres(_) | Service::Run { .. }))
+    }
+
     /// The type that is declared for a column. As in SQL, a name in lower case also stands for one with capitals.
     pub fn declared(&self, column: &str) -> Option<&DataType> {
         let exact = self.columns.iter().find(|it| it.name == column);

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use baton_connectors::{Capture, InputError, InputSpec, Snapshot};
+use baton_delivery::Connection;
 use baton_plan::Graph;
-use baton_protocol::view::Refusal;
+use baton_protocol::{delivery::variable, view::Refusal};
+use baton_types::{ConnectedTable, Service};
 use serde_json::json;
 
 use crate::{
@@ -27,8 +30,25 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 }
 
 pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
-    baton_node::check(&source.text, &source.data, &source.params).map_err(|refusal| match refusal {
+    let look_at = |spec: &InputSpec| match &spec.service {
+        Some(Service::Postgres(table)) => without_rows(spec, table)
+            .map_err(|cause| InputError::Denied { path: spec.path.clone(), cause: format!("{cause:#}") }),
+        _ => baton_connectors::look_at(&source.data, spec),
+    };
+    baton_node::check(&source.text, &source.data, &source.params, look_at).map_err(|refusal| match refusal {
         Refusal::Diagnostics(diagnostics) => show::diagnostics(source, &diagnostics, format),
         other => other.into(),
     })
+}
+
+/// The columns of a table in PostgreSQL, by this machine's own connection.
+fn without_rows(spec: &InputSpec, ConnectedTable { connection, table }: &ConnectedTable) -> Result<Snapshot> {
+    let url = crate::config::get().postgres.get(connection);
+    let url = url.with_context(|| format!("set {} here too, or submit the workflow", variable(connection)))?;
+    let database = Connection::new(connection, url)?.readable();
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let ask = || anyhow::Ok(runtime()?.block_on(async { database.begin().await?.open(table).await })?);
+    // This thread may be in a runtime already.
+    let columns = std::thread::scope(|scope| scope.spawn(ask).join().expect("it does not panic"))?;
+    Ok(Capture::new(spec, &columns, 0)?.finish(None)?)
 }

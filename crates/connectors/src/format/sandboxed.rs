@@ -46,7 +46,7 @@ struct Request {
 #[derive(Serialize, Deserialize)]
 enum Work {
     /// The reply is a `Result<FileSurvey>`.
-    Survey(File),
+    Survey(Box<File>),
     /// The reply is a `Result<()>`, after every batch has been given as a question.
     Decode {
         #[serde(with = "as_flatbuffer")]
@@ -78,7 +78,7 @@ pub(super) fn survey(open: &OpenFile, spec: &InputSpec, file: &File) -> Result<F
     let memory_bytes = SURVEY_BYTES.max(Supervisor::memory_bytes() / 2);
     let mut retries = Retries::default();
     loop {
-        let job = start(open, spec, Work::Survey(file.clone()), memory_bytes, &retries);
+        let job = start(open, spec, Work::Survey(file.clone().into()), memory_bytes, &retries);
         match job.and_then(|mut job| next_output(&mut job, open, memory_bytes)) {
             Ok(Output::Done(survey)) => return survey,
             Ok(Output::Batch(_)) => unreachable!("a survey gives no rows"),
@@ -188,7 +188,7 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
     let open = Arc::new(OpenFile::new(path.clone(), bytes, tail, Box::new(Parent)));
     match work {
         Work::Survey(file) => encode(&guarded(&path, || {
-            let mut files = [file];
+            let mut files = [*file];
             let Survey { schema, rows, .. } = format.survey(&Opener::Sandbox(open), &spec, &mut files)?;
             let [File { layout, .. }] = files;
             Ok(FileSurvey { schema: schema.into(), rows, layout })

@@ -1,20 +1,23 @@
 //! The kinds of data root. A source finds the inputs in a root, and turns their pieces into rows.
 
+pub(crate) mod captured;
 pub(crate) mod delta;
 mod files;
+pub(crate) mod iceberg;
 mod synthetic;
+pub(crate) mod table;
 
 use arrow::{
     array::RecordBatch,
     datatypes::{Schema, SchemaRef},
 };
 
-pub(crate) use self::files::{constant_in, join, position_in};
+pub(crate) use self::files::{constant_in, decode, join, position_in};
 use crate::{
     ColumnMapping, File, InputError, InputSpec, TableVersion, confine,
     error::Result,
     split::Piece,
-    store::{OpenFile, Store, folder, s3},
+    store::{Store, folder, s3},
 };
 
 /// Gives `None` for a data root of another kind.
@@ -40,11 +43,6 @@ pub(crate) trait Source: Send + Sync {
 
     /// The rows of a piece.
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
-
-    /// The same, from a `file` that has been opened elsewhere. A source without files has no use for that.
-    fn decode_from(&self, _file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        self.decode(piece, wanted)
-    }
 
     /// Where its bytes are kept, if it has any.
     fn store(&self) -> Option<&dyn Store>;
@@ -103,4 +101,13 @@ pub(crate) fn open(root: &str) -> Result<Box<dyn Source>> {
     confine::check_root(root)?;
     let unknown = || Err(InputError::path(root, "is not a data root; give a folder, or s3://bucket/prefix"));
     SOURCES.iter().find_map(|parse| parse(root)).unwrap_or_else(unknown)
+}
+
+/// [`Source::survey`], by the source that has the input.
+pub(crate) fn survey(root: &str, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
+    match &spec.service {
+        None => open(root)?.survey(spec, files),
+        Some(baton_types::Service::Iceberg(table)) => iceberg::survey_in_catalog(table, spec, files),
+        Some(_) => Err(InputError::path(&spec.path, "can be read only by a cluster; submit the workflow to one")),
+    }
 }

@@ -16,9 +16,9 @@ pub trait InputCopy: Send + Sync {
     fn is_in_use(&self) -> bool;
 }
 
-/// These `ranges` of pinned files, one after another. What was left out of a pin is given as zeros.
+/// These `ranges` of one input's pinned files, one after another. What was left out of a pin is given as zeros.
 pub fn read_pinned(root: &str, ranges: &[(File, Range<u64>)]) -> Result<Bytes, InputError> {
-    let source = source::open(root)?;
+    let source = source::open(ranges.first().map_or(root, |(file, _)| file.root_or(root)))?;
     let store = source.store().ok_or_else(|| InputError::path(root, "holds no files"))?;
     let threads = if store.is_remote() { REQUESTS_AT_ONCE.min(ranges.len()) } else { 1 };
     let parts = parallel::map_on(threads, ranges, |(file, range)| read_range(store, file, range.clone()));

@@ -41,6 +41,11 @@ pub(crate) trait Store: Send + Sync {
     /// system, of which each machine may have a view of its own.
     fn is_remote(&self) -> bool;
 
+    /// What a [location](Store::locations) is relative to, with a slash at its end.
+    fn top(&self) -> String {
+        "/".into()
+    }
+
     /// What is at `path`. It is an error if there is nothing.
     fn find(&self, path: &str) -> Result<Found>;
 

@@ -14,7 +14,7 @@ fn a_folder_is_its_data_files() {
 #[test]
 fn a_path_that_gives_no_table_is_refused() {
     let data = Data::new();
-    for path in ["empty/_SUCCESS", "other/a.json", "mixed/a.csv", "mixed/b.parquet", "packed/a.csv", "packed/b.csv.gz"]
+    for path in ["empty/_SUCCESS", "other/a.json", "mixed/a.csv", "mixed/b.parquet", "packed/a.csv", "packed/b.csv.xz"]
     {
         data.write(path, "a\n");
     }
@@ -24,7 +24,7 @@ fn a_path_that_gives_no_table_is_refused() {
         ("other/", "a.json"),
         ("other/a.json", "neither"),
         ("mixed/", "both"),
-        ("packed/", "b.csv.gz"),
+        ("packed/", "b.csv.xz"),
         ("mixed/../../t", "leads out"),
         ("/etc/passwd", "leads out"),
         ("../{iteration}/", "leads out"),

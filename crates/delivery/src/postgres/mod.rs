@@ -2,12 +2,14 @@
 //!
 //! A transaction is `BEGIN`, an `UPDATE` of the run's row in the progress table, a `COPY` for each piece of rows, and `COMMIT`.
 
+mod columns;
 mod errors;
 mod exactness;
 mod hosts;
 mod insert;
 mod logins;
 mod patience;
+mod reading;
 mod rows;
 mod session;
 mod tls;

@@ -75,8 +75,16 @@ impl Worker {
     pub(crate) async fn check(&self, request: &Submit, basis: Option<Basis<'_>>) -> Result<Checked, Refusal> {
         let parts = &self.parts;
         let sizes = (&parts.coordinator.tuning, parts.fleet.me.table_bytes);
-        self.while_it_fits(Submission::new(&parts.plans, &parts.inputs, sizes, request, basis, &self.clearance, |_| ()))
-            .await?
+        self.while_it_fits(Submission::new(
+            &parts.plans,
+            &parts.inputs,
+            sizes,
+            request,
+            basis,
+            self.capturing(),
+            |_| (),
+        ))
+        .await?
     }
 
     /// Checks a run that is to go on from the `parent`'s version `base`.
@@ -90,8 +98,14 @@ impl Worker {
         request.validate()?;
         let amendments = amendments_of(&self.parts.store, &parent.record).await.map_err(out_of_reach)?;
         let has_amended_rules = parent.submission.has_amended_rules(&amendments);
-        let basis =
-            Basis { parent: &parent.submission, refresh, reads_first_batch: base == 0, has_amended_rules, queries };
+        let basis = Basis {
+            parent: &parent.submission,
+            sources: &parent.record.facts.sources,
+            refresh,
+            reads_first_batch: base == 0,
+            has_amended_rules,
+            queries,
+        };
         let checked = self.check(&request, Some(basis)).await?;
         baton_coordinator::plan_ahead(&self.parts.coordinator, &request, &checked.0.definition);
         Ok(Offspring { graph: self.graph_of(&checked.0).await?, request, base, checked })

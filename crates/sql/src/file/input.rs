@@ -1,7 +1,8 @@
-//! An entry of `inputs`: a path, or a mapping with a `path` and options.
+//! An entry of `inputs`: a path, or a mapping with a source and options.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
-use baton_types::{CsvOptions, DeclaredColumn, InputSpec};
+use baton_protocol::delivery::is_valid_connection;
+use baton_types::{ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service};
 use chrono::{
     NaiveDate,
     format::{Item, StrftimeItems},
@@ -14,6 +15,7 @@ use super::{
 };
 use crate::InputPath;
 
+const MAX_TABLE_NAME_BYTES: usize = 256;
 const MAX_SKIPPED_LINES: u64 = 1000;
 /// Each field is compared with all of them.
 const MAX_NULLS: usize = 100;
@@ -21,13 +23,37 @@ const MAX_NULLS: usize = 100;
 impl Sections {
     pub(super) fn read_input(&mut self, name: &Text, input: &Yaml) {
         let earlier_errors = self.diagnostics.len();
-        let [path, version, columns, csv] = match input.shape {
-            Shape::Mapping(_) => self.fields(Some(input), "an input", ["path", "version", "columns", "csv"]),
-            _ => [Some(input), None, None, None],
+        let keys = ["path", "version", "columns", "csv", "iceberg", "postgres", "run", "table"];
+        let [path, version, columns, csv, iceberg, postgres, run, table] = match input.shape {
+            Shape::Mapping(_) => self.fields(Some(input), "an input", keys),
+            _ => keys.map(|key| (key == "path").then_some(input)),
         };
-        let path = self.required(name, "path", path).and_then(|path| self.scalar(path, "a path"));
+        let service = match (iceberg, postgres, run.or(table)) {
+            (Some(it), ..) => self.read_connected_table(it, "`iceberg`").map(Service::Iceberg),
+            (_, Some(it), _) => self.read_connected_table(it, "`postgres`").map(Service::Postgres),
+            (.., Some(_)) => self.read_run_table(name, run, table),
+            _ => None,
+        };
+        if let Some(version) = version.filter(|_| postgres.is_some()) {
+            self.diagnostics.push(version.text.diagnostic("a table in PostgreSQL has no versions", "remove `version`"));
+        }
+        let path = match Vec::from_iter([iceberg, postgres, run.or(table), path].into_iter().flatten())[..] {
+            [_, second, ..] => {
+                let hint = "keep one of `path`, `iceberg`, `postgres`, and `run` with `table`";
+                self.diagnostics.push(second.text.diagnostic("an input has only one source", hint));
+                None
+            }
+            [only] if path.is_none() => Some(only.text.clone()),
+            _ => self.required(name, "path", path).and_then(|path| self.scalar(path, "a path")),
+        };
+        if let Some(option) = columns.or(csv).filter(|_| service.is_some()) {
+            let hint = "remove `columns` and `csv`, and use CAST in a step";
+            self.diagnostics.push(option.text.diagnostic("this table has types of its own", hint));
+        }
+        let written = || path.as_ref().map_or("", |path| path.value.trim()).into();
         let spec = InputSpec {
-            path: path.as_ref().map_or("", |path| path.value.trim()).into(),
+            path: service.as_ref().map_or_else(written, Service::to_string),
+            service,
             version: self.number(version, "version", 0..=i64::MAX as u64),
             columns: self.read_columns(columns),
             csv: self.read_csv(csv),
@@ -43,6 +69,28 @@ impl Sections {
         }
         let kind = if is_stream { Kind::Stream } else { Kind::FixedInput };
         self.define(Definition { name: name.clone(), kind, source, feedback: None, key: vec![] });
+    }
+
+    fn read_connected_table(&mut self, value: &Yaml, what: &str) -> Option<ConnectedTable> {
+        let [connection, table] = self.fields(Some(value), what, ["connection", "table"]);
+        let (connection, table) =
+            (self.required(&value.text, "connection", connection), self.required(&value.text, "table", table));
+        let hint = "a connection's name is 1 to 24 lower-case letters, digits and underscores";
+        let connection = self.option(connection, "connection", hint, |it| is_valid_connection(it).then(|| it.into()));
+        let table = self.option(table, "table", "give a name such as core.policies", |name| {
+            let is_plain =
+                |part: &str| !part.is_empty() && part.chars().all(|it| it.is_alphanumeric() || "_-$ ".contains(it));
+            (name.len() <= MAX_TABLE_NAME_BYTES && name.split('.').all(is_plain)).then(|| name.into())
+        });
+        Some(ConnectedTable { connection: connection?, table: table? })
+    }
+
+    fn read_run_table(&mut self, name: &Text, run: Option<&Yaml>, table: Option<&Yaml>) -> Option<Service> {
+        let (id, table) = (self.required(name, "run", run), self.required(name, "table", table));
+        let short = |text: &str| (1..=MAX_TABLE_NAME_BYTES).contains(&text.len()).then(|| text.into());
+        let id = self.option(id, "run", "give the id of a run", short);
+        let table = self.option(table, "table", "give a name such as state/thresholds or sinks/queue", short);
+        Some(Service::Run { id: id?, table: table? })
     }
 
     fn read_columns(&mut self, columns: Option<&Yaml>) -> Vec<DeclaredColumn> {

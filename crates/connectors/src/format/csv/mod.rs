@@ -6,6 +6,7 @@
 mod column;
 mod dates;
 mod evidence;
+mod gzip;
 mod looks;
 mod narrow;
 mod notation;
@@ -40,7 +41,7 @@ impl Format for Csv {
     }
 
     fn extensions(&self) -> &'static [&'static str] {
-        &[".csv", ".tsv"]
+        &[".csv", ".tsv", ".csv.gz", ".tsv.gz"]
     }
 
     fn layout(&self) -> Layout {

@@ -98,7 +98,8 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
 /// The last has no end, as a text may be longer than its file.
 fn blocks(opener: &Opener, spec: &InputSpec, file: &File) -> Vec<Range<u64>> {
     let least = if opener.is_remote() { REMOTE_BLOCK_BYTES } else { BLOCK_BYTES };
-    let most_blocks = if spec.csv.encoding.is_some() { 1 } else { MAX_BLOCKS_PER_FILE };
+    let most_blocks =
+        if spec.csv.encoding.is_some() || super::gzip::is_named(&file.path) { 1 } else { MAX_BLOCKS_PER_FILE };
     let starts = (0..file.bytes.max(1)).step_by(least.max(file.bytes.div_ceil(most_blocks)) as usize);
     starts.clone().zip(starts.skip(1).chain([u64::MAX])).map(|(start, end)| start..end).collect()
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use encoding_rs::{Decoder, DecoderResult, Encoding};
 
+use super::gzip::{self, Gzip};
 use crate::{InputError, error::Result, store::OpenFile};
 
 const BLOCK_BYTES: u64 = 128 << 10;
@@ -13,8 +14,10 @@ pub(super) struct Text {
     pub file: Arc<OpenFile>,
     /// A file in another encoding can only be read from its start.
     decoder: Option<Decoder>,
-    /// Where in the file the next block begins.
-    unread: u64,
+    /// So can one that is compressed.
+    gzip: Option<Box<Gzip>>,
+    /// Where in the unpacked file the next block begins, unless the last has been read.
+    unread: Option<u64>,
     /// Where the rest of the text begins, and its first bytes.
     offset: u64,
     ahead: Bytes,
@@ -23,15 +26,23 @@ pub(super) struct Text {
 impl Text {
     pub fn new(file: Arc<OpenFile>, encoding: Option<&str>) -> Self {
         let encoding = encoding.map(|name| Encoding::for_label(name.as_bytes()).expect("the workflow was checked"));
-        Self { file, decoder: encoding.map(Encoding::new_decoder), unread: 0, offset: 0, ahead: Bytes::new() }
+        let gzip = gzip::is_named(&file.path).then(|| Box::new(Gzip::new(file.clone())));
+        Self {
+            file,
+            decoder: encoding.map(Encoding::new_decoder),
+            gzip,
+            unread: Some(0),
+            offset: 0,
+            ahead: Bytes::new(),
+        }
     }
 
     /// The whole lines that lie ahead and are already in memory.
     pub fn sample(&self) -> Self {
         let last_break = self.ahead.iter().rposition(|byte| matches!(byte, b'\r' | b'\n'));
-        let end = last_break.filter(|_| self.unread < self.file.bytes).unwrap_or(self.ahead.len());
+        let end = last_break.filter(|_| self.unread.is_some()).unwrap_or(self.ahead.len());
         let (file, ahead) = (self.file.clone(), self.ahead.slice(..end));
-        Self { unread: file.bytes, file, decoder: None, offset: self.offset, ahead }
+        Self { unread: None, file, gzip: None, decoder: None, offset: self.offset, ahead }
     }
 
     pub fn offset(&self) -> u64 {
@@ -41,16 +52,19 @@ impl Text {
     /// Goes on from `offset`, unless that is behind.
     pub fn skip_to(&mut self, offset: u64) {
         if offset > self.offset {
-            assert!(self.decoder.is_none(), "a file in another encoding is not cut");
-            (self.offset, self.unread, self.ahead) = (offset, offset, Bytes::new());
+            assert!(self.decoder.is_none() && self.gzip.is_none(), "only a plain file is cut");
+            (self.offset, self.unread, self.ahead) =
+                (offset, (offset < self.file.bytes).then_some(offset), Bytes::new());
         }
     }
 
     /// The next bytes. There are none only at the end.
     #[inline]
     pub fn ahead(&mut self) -> Result<&[u8]> {
-        while self.ahead.is_empty() && self.unread < self.file.bytes {
-            self.ahead = self.next_block()?;
+        while self.ahead.is_empty()
+            && let Some(start) = self.unread
+        {
+            self.ahead = self.next_block(start)?;
         }
         Ok(&self.ahead)
     }
@@ -80,14 +94,19 @@ impl Text {
         Ok(())
     }
 
-    fn next_block(&mut self) -> Result<Bytes> {
-        let start = self.unread;
-        self.unread = self.file.bytes.min(start + BLOCK_BYTES);
-        let block = self.file.read(start, self.unread - start)?;
+    fn next_block(&mut self, start: u64) -> Result<Bytes> {
+        let (block, is_last) = match &mut self.gzip {
+            Some(gzip) => gzip.next_block(BLOCK_BYTES)?,
+            None => (
+                self.file.read(start, BLOCK_BYTES.min(self.file.bytes - start))?,
+                self.file.bytes - start <= BLOCK_BYTES,
+            ),
+        };
+        self.unread = (!is_last).then_some(start + BLOCK_BYTES);
         let Some(decoder) = &mut self.decoder else { return Ok(block) };
         let room = decoder.max_utf8_buffer_length_without_replacement(block.len()).expect("a block is small");
         let mut text = String::with_capacity(room);
-        match decoder.decode_to_string_without_replacement(&block, &mut text, self.unread == self.file.bytes) {
+        match decoder.decode_to_string_without_replacement(&block, &mut text, is_last) {
             (DecoderResult::InputEmpty, _) => Ok(text.into()),
             (_, read) => {
                 let (at, name) = (start + read as u64, decoder.encoding().name());

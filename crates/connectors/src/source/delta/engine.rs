@@ -18,10 +18,15 @@ use parquet::arrow::{
     arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder},
 };
 use percent_encoding::percent_decode_str;
-use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::root::inside;
+use crate::{
+    root::inside,
+    source::{
+        join,
+        table::{Ask, Needed},
+    },
+};
 
 /// The kernel is not told where the table really is.
 pub(super) const ROOT: &str = "baton:///table/";
@@ -31,23 +36,14 @@ const BYTES_AT_ONCE: u64 = 32 << 20;
 /// The kernel goes through the log twice: for the columns, and for the files.
 const MOST_KEPT_BYTES: usize = 64 << 20;
 
-/// A file to be read whole.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Needed {
-    /// In the table's folder.
-    pub path: String,
-    pub bytes: Option<u64>,
-}
-
-/// Gives `None` if nobody waits for the replay any longer.
-pub(super) type Ask = Box<dyn Fn(Vec<Needed>) -> Option<Vec<Bytes>> + Send + Sync>;
-
 #[derive(Clone)]
 pub(super) struct TableFiles(Arc<Shared>);
 
 struct Shared {
     /// One listing serves the whole replay, so a commit that comes meanwhile changes nothing.
     log: Vec<FileMeta>,
+    /// Of the table, in the data root.
+    path: String,
     ask: Ask,
     kept: Mutex<HashMap<Url, Bytes>>,
 }
@@ -64,7 +60,7 @@ pub(super) fn path_in_table(uri: &str) -> KernelResult<String> {
 
 impl TableFiles {
     /// `log` has the names and sizes of the log's files.
-    pub fn new(log: Vec<(String, u64)>, ask: Ask) -> KernelResult<Self> {
+    pub fn new(path: &str, log: Vec<(String, u64)>, ask: Ask) -> KernelResult<Self> {
         let root = Url::parse(ROOT)?;
         let file = |(name, bytes): (String, u64)| {
             let mut url = root.clone();
@@ -73,7 +69,7 @@ impl TableFiles {
         };
         let mut log = Vec::from_iter(log.into_iter().map(file));
         log.sort_unstable();
-        Ok(Self(Arc::new(Shared { log, ask, kept: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { log, path: path.into(), ask, kept: Mutex::default() })))
     }
 
     /// The contents of the files, whose sizes may be known. They are kept at least until the next call.
@@ -85,7 +81,8 @@ impl TableFiles {
                 kept.retain(|old, _| files.iter().any(|(url, _)| *url == old));
             }
             let needed = |&&(url, bytes): &&(&Url, _)| {
-                Ok(Needed { path: path_in_table(url.as_str().strip_prefix(ROOT).unwrap_or(url.as_str()))?, bytes })
+                let path = path_in_table(url.as_str().strip_prefix(ROOT).unwrap_or(url.as_str()))?;
+                Ok(Needed { path: join(&self.0.path, &path), bytes })
             };
             let contents = (self.0.ask)(new.iter().map(needed).collect::<KernelResult<_>>()?);
             kept.extend(new.iter().map(|(url, _)| (*url).clone()).zip(contents.ok_or(KernelError::Cancelled)?));

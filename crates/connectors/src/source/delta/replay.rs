@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use arrow::datatypes::{self, Field, Schema, SchemaRef};
+use arrow::datatypes::{self, Field, Schema};
 use delta_kernel::{
     Engine, Error, KernelError, Snapshot,
     actions::deletion_vector::DeletionVectorDescriptor,
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use super::{
-    engine::{Ask, FILES_AT_ONCE, ROOT, TableFiles, path_in_table},
+    engine::{FILES_AT_ONCE, ROOT, TableFiles, path_in_table},
     statistics,
 };
 use crate::{
@@ -27,12 +27,11 @@ use crate::{
     file::{Deleted, Part, Revision, Selection},
     format::{Format, parquet::Parquet},
     mapping::StoredColumn,
-    snapshot::as_flatbuffer,
-    source::join,
+    source::{
+        join,
+        table::{Ask, MOST_FILE_BYTES, Replayed},
+    },
 };
-
-/// No store holds a larger file. With this bound the sizes of a manifest can be added up.
-const MOST_FILE_BYTES: u64 = 1 << 42;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
@@ -46,20 +45,11 @@ pub(super) struct Request {
     pub log: Vec<(String, u64)>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Replayed {
-    pub table: TableVersion,
-    #[serde(with = "as_flatbuffer")]
-    pub schema: SchemaRef,
-    pub mapping: ColumnMapping,
-    pub files: Vec<File>,
-}
-
 pub(super) fn replay(mut request: Request, ask: Ask) -> Result<Replayed> {
     let commits = request.log.iter().filter_map(|(name, _)| name.strip_suffix(".json")?.parse::<u64>().ok());
     let (oldest, newest) = (commits.clone().min(), commits.max());
     let log = std::mem::take(&mut request.log);
-    let cause = match baton_sandbox::catch_panic(|| manifest(&request, &TableFiles::new(log, ask)?)) {
+    let cause = match baton_sandbox::catch_panic(|| manifest(&request, &TableFiles::new(&request.path, log, ask)?)) {
         Ok(Ok(replayed)) => return Ok(replayed),
         Ok(Err(Error::Kernel(error))) => without_preamble(error),
         Ok(Err(error)) => error.to_string(),
@@ -164,7 +154,7 @@ fn field(column: &StructField) -> Result<Field, KernelError> {
 fn stored_column(column: &StructField, mode: ColumnMappingMode) -> Result<StoredColumn, KernelError> {
     let id = column.column_mapping_id().filter(|_| mode == ColumnMappingMode::Id);
     let children = stored_children(column.name(), column.data_type(), mode)?;
-    Ok(StoredColumn { name: column.physical_name(mode).into(), id, children })
+    Ok(StoredColumn { name: column.physical_name(mode).into(), id, children, ..StoredColumn::default() })
 }
 
 fn stored_children(
@@ -173,7 +163,7 @@ fn stored_children(
     mode: ColumnMappingMode,
 ) -> Result<Vec<StoredColumn>, KernelError> {
     use PrimitiveType::*;
-    let named = |name: &str, children| StoredColumn { name: name.into(), id: None, children };
+    let named = |name: &str, children| StoredColumn { name: name.into(), children, ..StoredColumn::default() };
     let child = |name, data_type| stored_children(column, data_type, mode).map(|children| named(name, children));
     match data_type {
         DataType::Struct(fields) if fields.fields().len() > 0 => {

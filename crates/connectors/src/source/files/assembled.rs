@@ -53,7 +53,7 @@ struct Live {
 }
 
 /// The rows of a piece.
-pub(super) fn decode(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+pub(crate) fn decode(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     match &wanted.mapping.clone().stored {
         Some(stored) => of_table(file, piece, stored, wanted),
         None => of_folder(file, piece, wanted),
@@ -104,7 +104,11 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
         }
         match Conversion::new(&stored[column], field.data_type(), found) {
             Ok(Some(conversion)) => Ok(Column::Decoded(conversion.position, Some(conversion))),
-            Ok(None) => Ok(Column::Constant(new_null_array(field.data_type(), 1))),
+            Ok(None) => {
+                let default =
+                    stored[column].default.as_ref().and_then(|it| delta::parse_partition(it, field.data_type()));
+                Ok(Column::Constant(default.unwrap_or_else(|| new_null_array(field.data_type(), 1))))
+            }
             Err((own, table)) => Err(InputError::columns(path, format!("`{}` has {own}, not {table}", field.name()))),
         }
     };

@@ -101,7 +101,7 @@ impl Found<'_> {
         let mut names = self.meant.iter().map(|field| field.name());
         names
             .clone()
-            .position(|name| *name == stored.name)
+            .position(|name| *name == stored.name || stored.aliases.contains(name))
             .or_else(|| names.position(|it| it.eq_ignore_ascii_case(&stored.name)))
     }
 }

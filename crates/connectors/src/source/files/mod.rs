@@ -10,10 +10,10 @@ mod walk;
 
 use self::glob::Glob;
 pub(crate) use self::{
-    assembled::{constant_in, position_in},
+    assembled::{constant_in, decode, position_in},
     names::join,
 };
-use super::{Decoder, Source, Survey, Wanted, delta};
+use super::{Decoder, Source, Survey, Wanted, delta, iceberg};
 use crate::{
     File, InputError, InputSpec,
     error::Result,
@@ -38,7 +38,7 @@ impl<S: Store> Source for Files<S> {
         let (top, files) = if path.contains(ITERATION) {
             let missing = "has no _SUCCESS file; a stream's first batch must be there at submission, as a folder";
             (place.as_str(), self.batch_at(&place)?.ok_or_else(|| InputError::missing(&first, missing))?)
-        } else if delta::is_at(&self.0, &place) {
+        } else if iceberg::is_metadata(&place) || delta::is_at(&self.0, &place) {
             return Ok(Vec::new());
         } else {
             // A name that exists means itself, whatever characters it has.
@@ -47,7 +47,7 @@ impl<S: Store> Source for Files<S> {
                     let (top, glob) = Glob::parse(&place)?.ok_or(missing)?;
                     (top, self.0.find(top)?, Some(glob))
                 }
-                Ok(Found::Folder(entries)) if entries.iter().any(|entry| entry.name == delta::LOG) => {
+                Ok(Found::Folder(entries)) if tables::is_readable(&self.0, &place, &entries) => {
                     return Ok(Vec::new());
                 }
                 found => (place.as_str(), found?, None),
@@ -84,7 +84,13 @@ impl<S: Store> Source for Files<S> {
     fn survey(&self, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
         let Some(first) = files.first() else {
             let survey;
-            (*files, survey) = delta::survey(&self.0, &inside(&spec.path)?, spec)?;
+            let path = inside(&spec.path)?;
+            (*files, survey) = match iceberg::is_metadata(&path)
+                || (!delta::is_at(&self.0, &path) && iceberg::is_at(&self.0, &path))
+            {
+                true => iceberg::survey(&self.0, &path, spec)?,
+                false => delta::survey(&self.0, &path, spec)?,
+            };
             return Ok(survey);
         };
         let mut survey = format::survey(names::format_of(&first.path)?, &self.0, spec, files)?;
@@ -93,11 +99,7 @@ impl<S: Store> Source for Files<S> {
     }
 
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        self.decode_from(OpenFile::open(&self.0, &piece.file)?, piece, wanted)
-    }
-
-    fn decode_from(&self, file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        assembled::decode(file, piece, wanted)
+        assembled::decode(OpenFile::open(&self.0, &piece.file)?, piece, wanted)
     }
 
     fn store(&self) -> Option<&dyn Store> {

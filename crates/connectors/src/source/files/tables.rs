@@ -4,7 +4,7 @@ use super::names::join;
 use crate::{
     InputError,
     error::Result,
-    source::delta,
+    source::{delta, iceberg},
     store::{Entry, Store},
 };
 
@@ -14,11 +14,19 @@ const ICEBERG: &str = "an Iceberg table";
 const LOGS: [(&str, &str); 3] =
     [(delta::LOG, DELTA), (".hoodie", "a Hudi table"), ("_spark_metadata", "the output of a Spark streaming query")];
 
+/// Whether the `entries` of the folder at `path` show a table that Baton can read.
+pub(super) fn is_readable(store: &dyn Store, path: &str, entries: &[Entry]) -> bool {
+    let has = |name| entries.iter().any(|entry| entry.name == name);
+    has(delta::LOG) || (has(iceberg::METADATA) && iceberg::is_at(store, path))
+}
+
 /// Refuses the folder at `path` if its `entries` show it to be a table.
 pub(super) fn check_is_none(store: &dyn Store, path: &str, entries: &[Entry]) -> Result<()> {
     for Entry { name, is_folder, .. } in entries {
         let table = match name.as_str() {
-            "metadata" if *is_folder => is_iceberg(store, path, &store.locations(path)?[0])?.then_some(ICEBERG),
+            iceberg::METADATA if *is_folder => {
+                iceberg::is_at_location(store, path, &store.locations(path)?[0])?.then_some(ICEBERG)
+            }
             name if name.starts_with("_committed_") => Some("a table under Databricks' commit protocol"),
             name => LOGS.iter().find(|(log, _)| *log == name).map(|(_, table)| *table),
         };
@@ -56,20 +64,12 @@ fn table_at(store: &dyn Store, path: &str, location: &str, child: &str) -> Resul
             return Ok(Some(table));
         }
     }
-    Ok((child == "data" && is_iceberg(store, path, location)?).then_some(ICEBERG))
-}
-
-fn is_iceberg(store: &dyn Store, path: &str, location: &str) -> Result<bool> {
-    // A bucket gives only the first names, which may all be those of manifests.
-    let is_icebergs = |name: &String| {
-        name.trim_end_matches(".gz").ends_with(".metadata.json") || (store.is_remote() && name.ends_with(".avro"))
-    };
-    Ok(store.some_names_at(path, &join(location, "metadata"))?.iter().any(is_icebergs))
+    Ok((child == "data" && iceberg::is_at_location(store, path, location)?).then_some(ICEBERG))
 }
 
 /// `what` says that `path` is such a `table`, or a part of one.
 fn refusal(path: &str, table: &str, what: &str) -> InputError {
-    if table == DELTA {
+    if table == DELTA || table == ICEBERG {
         let advice = "give the table's own folder, with no wildcard and no `{iteration}`";
         return InputError::path(path, format!("{what}. Its files alone would include deleted rows; {advice}"));
     }

@@ -14,7 +14,7 @@ use object_store::{
     ClientConfigKey, ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
-use reqwest::{Certificate, Client, redirect::Policy};
+use reqwest::{Certificate, Client, ClientBuilder, redirect::Policy};
 
 use super::{refusal::Refusal, silence::Silence};
 
@@ -39,22 +39,26 @@ pub fn s3_traffic() -> S3Traffic {
     S3Traffic { requests: REQUESTS.load(Relaxed), fetched_bytes: FETCHED_BYTES.load(Relaxed) }
 }
 
+/// It trusts the system's authorities, follows no redirect, and gives up on silence.
+pub(crate) fn client() -> ClientBuilder {
+    let mut builder =
+        Client::builder().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT);
+    // One certificate of the system's that makes no sense must not spoil the others.
+    let is_usable = |found: &_| rustls::RootCertStore::empty().add(Clone::clone(found)).is_ok();
+    for found in rustls_native_certs::load_native_certs().certs.into_iter().filter(is_usable) {
+        builder = Certificate::from_der(&found).into_iter().fold(builder, |it, root| it.add_root_certificate(root));
+    }
+    builder
+}
+
 #[derive(Debug)]
 pub(super) struct Connector(pub Arc<Silence>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp).unwrap_or_default();
-        let mut builder = Client::builder()
-            .https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()))
-            .redirect(Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(READ_TIMEOUT);
-        // One certificate of the system's that makes no sense must not spoil the others.
-        let is_usable = |found: &_| rustls::RootCertStore::empty().add(Clone::clone(found)).is_ok();
-        for found in rustls_native_certs::load_native_certs().certs.into_iter().filter(is_usable) {
-            builder = Certificate::from_der(&found).into_iter().fold(builder, |it, root| it.add_root_certificate(root));
-        }
+        let builder =
+            client().https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()));
         let client =
             builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
         Ok(HttpClient::new(Service(client?, self.0.clone())))

@@ -21,8 +21,11 @@ use object_store::{
 use parking_lot::Mutex;
 
 pub use self::http::{S3Traffic, s3_traffic};
-pub(crate) use self::pending::Pending;
-use self::{object::Object, pending::wait, refusal::Refusal, silence::Silence};
+pub(crate) use self::{
+    http::client,
+    pending::{Pending, wait},
+};
+use self::{object::Object, refusal::Refusal, silence::Silence};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
@@ -68,6 +71,10 @@ impl Prefix {
 impl Store for Prefix {
     fn is_remote(&self) -> bool {
         true
+    }
+
+    fn top(&self) -> String {
+        format!("s3://{}/", self.bucket)
     }
 
     fn find(&self, path: &str) -> Result<Found> {

@@ -40,6 +40,6 @@ impl<T> Drop for Pending<T> {
     }
 }
 
-pub(super) fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
+pub(crate) fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
     Pending::start(request).wait()
 }

@@ -6,18 +6,13 @@ use std::{sync::mpsc, thread, time::Duration};
 
 use baton_sandbox::{Event, Limits, Retries, Stop, Supervisor, Task, ask};
 use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
 
-use super::{
-    engine::Needed,
-    replay::{self, Replayed, Request},
-};
+use super::{Needed, Replay};
 use crate::{
     error::Result,
     format::sandboxed::{decode, encode, explain},
 };
-
-/// For a program's list of the tasks that a sandbox can do.
-pub const DELTA_LOG_TASK: Task = Task { name: "delta-log", run: serve };
 
 const LEAST_MEMORY_BYTES: usize = 768 << 20;
 /// Between two questions.
@@ -25,28 +20,36 @@ const PROCESSOR_TIME: Duration = Duration::from_secs(30);
 
 type Read<'a> = &'a dyn Fn(&[Needed]) -> Result<Vec<Bytes>>;
 
-/// The first error of `read` ends the replay. The kernel would go on without some files, and tell of others in its own words.
-pub(super) fn replay(request: Request, read: Read) -> Result<Replayed> {
+/// The first error of `read` ends the replay. A library would go on without some files, and tell of others in its own words.
+pub(super) fn run<Request: Serialize + Send, Outcome: DeserializeOwned + Send>(
+    path: &str,
+    task: Task,
+    replay: Replay<Request, Outcome>,
+    request: Request,
+    read: Read,
+) -> Result<Outcome> {
     if !baton_sandbox::is_available() {
-        return on_a_thread(request, read);
+        return on_a_thread(replay, request, read);
     }
     let mut retries = Retries::default();
     loop {
-        match in_a_child(&request, read, &retries) {
+        match in_a_child(task, &encode(&request), read, &retries) {
             Ok(outcome) => return outcome,
-            Err(stop) => {
-                let log = crate::source::join(&request.path, super::LOG);
-                retries.wait_after(stop, false).map_err(|stop| explain(&log, stop))?;
-            }
+            Err(stop) => retries.wait_after(stop, false).map_err(|stop| explain(path, stop))?,
         }
     }
 }
 
 /// The inner error is the table's, and the outer the sandbox's.
-fn in_a_child(request: &Request, read: Read, retries: &Retries) -> Result<Result<Replayed>, Stop> {
+fn in_a_child<Outcome: DeserializeOwned>(
+    task: Task,
+    request: &[u8],
+    read: Read,
+    retries: &Retries,
+) -> Result<Result<Outcome>, Stop> {
     let memory_bytes = LEAST_MEMORY_BYTES.max(Supervisor::memory_bytes() / 2);
     let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
-    let mut job = retries.start(DELTA_LOG_TASK, limits, &encode(request))?;
+    let mut job = retries.start(task, limits, request)?;
     loop {
         match job.wait()? {
             Event::Done(reply) => return Ok(decode(&reply.bytes)),
@@ -58,19 +61,27 @@ fn in_a_child(request: &Request, read: Read, retries: &Retries) -> Result<Result
     }
 }
 
-fn serve(request: Vec<u8>) -> Vec<u8> {
-    encode(&replay::replay(decode(&request), Box::new(|needed| Some(decode(&ask(&encode(&needed)))))))
+/// The child's side.
+pub(in crate::source) fn serve<Request: DeserializeOwned, Outcome: Serialize>(
+    replay: Replay<Request, Outcome>,
+    request: &[u8],
+) -> Vec<u8> {
+    encode(&replay(decode(request), Box::new(|needed| Some(decode(&ask(&encode(&needed)))))))
 }
 
-/// Where there is no sandbox. The kernel wants an engine that borrows nothing, so it asks for its files here too.
-fn on_a_thread(request: Request, read: Read) -> Result<Replayed> {
+/// Where there is no sandbox. A library wants a host that borrows nothing, so it asks for its files here too.
+fn on_a_thread<Request: Send, Outcome: Send>(
+    replay: Replay<Request, Outcome>,
+    request: Request,
+    read: Read,
+) -> Result<Outcome> {
     let (asker, questions) = mpsc::channel();
     let ask = move |needed| {
         let (answerer, answer) = mpsc::channel();
         asker.send((needed, answerer)).ok().and_then(|()| answer.recv().ok())
     };
     thread::scope(|scope| {
-        let replaying = scope.spawn(|| replay::replay(request, Box::new(ask)));
+        let replaying = scope.spawn(|| replay(request, Box::new(ask)));
         for (needed, answerer) in questions {
             let needed: Vec<Needed> = needed;
             drop(answerer.send(read(&needed)?));

@@ -1,0 +1,94 @@
+//! Iceberg tables. The `iceberg` crate parses their metadata, and that gives a manifest. Deletes of every kind become
+//! positions in that manifest, so the data files are read like a Delta table's. See journal/iceberg.md.
+
+mod columns;
+mod deletes;
+mod equality;
+mod places;
+mod replay;
+mod rest;
+mod statistics;
+
+use baton_sandbox::Task;
+use baton_types::ConnectedTable;
+
+use self::replay::{Metadata, Request};
+pub use self::rest::ICEBERG_VARIABLES;
+use super::{Survey, join, table};
+use crate::{File, InputError, InputSpec, ListedBytes, error::Result, source, store::Store};
+
+/// For a program's list of the tasks that a sandbox can do.
+pub const ICEBERG_TASK: Task = Task { name: "iceberg", run: |request| table::serve(replay::replay, &request) };
+
+/// The folder in a table that holds its log.
+pub(super) const METADATA: &str = "metadata";
+const HINT: &str = "metadata/version-hint.text";
+
+/// Whether it is the name of a metadata file.
+pub(super) fn is_metadata(path: &str) -> bool {
+    path.trim_end_matches(".gz").ends_with(".metadata.json")
+}
+
+/// Whether a table's folder can be seen at `path`.
+pub(super) fn is_at(store: &dyn Store, path: &str) -> bool {
+    store.locations(path).and_then(|locations| is_at_location(store, path, &locations[0])) == Ok(true)
+}
+
+/// The same for one of [`Store::locations`], which is looked at for the sake of `path`.
+pub(super) fn is_at_location(store: &dyn Store, path: &str, location: &str) -> Result<bool> {
+    // A bucket gives only the first names, which may all be those of manifests.
+    let is_icebergs = |name: &String| is_metadata(name) || (store.is_remote() && name.ends_with(".avro"));
+    Ok(store.some_names_at(path, &join(location, METADATA))?.iter().any(is_icebergs))
+}
+
+/// The manifest and the columns of the table whose folder or metadata file is at `path`.
+pub(super) fn survey(store: &dyn Store, path: &str, spec: &InputSpec) -> Result<(Vec<File>, Survey)> {
+    let problem = if !spec.columns.is_empty() || spec.csv != Default::default() {
+        ", whose metadata gives the types; remove `columns` and `csv`, and use CAST in a step"
+    } else if is_metadata(path) {
+        return survey_from(store, Metadata::File(path.into()), spec);
+    } else if store.exists(&join(path, HINT))? {
+        return survey_from(store, Metadata::Hint(join(path, HINT)), spec);
+    } else {
+        " without a version hint, so its newest metadata file may never have been committed; give the metadata file that \
+         its catalog names, or the catalog, as in `{iceberg: {connection: lake, table: core.policies}}`"
+    };
+    Err(InputError::path(path, format!("is an Iceberg table{problem}")))
+}
+
+/// Finds the `files` of a table in a REST catalog. Its own folder takes the place of the data root.
+pub(crate) fn survey_in_catalog(table: &ConnectedTable, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
+    let metadata = rest::load(table, &spec.path)?;
+    let root = std::sync::Arc::<str>::from(places::plain(metadata.location()));
+    let unknown = || InputError::path(&spec.path, format!("is at {root}, which is neither a folder nor in S3"));
+    let source =
+        (root.starts_with('/') || root.starts_with("s3://")).then(|| source::open(&root)).ok_or_else(unknown)??;
+    let metadata = serde_json::to_vec(&metadata).map_err(|error| InputError::damaged(&spec.path, error))?;
+    let survey;
+    (*files, survey) = survey_from(source.store().ok_or_else(unknown)?, Metadata::Given(metadata), spec)?;
+    files.iter_mut().for_each(|file| file.part.root = Some(root.clone()));
+    Ok(survey)
+}
+
+fn survey_from(store: &dyn Store, metadata: Metadata, spec: &InputSpec) -> Result<(Vec<File>, Survey)> {
+    let (path, is_remote) = (&spec.path, store.is_remote());
+    let roots = Vec::from_iter(store.locations("")?.iter().map(|location| places::plain(&(store.top() + location))));
+    let real_root = roots.last().expect("a root is somewhere").clone();
+    let request =
+        Request { path: path.clone(), metadata, snapshot: spec.version, filter: spec.filter.clone(), roots, is_remote };
+    let (mut replayed, deletes) = table::replay(store, path, ICEBERG_TASK, replay::replay, request)?;
+    ListedBytes::default().add(path, &replayed.files)?;
+    deletes.apply(store, path, &mut replayed.files).map_err(|error| match error {
+        // Only the metadata speaks for the file, so another try would not help.
+        InputError::Changed { path, how, .. } => InputError::damaged(&path, how),
+        error => error,
+    })?;
+    // The input's path does not show where its files are, so who may read the run goes by this.
+    let own =
+        store.real_place(&deletes.places.folder)?.unwrap_or_else(|| format!("{real_root}/{}", deletes.places.folder));
+    for file in &mut replayed.files {
+        let is_own = std::path::Path::new(&file.path).starts_with(&deletes.places.folder);
+        file.real_place = Some(if is_own { own.clone() } else { format!("{real_root}/{}", file.path) });
+    }
+    replayed.survey(store, path)
+}

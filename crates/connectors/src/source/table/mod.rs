@@ -1,0 +1,115 @@
+//! What Delta and Iceberg tables share. The format's own library replays a log in a sandbox, and that gives a manifest.
+
+mod sandboxed;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use baton_sandbox::Task;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub(super) use self::sandboxed::serve;
+use super::{Survey, delta, iceberg};
+use crate::{
+    ColumnMapping, File, InputError, ListedBytes, TableVersion,
+    error::Result,
+    file::{Layout, Revision},
+    format, parallel,
+    snapshot::as_flatbuffer,
+    store::{Found, Store},
+};
+
+/// A file of the log is read whole.
+const MOST_LOG_FILE_BYTES: u64 = 256 << 20;
+/// No store holds a larger file. With this bound the sizes of a manifest can be added up.
+pub(super) const MOST_FILE_BYTES: u64 = 1 << 42;
+
+/// A file to be read whole.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Needed {
+    /// In the data root.
+    pub path: String,
+    pub bytes: Option<u64>,
+}
+
+/// Gives `None` if nobody waits for the replay any longer.
+pub(super) type Ask = Box<dyn Fn(Vec<Needed>) -> Option<Vec<Bytes>> + Send + Sync>;
+
+/// A replay, which gets each file that it needs by asking for it.
+type Replay<Request, Outcome> = fn(Request, Ask) -> Result<Outcome>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Replayed {
+    pub table: TableVersion,
+    #[serde(with = "as_flatbuffer")]
+    pub schema: SchemaRef,
+    pub mapping: ColumnMapping,
+    pub files: Vec<File>,
+}
+
+/// Whether a table can be seen at `path`. This does not list its data files, of which there may be very many.
+pub(crate) fn is_at(store: &dyn Store, path: &str) -> bool {
+    delta::is_at(store, path) || iceberg::is_at(store, path)
+}
+
+/// Runs the `replay` of the table at `path`, which the `task` must [`serve`].
+pub(super) fn replay<Request: Serialize + Send, Outcome: DeserializeOwned + Send>(
+    store: &dyn Store,
+    path: &str,
+    task: Task,
+    replay: Replay<Request, Outcome>,
+    request: Request,
+) -> Result<Outcome> {
+    sandboxed::run(path, task, replay, request, &|needed| {
+        let threads = if store.is_remote() { needed.len() } else { 1 };
+        parallel::map_on(threads, needed, |needed| read(store, needed)).into_iter().collect()
+    })
+}
+
+impl Replayed {
+    /// The manifest and the columns of the table at `path`.
+    pub fn survey(self, store: &dyn Store, path: &str) -> Result<(Vec<File>, Survey)> {
+        let Self { table, schema, mapping, files } = self;
+        ListedBytes::default().add(path, &files)?;
+        let stored = schema.fields().iter().zip(mapping.stored.iter().flatten());
+        let stored = Vec::from_iter(stored.map(|(field, it)| Field::new(&it.name, field.data_type().clone(), true)));
+        let survey = Survey::new(Schema::new(stored), estimate_rows(&files));
+        // The names of the files say nothing of their order, but the oldest and the newest often span a column.
+        let (oldest, newest) = (files.iter().min_by_key(|it| &it.revision), files.iter().max_by_key(|it| &it.revision));
+        let mut ends = Vec::from_iter(oldest.into_iter().chain(newest).cloned());
+        ends.dedup();
+        let survey = format::parquet::with_guesses(survey, &format::Opener::Store(store), &ends);
+        Ok((files, Survey { schema: schema.as_ref().clone(), mapping, table: Some(table), ..survey }))
+    }
+}
+
+/// All of a file that the log consists of, or refers to.
+fn read(store: &dyn Store, needed: &Needed) -> Result<Bytes> {
+    let path = needed.path.clone();
+    let bytes = match needed.bytes {
+        Some(bytes) => bytes,
+        None => match store.find(&path)? {
+            Found::File(stat) => stat.bytes,
+            Found::Folder(_) => return Err(InputError::path(&path, "is not a regular file")),
+        },
+    };
+    if bytes > MOST_LOG_FILE_BYTES {
+        let most = MOST_LOG_FILE_BYTES >> 20;
+        return Err(InputError::unsupported(&path, format!("is over {most} MiB; have it written in several parts")));
+    }
+    let revision = Revision::Logged { modified_ms: 0, is_object: store.is_remote() };
+    let was_listed = needed.path.rsplit('/').nth(1) == Some(delta::LOG);
+    match store.open(&File::new(path, bytes, revision, Layout::Rows), 0..bytes) {
+        // Only the log speaks for it, so another try would not help.
+        Err(InputError::Changed { path, how, .. }) if !was_listed => Err(InputError::damaged(&path, how)),
+        opened => Ok(opened?.1),
+    }
+}
+
+/// A log need not have a file's count of rows. Such a file is taken to be like the others.
+fn estimate_rows(files: &[File]) -> u64 {
+    const USUAL_ROW_BYTES: f64 = 50.0;
+    let counted = files.iter().filter_map(|file| Some((file.part.rows? as f64, file.bytes as f64)));
+    let (rows, bytes) = counted.fold((1.0, USUAL_ROW_BYTES), |all, one| (all.0 + one.0, all.1 + one.1));
+    let live = |file: &File| file.part.live(file.part.rows.unwrap_or((file.bytes as f64 * rows / bytes) as u64));
+    files.iter().map(live).fold(0, u64::saturating_add)
+}

@@ -1,0 +1,162 @@
+//! Reads the inputs of a submission that are not files: a database's tables, and those of other runs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use async_trait::async_trait;
+use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
+use baton_protocol::{
+    access::{Clearance, Sources},
+    delivery::{ADDED_COLUMNS, variable},
+    view::{Read, Refusal},
+};
+use baton_submission::Captor;
+use baton_types::{ConnectedTable, Service};
+
+use crate::{Worker, decode_sink_rows, decode_table, deliveries, schema_of, unavailable};
+
+/// A captured table is in memory until it has been saved. It may take this part of a worker's memory for tables.
+const TABLES_DIVISOR: u64 = 4;
+const LEAST_BYTES: u64 = 16 << 20;
+const MOST_BYTES: u64 = 1 << 30;
+
+/// A database that inputs can be read from.
+#[async_trait]
+pub trait Readable: Send + Sync {
+    /// All that is read through the result is as it was at one moment.
+    async fn begin(&self) -> Result<Box<dyn Reading>, Refusal>;
+}
+
+/// A transaction that only reads, one table after another.
+#[async_trait]
+pub trait Reading: Send {
+    /// Begins to read a table, and gives its columns.
+    async fn open(&mut self, table: &str) -> Result<SchemaRef, Refusal>;
+
+    /// Its next rows.
+    async fn next_batch(&mut self) -> Result<Option<Decode>, Refusal>;
+}
+
+/// Rows that have arrived. Decoding them belongs on a compute thread.
+pub type Decode = Box<dyn FnOnce() -> Result<RecordBatch, String> + Send>;
+
+/// Reads for one submission, with its client's rights.
+pub(crate) struct Capturing<'a> {
+    worker: &'a Worker,
+    /// By connection.
+    readings: BTreeMap<String, Box<dyn Reading>>,
+    bytes_left: u64,
+}
+
+impl Worker {
+    /// Lets submissions to this worker read from a connection.
+    pub fn add_readable(&self, connection: &str, database: Arc<dyn Readable>) {
+        self.readables.lock().insert(connection.into(), database);
+    }
+
+    pub(crate) fn capturing(&self) -> Capturing<'_> {
+        let bytes_left = (self.parts.fleet.me.table_bytes / TABLES_DIVISOR).clamp(LEAST_BYTES, MOST_BYTES);
+        Capturing { worker: self, readings: BTreeMap::new(), bytes_left }
+    }
+
+    async fn readable(&self, connection: &str) -> Result<Arc<dyn Readable>, Refusal> {
+        if let Some(own) = self.readables.lock().get(connection) {
+            return Ok(own.clone());
+        }
+        let (name, variable) = (&self.parts.fleet.me.name, variable(connection));
+        let lack =
+            format!("{name} has no connection `{connection}`; an operator sets {variable} to the database's URL");
+        // If another worker has it, the client's next attempts will reach that one.
+        let is_known = deliveries::report(&self.parts, connection).await.map_err(unavailable)?.is_some();
+        Err(if is_known { Refusal::Unavailable(lack) } else { Refusal::Invalid(lack) })
+    }
+
+    async fn add_rows(&self, mut capture: Capture, rows: Decode) -> Result<Capture, Refusal> {
+        self.compute(move || capture.push(&rows().map_err(Refusal::Invalid)?).map(|()| capture).map_err(invalid))
+            .await?
+    }
+}
+
+#[async_trait]
+impl Captor for Capturing<'_> {
+    fn clearance(&self) -> &Clearance {
+        &self.worker.clearance
+    }
+
+    async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal> {
+        let (capture, version) = match &spec.service {
+            Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),
+            Some(Service::Run { id, table }) => self.of_run(spec, id, table, sources).await?,
+            Some(Service::Iceberg(_)) | None => unreachable!("such an input is not captured"),
+        };
+        let captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
+        self.bytes_left = self.bytes_left.saturating_sub(captured.files[0].bytes);
+        Ok(captured)
+    }
+}
+
+impl Capturing<'_> {
+    async fn of_database(&mut self, spec: &InputSpec, table: &ConnectedTable) -> Result<Capture, Refusal> {
+        let mut reading = match self.readings.remove(&table.connection) {
+            Some(reading) => reading,
+            None => self.worker.readable(&table.connection).await?.begin().await?,
+        };
+        let columns = reading.open(&table.table).await?;
+        let is_delivered_to = ADDED_COLUMNS.iter().all(|name| columns.index_of(name).is_ok());
+        if is_delivered_to && self.worker.clearance.is_limited() {
+            let cause =
+                "holds the rows of runs, which may have read data that is restricted to groups that you are not in";
+            return Err(Refusal::Forbidden(format!("{} {cause}; read a view of it, or the run itself", table.table)));
+        }
+        let mut capture = Capture::new(spec, &columns, self.bytes_left).map_err(invalid)?;
+        let mut next = reading.next_batch().await?;
+        while let Some(rows) = next {
+            (capture, next) = tokio::try_join!(self.worker.add_rows(capture, rows), reading.next_batch())?;
+        }
+        self.readings.insert(table.connection.clone(), reading);
+        Ok(capture)
+    }
+
+    /// Whoever may not read that run may not read the new one, so its `sources` take in those of the other.
+    async fn of_run(
+        &mut self,
+        spec: &InputSpec,
+        id: &str,
+        table: &str,
+        sources: &mut Sources,
+    ) -> Result<(Capture, Option<TableVersion>), Refusal> {
+        let (worker, is_sink) = (self.worker, table.starts_with("sinks/"));
+        let page = worker.read(id, Read { from: spec.version, sinks: is_sink, wait_ms: 0 }).await?;
+        let entry = worker.parts.registry.get(id).await.map_err(unavailable)?;
+        let (record, uid) = (worker.existing(&entry, id).await?, &page.status.uid);
+        if record.status().uid != *uid {
+            return Err(Refusal::Unavailable(format!("run {id} was deleted just now, and another has its id")));
+        }
+        sources.take_in(&record.facts.sources, &record.real_places)?;
+
+        let (position, columns) = page.columns.find(table)?;
+        let saved = page.versions.first().filter(|saved| spec.version.is_none_or(|wanted| wanted == saved.version));
+        let saved = saved.ok_or_else(|| match spec.version {
+            Some(wanted) => Refusal::Invalid(format!("run {id} has not saved a version {wanted}")),
+            None => Refusal::Invalid(format!("run {id} has not saved any version")),
+        })?;
+        let schema = schema_of(&columns.arrow).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let mut capture = Capture::new(spec, &schema, self.bytes_left).map_err(invalid)?;
+        if is_sink {
+            for batch in &saved.sinks[position] {
+                let (schema, rows) = (schema.clone(), worker.sink_rows(id, uid, position, batch).await?);
+                let decode = move || decode_sink_rows(&schema, rows).map_err(|error| error.to_string());
+                capture = worker.add_rows(capture, Box::new(decode)).await?;
+            }
+        } else {
+            let rows = saved.state[position].arrow.clone();
+            capture =
+                worker.add_rows(capture, Box::new(move || decode_table(&rows).map_err(|it| it.to_string()))).await?;
+        }
+        Ok((capture, Some(TableVersion { format: "run".into(), id: uid.clone(), version: saved.version })))
+    }
+}
+
+fn invalid(error: InputError) -> Refusal {
+    Refusal::Invalid(error.to_string())
+}
