@@ -20,7 +20,7 @@ PORTS = [f"{server}.port{kind}" for server in ("s3", "master", "volume", "filer"
 class Seaweed(S3):
     """Up inside a `with` block, on the loopback address, with the bucket `lake`."""
 
-    _more_ports, _checks_logins = (), True
+    _more_ports, _more_users = (), ()
 
     def __init__(self, folder, volume_mib=64):
         self.folder, self._volume_mib = Path(folder), volume_mib
@@ -30,7 +30,7 @@ class Seaweed(S3):
         self.ports = ports = {name: reserved.getsockname()[1] for name, reserved in self._reserved.items()}
         self.port = ports["s3.port"]
         user = {"name": "tests", "credentials": [{"accessKey": KEY, "secretKey": SECRET}], "actions": ["Admin"]}
-        (self.folder / "users.json").write_text(json.dumps({"identities": [user]}))
+        (self.folder / "users.json").write_text(json.dumps({"identities": [user, *self._more_users]}))
         options = {
             "dir": self.folder,
             "ip": "127.0.0.1",
@@ -40,7 +40,7 @@ class Seaweed(S3):
             "volume.max": 32,
             "volume.minFreeSpace": "10MiB",
             "s3": "true",
-            "s3.config": self.folder / "users.json" if self._checks_logins else "",
+            "s3.config": self.folder / "users.json",
             "s3.localSocket": "s3.sock",
             "filer.localSocket": "filer.sock",
             "s3.port.iceberg": 0,
@@ -82,9 +82,9 @@ class Seaweed(S3):
 
 
 class IcebergCatalog(Seaweed):
-    """Also a REST catalog, with the warehouse `s3://warehouse/`. Its only login is SigV4, so it asks for none."""
+    """Also a REST catalog, with the warehouse `s3://warehouse/`. Its only login is SigV4, so it lets anyone in."""
 
-    _more_ports, _checks_logins = ("s3.port.iceberg",), False
+    _more_ports, _more_users = ("s3.port.iceberg",), ({"name": "anonymous", "actions": ["Admin"]},)
 
     def create_warehouse(self):
         """Gives the catalog's URL."""

@@ -182,5 +182,6 @@ def test_a_rest_catalog_names_the_table_wherever_the_data_root_is(catalog_server
         assert "BATON_ICEBERG_OTHER" in lake.refusal(named("other"))
         refusal = lake.refusal(named("stale"))
         assert "the login in BATON_ICEBERG_STALE" in refusal and "hunter2" not in refusal
-    with Cluster(tmp_path / "confined", 2, "--allow-data", tmp_path, **connections, **seaweed.environment) as cluster:
-        assert "not under a data root that the operator allows" in Lake(cluster, tmp_path).refusal(named())
+    (root := tmp_path / "allowed").mkdir()
+    with Cluster(tmp_path / "confined", 2, "--allow-data", root, **connections, **seaweed.environment) as cluster:
+        assert "not under a data root that the operator allows" in Lake(cluster, root).refusal(named())
