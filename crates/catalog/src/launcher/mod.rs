@@ -8,6 +8,7 @@ mod browsers;
 mod crashes;
 mod decide;
 mod disk;
+mod hangs;
 mod import;
 mod membership;
 mod peers;
@@ -214,8 +215,9 @@ impl Launcher {
 
     /// Returns when etcd must stop.
     async fn watch(&mut self, is_rebuilding: bool) -> anyhow::Result<()> {
-        let peers = self.peers.clone();
+        let (peers, report) = (self.peers.clone(), self.report.clone());
         tokio::select! {
+            () = hangs::until_hung(&peers, &report) => bail!("etcd has answered nothing for {:?}", hangs::HUNG_AFTER),
             damage = scrub::until_damaged(&peers) => Err(damage.into()),
             outcome = self.watch_quorum(is_rebuilding) => outcome,
         }

@@ -254,3 +254,14 @@ async fn but_it_does_not_wait_for_minutes_for_voters_that_hang() {
     signal(SIGCONT);
     cluster.start_all().await;
 }
+
+#[tokio::test]
+async fn voters_that_all_hang_are_started_again() {
+    let (cluster, mut load) = loaded(3).await;
+    load.advances().await;
+    (0..3).for_each(|member| send(cluster.etcd_of(member).unwrap(), SIGSTOP));
+    for member in 0..3 {
+        cluster.answers(member).await;
+    }
+    load.finish(&cluster, 3).await;
+}
