@@ -131,11 +131,6 @@ impl ChunkReader for Chunks {
         if self.0.page_counts.lock().iter().any(|chunk| chunk.is_contradicted_by(start, &bytes)) {
             return Err(ParquetError::General(format!("the page at byte {start} is not as its header says")));
         }
-        if self.0.page_counts.lock().iter_mut().any(|chunk| chunk.has_wrong_footer(start, &bytes)) {
-            return Err(ParquetError::General(format!(
-                "the page at byte {start} has other levels than the footer says"
-            )));
-        }
         Ok(bytes)
     }
 }

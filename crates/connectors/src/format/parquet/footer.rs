@@ -6,8 +6,8 @@ use arrow::datatypes::Schema;
 use baton_digest::Digest;
 use bytes::Bytes;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
-    ParquetStatisticsPolicy, RowGroupMetaData,
+    ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
+    RowGroupMetaData,
 };
 
 use super::{
@@ -22,7 +22,7 @@ use crate::{InputError, error::Result, format::guarded, store::OpenFile};
 const MAX_FOOTER_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Footer {
-    pub metadata: Arc<ParquetMetaData>,
+    pub metadata: ParquetMetaData,
     /// With a plan's types.
     pub schema: Schema,
     /// With the types that the Parquet library is asked for.
@@ -96,7 +96,6 @@ impl Footer {
                 rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into() || has_all_groups(&metadata, rows, start));
             let rows = rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?;
             let calendar = LegacyCalendar::of(whole);
-            let metadata = Arc::new(with_total(metadata, rows as i64));
             Ok(Self { calendar, rows, schema, decoded, metadata, start, encoded: encoded.clone() })
         })
     }
@@ -134,18 +133,6 @@ fn has_all_groups(footer: &ParquetMetaData, rows: u64, footer_start: u64) -> boo
     let has_flat_column = file.schema_descr().columns().iter().any(|column| column.max_rep_level() == 0);
     let is_whole = i128::from(file.num_rows()) < rows.into() || bytes == i128::from(footer_start);
     is_confirmed && is_whole && (has_flat_column || file.num_rows() == 0)
-}
-
-/// The library decodes no more rows at a time than the total.
-fn with_total(footer: ParquetMetaData, rows: i64) -> ParquetMetaData {
-    let file = footer.file_metadata();
-    if file.num_rows() == rows {
-        return footer;
-    }
-    let (writer, notes) = (file.created_by().map(Into::into), file.key_value_metadata().cloned());
-    let file =
-        FileMetaData::new(file.version(), rows, writer, notes, file.schema_descr_ptr(), file.column_orders().cloned());
-    ParquetMetaData::new(file, footer.row_groups().to_vec())
 }
 
 /// No checksum covers a footer, so only what it says twice can show that it is damaged.

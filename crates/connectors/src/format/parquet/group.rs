@@ -4,15 +4,13 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::ArrayRef,
-    datatypes::{DataType, FieldRef, Schema},
+    datatypes::{DataType, FieldRef},
 };
 use parquet::{
     arrow::{
         ProjectionMask,
-        arrow_reader::{
-            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-            RowSelectionPolicy, RowSelector,
-        },
+        arrow_reader::{ParquetRecordBatchReader, RowSelector},
+        parquet_to_arrow_field_levels,
     },
     basic::Encoding,
     file::metadata::ColumnChunkMetaData,
@@ -25,9 +23,10 @@ use super::{
     flat::{self, FlatColumn},
     footer::Footer,
     page_counts::PageCounts,
+    pages::GroupPages,
     screen::{self, Screen},
 };
-use crate::{InputError, error::Result, store::OpenFile};
+use crate::{BATCH_ROWS, InputError, error::Result, store::OpenFile};
 
 /// Some rows of a row group.
 #[derive(Clone, Serialize, Deserialize)]
@@ -113,25 +112,23 @@ impl Reading {
         let writer = metadata.file_metadata().created_by().unwrap_or_default();
         let counts = decoded.clone().map(|chunk| PageCounts::new(chunk, writer)).collect();
         let chunks = Chunks::new(file.clone(), self.fetch, self.screen, counts)?;
-        let open = |leaf| flat::open(&chunks, group.column(leaf), span.rows.start as usize);
+        let pages = GroupPages { chunks: &chunks, file: metadata, group };
+        let open = |leaf| flat::open(&pages, leaf, span.rows.start as usize);
         let flat = Vec::from_iter(self.columns.iter().map(|(_, leaf)| leaf.and_then(open)));
         let others = self.columns.iter().zip(&flat).filter(|(_, own)| own.is_none()).map(|(column, _)| column.0);
 
-        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(self.fields)));
-        let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
-        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)
-            .with_projection(ProjectionMask::roots(metadata.file_metadata().schema_descr(), others))
-            .with_row_groups(vec![span.group])
-            .with_batch_size(batch_rows);
         let (rows, ends_group) = (span.rows.end - span.rows.start, span.rows.end == group.num_rows() as u64);
-        if rows < group.num_rows() as u64 {
-            // At the group's end one more row is asked for, so that a column which has too many shows it.
-            let selected = RowSelector::select(rows as usize + usize::from(ends_group));
-            let selection = vec![RowSelector::skip(span.rows.start as usize), selected];
-            builder =
-                builder.with_row_selection(selection.into()).with_row_selection_policy(RowSelectionPolicy::Selectors);
-        }
-        let library = builder.build().map_err(|error| chunks.explain(error))?;
+        // At the group's end more rows are asked for, so that a column which has too many shows it.
+        let selected = RowSelector::select(rows as usize + if ends_group { BATCH_ROWS } else { 0 });
+        let selection = (rows < group.num_rows() as u64)
+            .then(|| vec![RowSelector::skip(span.rows.start as usize), selected].into());
+        let (schema, batch_rows) = (metadata.file_metadata().schema_descr(), batch_rows.min(rows as usize + 1));
+        let library =
+            parquet_to_arrow_field_levels(schema, ProjectionMask::roots(schema, others), Some(&self.fields.into()))
+                .and_then(|levels| {
+                    ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, batch_rows, selection)
+                })
+                .map_err(|error| chunks.explain(error))?;
         let ending_chunks = ends_group.then(|| decoded.cloned().collect());
         Ok(Group { span, ending_chunks, chunks, library, flat })
     }

@@ -12,6 +12,7 @@ mod group;
 mod nesting;
 mod page_counts;
 mod page_layout;
+mod pages;
 mod rows;
 mod screen;
 mod statistics;

@@ -4,15 +4,12 @@
 //! values for NULLs, and does not mind the bytes that are left over. So that no sound file is refused, a footer is only
 //! contradicted by a page that does not fit it, and that exactly fits a slightly different footer.
 
-use std::sync::Arc;
-
 use bytes::{Buf, Bytes};
 use parquet::{
     basic::{Encoding, Type},
-    column::page::{Page, PageReader},
+    column::page::Page,
     file::{
         metadata::{ColumnChunkMetaData, FileMetaData},
-        serialized_reader::SerializedPageReader,
         statistics::Statistics,
     },
 };
@@ -55,24 +52,22 @@ pub(super) enum Verdict {
     Believed,
 }
 
-/// `stored` is a data page of the `chunk`, with its header.
-pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes, padding: Padding) -> Verdict {
-    // If the page cannot be read, the decoder will say why.
-    let Some(page) = decompress(chunk, stored) else { return Verdict::Believed };
+/// By a data `page` of the `chunk`, decompressed.
+pub(super) fn judge(chunk: &ColumnChunkMetaData, page: &Page, padding: Padding) -> Verdict {
     let (repetition, definition) = (chunk.column_descr().max_rep_level(), chunk.column_descr().max_def_level());
     // These writers name another encoding only for levels that are not there.
     if padding == Padding::Never
         && definition > 0
-        && matches!(page, Page::DataPage { def_level_encoding, .. } if def_level_encoding != Encoding::RLE)
+        && matches!(page, Page::DataPage { def_level_encoding, .. } if *def_level_encoding != Encoding::RLE)
     {
         return Verdict::Contradicted;
     }
     let zeros = page.buffer().iter().rev().take(MOST_PADDING).take_while(|byte| **byte == 0).count();
-    let likely = match (padding, &page) {
+    let likely = match (padding, page) {
         (Padding::Likely(bytes), Page::DataPage { .. }) if bytes <= zeros => bytes,
         _ => 0,
     };
-    let values_with = |repetition, definition, padding| exact_values(chunk, &page, repetition, definition, padding);
+    let values_with = |repetition, definition, padding| exact_values(chunk, page, repetition, definition, padding);
     let near = |highest: i16| (highest - 1).max(0)..=highest + 1;
     let is_all_null = chunk.statistics().and_then(Statistics::null_count_opt) == Some(chunk.num_values() as u64);
     let fits = |repetition, definition| {
@@ -90,12 +85,6 @@ pub(super) fn judge(chunk: &ColumnChunkMetaData, stored: Bytes, padding: Padding
         None if fits_another() && !may_be_padded() => Verdict::Contradicted,
         _ => Verdict::Believed,
     }
-}
-
-fn decompress(chunk: &ColumnChunkMetaData, stored: Bytes) -> Option<Page> {
-    let alone = chunk.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(0);
-    let alone = alone.set_total_compressed_size(stored.len() as i64).build().ok()?;
-    SerializedPageReader::new(Arc::new(stored), &alone, 0, None).ok()?.get_next_page().ok()?
 }
 
 /// How many values that are not NULL the page has with these highest levels, if that accounts for all but its `padding`.

@@ -13,12 +13,7 @@ use parquet::{
     file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader},
 };
 
-use super::{
-    chunks::Chunks,
-    nesting::{self, Padding, Verdict},
-    page_layout::PageLayout,
-    screen::Header,
-};
+use super::{chunks::Chunks, page_layout::PageLayout, screen::Header};
 
 /// What the first pages of a chunk say that they hold.
 #[derive(Clone)]
@@ -29,11 +24,8 @@ pub(super) struct PageCounts {
     /// `None` once there was a page of version 1, which does not count its rows.
     rows: Option<u64>,
     layout: PageLayout,
-    padding: Padding,
     /// Where the latest header ends, and what it says.
     latest: Option<(u64, Header)>,
-    /// The chunk, until one of its pages has told whether it is nested as the footer says.
-    unproven: Option<ColumnChunkMetaData>,
 }
 
 impl PageCounts {
@@ -45,8 +37,6 @@ impl PageCounts {
             rows: Some(0),
             layout: PageLayout::new(chunk, writer),
             latest: None,
-            padding: Padding::of(writer),
-            unproven: Some(chunk.clone()),
         }
     }
 
@@ -67,18 +57,6 @@ impl PageCounts {
     /// Whether these bytes at `offset` are those of the latest page, and are not laid out as its header says.
     pub fn is_contradicted_by(&self, offset: u64, bytes: &Bytes) -> bool {
         self.latest.as_ref().is_some_and(|(start, header)| *start == offset && !self.layout.fits(header, bytes))
-    }
-
-    /// Whether these bytes at `offset` are those of the latest page, and show that the footer is wrong about its levels.
-    pub fn has_wrong_footer(&mut self, offset: u64, bytes: &Bytes) -> bool {
-        let latest = self.latest.as_ref().filter(|(start, header)| *start == offset && header.is_data());
-        let Some((chunk, (_, header))) = self.unproven.as_ref().zip(latest) else { return false };
-        match nesting::judge(chunk, [&header.spelling, &bytes[..]].concat().into(), self.padding) {
-            Verdict::Contradicted => return true,
-            Verdict::Undecided => {}
-            Verdict::Believed => self.unproven = None,
-        }
-        false
     }
 
     fn add(&mut self, values: u64, rows: Option<u64>) {

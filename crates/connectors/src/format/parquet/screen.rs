@@ -97,17 +97,6 @@ pub(super) struct Header {
     /// Only such a page has its levels apart from its values.
     pub levels: Option<Levels>,
     encoding: u64,
-    /// The header as it is stored.
-    pub spelling: Vec<u8>,
-}
-
-/// Keeps what is read through it.
-struct Recorder<R>(R, Vec<u8>);
-
-impl<R: Read> Read for Recorder<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|&length| self.1.extend(&buffer[..length]))
-    }
 }
 
 #[derive(Clone)]
@@ -143,8 +132,8 @@ const HEADER: &[Field] = &[
 impl Header {
     /// Accepts only the usual spelling of a header, so that the library cannot read the same bytes in another way.
     pub fn read(input: &mut impl Read) -> Option<Self> {
-        let (mut numbers, mut input) = (Vec::new(), Recorder(input, Vec::new()));
-        read_struct(&mut input, HEADER, 0, &mut numbers)?;
+        let mut numbers = Vec::new();
+        read_struct(input, HEADER, 0, &mut numbers)?;
         // A number is zigzag-encoded, so a negative one is odd.
         let number =
             |path: u32| numbers.iter().find(|&&(at, n)| at == path && n % 2 == 0 && n >> 32 == 0).map(|it| it.1 / 2);
@@ -167,7 +156,6 @@ impl Header {
             rows,
             levels,
             encoding: number(encoding)?,
-            spelling: input.1,
         })
     }
 
@@ -229,7 +217,6 @@ fn a_batch_of_endless_empty_pages_goes_to_a_sandbox() {
             rows: None,
             levels: None,
             encoding: 0,
-            spelling: Vec::new(),
         })
     };
     assert!(screen.admits(0, empty()));

@@ -26,7 +26,7 @@ use self::{
     runs::{Run, Runs},
     views::Views,
 };
-use super::chunks::Chunks;
+use super::pages::GroupPages;
 
 /// One column chunk.
 pub(super) trait FlatColumn: Send {
@@ -52,8 +52,9 @@ pub(super) fn suits(chunk: &ColumnChunkMetaData, data_type: &DataType) -> bool {
 }
 
 /// A chunk that [`suits`], from its row `first_row` on.
-pub(super) fn open(chunks: &Chunks, chunk: &ColumnChunkMetaData, first_row: usize) -> Option<Box<dyn FlatColumn>> {
-    let pages = Pages::new(chunks, chunk)?;
+pub(super) fn open(group: &GroupPages, leaf: usize, first_row: usize) -> Option<Box<dyn FlatColumn>> {
+    let chunk = group.group.column(leaf);
+    let pages = Pages { reader: group.of(leaf, true).ok()?, is_nullable: chunk.column_descr().max_def_level() > 0 };
     Some(match chunk.column_type() {
         Type::INT32 => Box::new(Decoder::new(pages, first_row, Narrow::of_plain_bytes(4))),
         Type::INT64 => Box::new(Decoder::new(pages, first_row, Narrow::of_plain_bytes(8))),

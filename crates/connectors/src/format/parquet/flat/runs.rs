@@ -70,6 +70,13 @@ impl Runs {
     pub fn count_below(&mut self, highest: u32, levels: usize) -> Option<usize> {
         let (mut left, mut below) = (levels, 0);
         while left > 0 {
+            if let Some((count, lower)) = self.count_packed(highest, left) {
+                (left, below) = (left - count, below + lower);
+                continue;
+            } else if self.unread.is_empty() && self.repeated.1 == 0 && self.packed == 0 {
+                self.begin_run()?;
+                continue;
+            }
             let run = self.next(left)?;
             left -= run.len();
             below += match run {
@@ -81,6 +88,20 @@ impl Runs {
             };
         }
         Some(below)
+    }
+
+    /// Passes over whole groups of at `most` so many values, if it can tell without unpacking them how many are below the `highest`.
+    fn count_packed(&mut self, highest: u32, most: usize) -> Option<(usize, usize)> {
+        let groups = (self.packed.min(most) / 8).min(self.bytes.len().checked_div(self.width)?);
+        let bytes = Some(&self.bytes[..groups * self.width]).filter(|_| groups > 0 && self.unread.is_empty())?;
+        let below = match (self.width, highest) {
+            (1, 1) => bytes.iter().map(|byte| byte.count_zeros() as usize).sum(),
+            _ if u64::from(highest) >> self.width > 0 => 8 * groups,
+            _ => return None,
+        };
+        self.bytes.advance(groups * self.width);
+        self.packed -= 8 * groups;
+        Some((8 * groups, below))
     }
 
     /// How the bytes compare with those that the runs so far should have. `Less` is a last run that is cut short.
