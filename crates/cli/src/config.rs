@@ -66,6 +66,11 @@ pub struct Config {
     /// leave a quarter of the disk free, up to 16 GiB. Left out, it is four times `--memory`; but `0` in `baton run`
     #[arg(long, env = "BATON_CACHE_DISK", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
     pub cache_disk: Option<u64>,
+    /// How much the whole fleet may have on request from one bucket, where a request counts as at least 256 KiB. Workers
+    /// take less while the store says that it is overloaded. Give every worker the same size
+    #[arg(long, env = "BATON_S3_WINDOW", value_name = "SIZE", help_heading = NODES)]
+    #[arg(default_value = "2GiB", value_parser = parse_budget)]
+    pub s3_window: u64,
     /// No run is accepted while etcd holds more than this, which is at most 4 GiB. Its machines may need five times as
     /// much disk. Give every worker the same size
     #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]

@@ -16,7 +16,7 @@ use object_store::{
 };
 use reqwest::{Certificate, Client, ClientBuilder, redirect::Policy};
 
-use super::{refusal::Refusal, silence::Silence};
+use super::{refusal::Refusal, silence::Silence, window::Window};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
@@ -52,7 +52,7 @@ pub(crate) fn client() -> ClientBuilder {
 }
 
 #[derive(Debug)]
-pub(super) struct Connector(pub Arc<Silence>);
+pub(super) struct Connector(pub Arc<Silence>, pub Arc<Window>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -61,12 +61,12 @@ impl HttpConnector for Connector {
             client().https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()));
         let client =
             builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
-        Ok(HttpClient::new(Service(client?, self.0.clone())))
+        Ok(HttpClient::new(Service(client?, self.0.clone(), self.1.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Service(Client, Arc<Silence>);
+struct Service(Client, Arc<Silence>, Arc<Window>);
 
 #[async_trait]
 impl HttpService for Service {
@@ -80,7 +80,11 @@ impl HttpService for Service {
         let silent = || HttpError::new_boxed(HttpErrorKind::Unknown, "it has long answered no request".into());
         let attempt = self.1.attempt().ok_or_else(silent)?;
         REQUESTS.fetch_add(1, Relaxed);
-        let mut answer = request.send().await.inspect_err(|_| attempt.fail()).map_err(failure)?;
+        let answer = request.send().await;
+        self.2.note(
+            answer.as_ref().map_or_else(reqwest::Error::is_timeout, |it| matches!(it.status().as_u16(), 429 | 503)),
+        );
+        let mut answer = answer.inspect_err(|_| attempt.fail()).map_err(failure)?;
         attempt.hear();
         let (status, headers) = (answer.status(), answer.headers().clone());
         let mut chunks = Vec::new();

@@ -7,6 +7,7 @@ mod object;
 mod pending;
 mod refusal;
 mod silence;
+mod window;
 
 use std::{collections::BTreeMap, fmt::Display, ops::Range, sync::Arc, time::Duration};
 
@@ -20,12 +21,15 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-pub use self::http::{S3Traffic, s3_traffic};
 pub(crate) use self::{
     http::client,
     pending::{Pending, wait},
 };
-use self::{object::Object, refusal::Refusal, silence::Silence};
+pub use self::{
+    http::{S3Traffic, s3_traffic},
+    window::{limit_bucket_reads, share_buckets},
+};
+use self::{object::Object, refusal::Refusal, silence::Silence, window::Window};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
@@ -39,7 +43,7 @@ const RETRY: RetryConfig = RetryConfig {
 /// A workflow chooses the bucket, so the clients that are kept have a bound.
 const MAX_BUCKETS: usize = 64;
 
-type Bucket = (Arc<AmazonS3>, Arc<Silence>);
+type Bucket = (Arc<AmazonS3>, Arc<Silence>, Arc<Window>);
 
 /// By name.
 static STORES: Mutex<BTreeMap<String, Bucket>> = Mutex::new(BTreeMap::new());
@@ -171,7 +175,8 @@ impl Store for Prefix {
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
-        let object = Object::new(self.store()?, self.key(&file.path)?, file)?;
+        let (store, _, window) = self.client()?;
+        let object = Object::new(store, window, self.key(&file.path)?, file)?;
         let tail = if tail.is_empty() { Bytes::new() } else { object.read(tail)? };
         Ok((Box::new(object), tail))
     }
@@ -190,22 +195,26 @@ impl Prefix {
         parse_key(path, &join(&self.prefix, path))
     }
 
-    /// The bucket's client, which keeps its connections and its credentials from one run to the next.
     fn store(&self) -> Result<Arc<AmazonS3>> {
+        Ok(self.client()?.0)
+    }
+
+    /// The bucket's client, which keeps its connections and its credentials from one run to the next.
+    fn client(&self) -> Result<Bucket> {
         let mut stores = STORES.lock();
-        if let Some((store, _)) = stores.get(&self.bucket) {
-            return Ok(store.clone());
+        if let Some(client) = stores.get(&self.bucket) {
+            return Ok(client.clone());
         }
         let builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
-        let silence = Arc::new(Silence::default());
-        let store = builder.with_retry(RETRY).with_http_connector(http::Connector(silence.clone())).build();
+        let (silence, window) = (Arc::new(Silence::default()), Arc::new(Window::default()));
+        let store =
+            builder.with_retry(RETRY).with_http_connector(http::Connector(silence.clone(), window.clone())).build();
         let denied = |error| InputError::denied(&self.bucket, format!("the AWS_* variables are wrong: {error}"));
         let store = Arc::new(store.map_err(denied)?);
         if stores.len() == MAX_BUCKETS {
             stores.clear();
         }
-        stores.insert(self.bucket.clone(), (store.clone(), silence));
-        Ok(store)
+        Ok(stores.entry(self.bucket.clone()).or_insert((store, silence, window)).clone())
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
 use parking_lot::Mutex;
 
-use super::{Pending, is_absent, request_error, wait};
+use super::{Pending, is_absent, request_error, wait, window::Window};
 use crate::{File, InputError, error::Result, file::Revision, store::Handle};
 
 /// A read that goes on from an earlier one fetches this many times as much as that did.
@@ -27,6 +27,7 @@ pub(crate) struct Object {
 
 struct Pin {
     store: Arc<AmazonS3>,
+    window: Arc<Window>,
     key: Path,
     path: String,
     bytes: u64,
@@ -36,13 +37,13 @@ struct Pin {
 }
 
 impl Object {
-    pub fn new(store: Arc<AmazonS3>, key: Path, file: &File) -> Result<Self> {
+    pub fn new(store: Arc<AmazonS3>, window: Arc<Window>, key: Path, file: &File) -> Result<Self> {
         let (tag, version) = match file.revision.clone() {
             Revision::Object { tag, version } => (Some(tag), version),
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
-        let pin = Pin { store, key, path: file.path.clone(), bytes: file.bytes, tag, version };
+        let pin = Pin { store, window, key, path: file.path.clone(), bytes: file.bytes, tag, version };
         Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
     }
 }
@@ -85,6 +86,7 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        let _permit = self.window.admit(range.end - range.start).await;
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
             Error::NotFound { .. } if is_absent(&error) => {
