@@ -11,7 +11,8 @@ use crate::{
     ColumnMapping, File, InputError, InputSpec, block_bytes,
     error::Result,
     file::{Layout, fingerprint},
-    format, is_bucket, parallel,
+    format::{self, Opener},
+    is_bucket, parallel,
     root::inside,
     source::{self, Survey},
     store::{Found, folder::on_one_helper},
@@ -217,7 +218,7 @@ fn stream_folder(path: &str) -> Option<String> {
 pub fn omissible_columns(root: &str, listed: &[File]) -> Vec<String> {
     let columns = || {
         let largest = listed.iter().max_by_key(|file| file.bytes).filter(|file| file.may_omit_columns())?;
-        let file = source::open(root).ok()?.store()?.open_listed(largest).ok()?;
+        let file = Opener::Store(source::open(root).ok()?.store()?).open(largest).ok()?;
         format::of(&largest.path)?.omissible_columns(&file).ok()
     };
     columns().unwrap_or_default()
@@ -232,7 +233,7 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
     let Some(store) = source.store() else { return Ok(files.into()) };
     let coverage = |file: &File| {
         let format = file.may_omit_columns().then(|| format::of(&file.path))??;
-        format.coverage(&store.open_listed(file).ok()?, omitted, file.part.kept_groups(), block_bytes)
+        format.coverage(&*Opener::Store(store).open(file).ok()?, omitted, file.part.kept_groups(), block_bytes)
     };
     let listed = Vec::from_iter(files.iter().filter(|file| file.needs_digest()));
     let covered = parallel::map(&listed, 32, |&file| (file.clone(), coverage(file)));

@@ -82,8 +82,9 @@ pub(crate) trait Format: Sync {
 
 /// The format that a file's name shows.
 pub(crate) fn of(name: &str) -> Option<&'static dyn Format> {
-    let name = name.to_ascii_lowercase();
-    FORMATS.iter().copied().find(|format| format.extensions().iter().any(|extension| name.ends_with(extension)))
+    let ends_with =
+        |end: &&str| name.as_bytes()[name.len().saturating_sub(end.len())..].eq_ignore_ascii_case(end.as_bytes());
+    FORMATS.iter().copied().find(|format| format.extensions().iter().any(ends_with))
 }
 
 /// The formats' usual extensions, for a message.
@@ -95,7 +96,7 @@ pub(crate) fn extensions(separator: &str) -> String {
 pub(crate) fn survey(format: &dyn Format, store: &dyn Store, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
     let opener = Opener::Store(store);
     match needs_sandbox(format) {
-        true => survey_each(&opener, files, 1, |file| sandboxed::survey(&*opener.open(file)?, spec, file)),
+        true => survey_each(&opener, files, 1, |file, open| sandboxed::survey(open, spec, file)),
         false => format.survey(&opener, spec, files),
     }
 }

@@ -18,6 +18,8 @@ use crate::{
 
 /// Bounds the schemas that are in memory at once.
 const FILES_AT_ONCE: usize = 2048;
+/// By one thread, in a folder.
+const OPENED_AT_ONCE: usize = 8;
 
 /// A survey's way to its files.
 pub(crate) enum Opener<'a> {
@@ -28,10 +30,16 @@ pub(crate) enum Opener<'a> {
 
 impl Opener<'_> {
     pub fn open(&self, file: &File) -> Result<Arc<OpenFile>> {
+        Ok(self.open_all(std::slice::from_ref(file))?.remove(0))
+    }
+
+    fn open_all(&self, files: &[File]) -> Result<Vec<Arc<OpenFile>>> {
         match self {
-            Self::Store(store) if file.needs_digest() => store.open_listed(file).map(Arc::new),
-            Self::Store(store) => OpenFile::open(*store, file).map(Arc::new),
-            Self::Sandbox(file) => Ok(file.clone()),
+            Self::Store(store) if files.iter().all(File::needs_digest) => {
+                Ok(store.open_listed(files)?.into_iter().map(Arc::new).collect())
+            }
+            Self::Store(store) => files.iter().map(|file| OpenFile::open(*store, file).map(Arc::new)).collect(),
+            Self::Sandbox(file) => Ok(vec![file.clone(); files.len()]),
         }
     }
 
@@ -65,12 +73,17 @@ pub(super) fn survey_each(
     opener: &Opener,
     files: &mut [File],
     grain: usize,
-    survey: impl Fn(&File) -> Result<FileSurvey> + Sync,
+    survey: impl Fn(&File, &OpenFile) -> Result<FileSurvey> + Sync,
 ) -> Result<Survey> {
     let (mut common, mut union) = (Schema::empty(), Union::default());
     let (mut rows, mut damage, mut is_any_sound) = (0_u64, None, false);
     for files in files.chunks_mut(FILES_AT_ONCE) {
-        let surveys = opener.map(files, grain, &survey);
+        let groups = Vec::from_iter(files.chunks(if files[0].needs_digest() { OPENED_AT_ONCE } else { 1 }));
+        let of_group = |group: &&[File]| {
+            Ok(Vec::from_iter(group.iter().zip(opener.open_all(group)?).map(|(file, open)| survey(file, &open))))
+        };
+        let surveys = opener.map(&groups, grain.div_ceil(groups[0].len()), of_group);
+        let surveys = surveys.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten();
         for (file, survey) in files.iter_mut().zip(surveys) {
             if let (Err(error @ InputError::Damaged { cause, .. }), false) = (&survey, file.part.partition.is_empty()) {
                 file.part.selection = Selection::Unreadable(cause.clone());

@@ -87,9 +87,9 @@ pub(crate) trait Store: Send + Sync {
         files.iter().map(|(file, _)| Err(listed_elsewhere(file))).collect()
     }
 
-    /// Opens such a file. Nothing checks what is read from it, so that must not become rows.
-    fn open_listed(&self, file: &File) -> Result<OpenFile> {
-        Err(listed_elsewhere(file))
+    /// Opens a few such files. Nothing checks what is read from them, so that must not become rows.
+    fn open_listed(&self, files: &[File]) -> Result<Vec<OpenFile>> {
+        files.iter().map(|file| Err(listed_elsewhere(file))).collect()
     }
 
     /// Opens a pinned file, and reads its `tail`.

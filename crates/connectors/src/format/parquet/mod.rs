@@ -53,8 +53,8 @@ impl Format for Parquet {
     }
 
     fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
-        let survey = survey_each(opener, files, 32, |file| {
-            let footer = Footer::read(&*opener.open(file)?)?;
+        let survey = survey_each(opener, files, 32, |file, open| {
+            let footer = Footer::read(open)?;
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns: Vec::new() };
             let schema = as_declared(&file.path, &footer.schema, spec)?.into();
             Ok(FileSurvey { schema, rows: footer.rows, layout })

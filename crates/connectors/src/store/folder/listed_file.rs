@@ -27,17 +27,21 @@ struct ListedFile {
     handle: Arc<fs::File>,
 }
 
-pub(super) fn open(root: &Path, file: &File) -> Result<OpenFile> {
-    let revision = file.revision.clone();
-    let handle = mount::call(root, &inside(&file.path)?, 0, move |root, path| {
-        let io = |error| InputError::io(path, error);
-        let handle = confine::with(root.join(path), fs::File::open).map_err(io)?;
-        let is_as_listed = revision == Revision::Listed(Stamp::of(&handle.metadata().map_err(io)?));
-        is_as_listed.then_some(handle).ok_or_else(|| InputError::unsettled(path, "it is being written"))
-    })?;
-    let listed = ListedFile { root: root.into(), path: file.path.clone(), handle: handle.into() };
-    let tail = listed.read(file.bytes.saturating_sub(TAIL_BYTES)..file.bytes)?;
-    Ok(OpenFile::new(file.path.clone(), file.bytes, tail, Box::new(listed)))
+/// In one call to the mount, as waking its helper costs more than opening a file.
+pub(super) fn open(root: &Path, files: &[File]) -> Result<Vec<OpenFile>> {
+    let (own, first) = (files.to_vec(), files.first().map_or("", |file| &file.path));
+    mount::call(root, first, 0, move |root, _| own.iter().map(|file| open_one(root, file)).collect())
+}
+
+fn open_one(root: &Path, File { path, bytes, revision, .. }: &File) -> Result<OpenFile> {
+    let io = |error| InputError::io(path, error);
+    let handle = confine::with(root.join(inside(path)?), fs::File::open).map_err(io)?;
+    if *revision != Revision::Listed(Stamp::of(&handle.metadata().map_err(io)?)) {
+        return Err(InputError::unsettled(path, "it is being written"));
+    }
+    let listed = ListedFile { root: root.into(), path: path.clone(), handle: handle.into() };
+    let tail = listed.read(bytes.saturating_sub(TAIL_BYTES)..*bytes)?;
+    Ok(OpenFile::new(path.clone(), *bytes, tail, Box::new(listed)))
 }
 
 impl Handle for ListedFile {

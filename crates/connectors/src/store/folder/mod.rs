@@ -27,8 +27,9 @@ use crate::{
     listing, parallel,
 };
 
-/// So many files are looked at in one call to the mount.
+/// So many files are opened in one call to the mount, or so many looked at.
 const FILES_PER_CALL: usize = 32;
+const NAMES_PER_CALL: usize = 256;
 
 pub(crate) struct Folder(PathBuf);
 
@@ -58,10 +59,10 @@ impl Store for Folder {
     }
 
     fn stat(&self, path: &str, files: &[String]) -> Result<Vec<Stat>> {
-        let groups = Vec::from_iter(files.chunks(FILES_PER_CALL));
-        let stats = parallel::map(&groups, 256 / FILES_PER_CALL, |files| {
+        let groups = Vec::from_iter(files.chunks(NAMES_PER_CALL));
+        let stats = parallel::map(&groups, 1, |files| {
             let files = files.to_vec();
-            mount::call(&self.0, path, 0, move |root, _| files.iter().map(|file| stat_in_folder(root, file)).collect())
+            mount::call(&self.0, path, 0, move |root, path| stat_all(root, path, &files))
         });
         Ok(stats.into_iter().collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
     }
@@ -70,7 +71,7 @@ impl Store for Folder {
         let entries = entries(&self.0, path)?.map_err(|error| InputError::io(path, error))?;
         listing::check(path, &entries)?;
         let mut sizes = Vec::new();
-        for entries in entries.chunks(8 * FILES_PER_CALL) {
+        for entries in entries.chunks(NAMES_PER_CALL) {
             let names = Vec::from_iter(entries.iter().filter(|entry| !entry.is_folder).map(|entry| entry.name.clone()));
             let look = move |root: &Path, path: &str| {
                 let size = |name: String| match confine::with(root.join(path).join(&name), fs::metadata) {
@@ -150,8 +151,8 @@ impl Store for Folder {
         digests::digest(&self.0, files, block_bytes)
     }
 
-    fn open_listed(&self, file: &File) -> Result<OpenFile> {
-        listed_file::open(&self.0, file)
+    fn open_listed(&self, files: &[File]) -> Result<Vec<OpenFile>> {
+        listed_file::open(&self.0, files)
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
@@ -214,11 +215,18 @@ fn stat(root: &Path, path: &str) -> Result<Stat> {
     Ok(Stat { bytes: metadata.len(), revision: Revision::Listed(Stamp::of(&metadata)), real_place })
 }
 
-/// Of a file that is read with all of its folder. One real place then serves for all files that are not links themselves.
-fn stat_in_folder(root: &Path, path: &str) -> Result<Stat> {
-    let mut stat = stat(root, path)?;
-    if let Some(place) = stat.real_place.as_mut().filter(|_| !root.join(path).is_symlink()) {
-        place.truncate(place.rfind('/').unwrap_or(0).max(1));
-    }
-    Ok(stat)
+/// Of some `files` in the folder `path`. Most machines do this for every file, so one that is no link takes one system call.
+fn stat_all(root: &Path, path: &str, files: &[String]) -> Result<Vec<Stat>> {
+    let look = |folder: PathBuf| {
+        let real = fs::canonicalize(&folder)?;
+        let real_place = (real != root.join(path)).then(|| real.to_string_lossy().into_owned());
+        let of_file = |file: &String| match fs::symlink_metadata(folder.join(file.rsplit('/').next().unwrap_or(file))) {
+            Ok(it) if it.is_file() => {
+                Ok(Stat { bytes: it.len(), revision: Revision::Listed(Stamp::of(&it)), real_place: real_place.clone() })
+            }
+            _ => stat(root, file),
+        };
+        Ok(files.iter().map(of_file).collect())
+    };
+    confine::with(root.join(path), look).map_err(|error| InputError::io(path, error))?
 }
