@@ -1,7 +1,7 @@
 //! Streams: the inputs that have a batch of files for each version.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, VecDeque},
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -40,9 +40,12 @@ const SLOW_LISTING: Duration = Duration::from_secs(3);
 const ASKING_GAP: Duration = Duration::from_millis(500);
 /// For so long an epoch waits for machines to confirm a batch, before its run is paused.
 const VOTE_PATIENCE: Duration = Duration::from_secs(2);
-/// How many versions' batches are pinned ahead, if so many may be in flight. No more than these open for each write of
-/// the run's record.
+/// How many versions' batches are pinned ahead, if so many may be in flight.
 const MOST_VERSIONS_AHEAD: u64 = 8;
+/// No more versions open for each write of the run's record than are pinned ahead. So a quick loop also pins the small batches
+/// that it will reach within this time, up to so many.
+const LEAD_TIME: Duration = Duration::from_millis(100);
+const MOST_LEAD: usize = 24;
 /// With more versions than this in flight, workers do not read ahead, as the later versions are reading while the first
 /// ends.
 const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
@@ -51,12 +54,16 @@ const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
 #[derive(Default)]
 pub(crate) struct Batches {
     /// Those that are being pinned before their version can open. The sender is dropped if they have not arrived.
-    early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
+    early: Arc<Mutex<BTreeMap<Version, EarlyPin>>>,
+    /// When the latest versions opened.
+    openings: Mutex<VecDeque<Instant>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
     pub log: Arc<BatchLog>,
     /// The batch that the next version waits for, if other machines have been asked and do not confirm it.
     pub absent: Mutex<Option<AbsentBatch>>,
 }
+
+type EarlyPin = oneshot::Receiver<Vec<Vec<File>>>;
 
 #[derive(Clone)]
 pub(crate) struct AbsentBatch {
@@ -81,6 +88,15 @@ impl AbsentBatch {
 }
 
 impl Batches {
+    /// Notes that a version opens now, and gives how many others have within the [`LEAD_TIME`].
+    fn note_opening(&self) -> u64 {
+        let mut openings = self.openings.lock();
+        openings.retain(|opened_at| opened_at.elapsed() < LEAD_TIME);
+        openings.truncate(MOST_LEAD);
+        openings.push_front(Instant::now());
+        openings.len() as u64 - 1
+    }
+
     /// The digest of what an open version reads. It is saved with the digest of the version's rows, so a version that
     /// is computed again from another batch is found out, even if the difference has only reached a carried table.
     pub fn take_digest(&self, version: Version) -> Digest {
@@ -259,25 +275,34 @@ pub(crate) fn pin_ahead(
         return;
     }
     let saved = lease.record().saved_version();
-    for version in opened + 1..=graph.iterations.min(opened + graph.in_flight.min(MOST_VERSIONS_AHEAD)) {
-        let (pinned, pinning) = oneshot::channel();
-        match known.early.lock().entry(version) {
-            Entry::Vacant(entry) => drop(entry.insert(pinning)),
-            Entry::Occupied(_) => continue,
-        }
+    let near = opened + graph.in_flight.min(MOST_VERSIONS_AHEAD);
+    let lead = if opened < saved { 0 } else { known.note_opening().saturating_sub(graph.in_flight - 1) };
+    let is_due = |version: &Version| *version <= graph.iterations && !known.early.lock().contains_key(version);
+    // The lead grows by one with each version, so a stream that has caught up looks for few batches in vain.
+    let far = (near + 1..=near + lead).filter(is_due).take(2);
+    for version in Vec::from_iter((opened + 1..=near).filter(is_due).chain(far)) {
+        let ((pinned, pinning), early) = (oneshot::channel(), known.early.clone());
+        early.lock().insert(version, pinning);
         // Only a version that waits for `opened` gains by reading ahead. In a grid the coordinator has few links.
         let reads_ahead = version == opened + graph.in_flight
             && graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD
             && !executor.has_grid();
         let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
         let (coordinator, streams, log) = (executor.clone(), streams.clone(), known.log.clone());
-        let asking = if version <= saved { Asking::Once } else { Asking::OnceSeenHere };
+        let asking = match version {
+            _ if version <= saved => Asking::Once,
+            _ if version <= near => Asking::OnceSeenHere,
+            _ => Asking::IfSmall,
+        };
         executor.spawn(async move {
             let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
             let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
             let found = pin_batches(root, worker_group, &scopes, version, asking).await;
             for (input, batch) in streams.into_iter().zip(found) {
-                let Ok(Arrival::Pinned(files)) = batch else { return };
+                let Ok(Arrival::Pinned(files)) = batch else {
+                    early.lock().retain(|&other, _| other != version || asking != Asking::IfSmall);
+                    return;
+                };
                 batches[input] = files;
             }
             log.propose(version, digest_of(&batches));

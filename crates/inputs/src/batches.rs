@@ -18,6 +18,9 @@ use crate::{
 
 /// Each pin holds its list of files, whose size is not known beforehand.
 const PINS_AT_ONCE: usize = 8;
+/// See [`Asking::IfSmall`].
+const SMALL_FILES: usize = 64;
+const SMALL_BYTES: u64 = 4 << 20;
 /// How soon a vote that has decided nothing may be held again.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -39,6 +42,8 @@ pub enum Asking {
     Always,
     /// Ask them only once this worker sees the batch.
     OnceSeenHere,
+    /// Likewise, and only if it is small. It is pinned long before its turn.
+    IfSmall,
     /// Ask them in any case, but do not wait for the batch to reach more of them. It is an old one.
     Once,
     /// Go by this worker's view. The caller has another way to tell whether that is right.
@@ -66,7 +71,7 @@ pub async fn pin_batches(
             return vec![Err(error.clone()); streams.len()];
         }
         let is_unseen = own.iter().all(|listing| listing.files == Ok(None));
-        if is_unseen && asking == Asking::OnceSeenHere {
+        if (is_unseen && asking == Asking::OnceSeenHere) || (asking == Asking::IfSmall && !own.iter().all(is_small)) {
             return vec![Ok(Arrival::Awaited); streams.len()];
         }
         tokio::select! {
@@ -76,6 +81,11 @@ pub async fn pin_batches(
             () = await_arrival(root, &sources), if is_unseen => {}
         }
     }
+}
+
+fn is_small(listing: &Listing) -> bool {
+    let Ok(Some(files)) = &listing.files else { return false };
+    files.len() <= SMALL_FILES && files.iter().map(|file| file.bytes).sum::<u64>() <= SMALL_BYTES
 }
 
 fn is_too_costly<T>(files: &&Result<T, InputError>) -> bool {
