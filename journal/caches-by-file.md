@@ -33,7 +33,10 @@ This replaced the vote on one size for the whole input. A Delta table's files ha
 A worker took all that it had of an input as being in use, as soon as it joined an epoch. By lineage that would be every subset of the lake: nothing would ever be
 least recently used, and a rewritten table's old rows would stay in memory beside the new. It now waits for its work, and claims only those splits.
 
-## What is not shared
+## Subsets
 
-Prepared rows have the filter in their name, so two subsets share columns and fetched matches, but not prepared rows. A filter that a split's statistics prove true could be left out of that name.
+Prepared rows have their filter in their name, so at first two subsets shared only columns and fetched matches. But after pruning by partitions, that filter is true of every row that is left.
+It is now dropped from the graph (`filters/redundant.rs`): a condition goes if its negation would prune all remaining partitions. So "the last 30 days" prepares one day each morning.
+The dry run keeps the filter, as forks and the queue must still tell the subsets apart. A filter on any other column stays in the name.
+
 Shuffled and aggregated tables go by the whole input.

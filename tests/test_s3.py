@@ -5,6 +5,7 @@ import json
 import random
 import shutil
 import threading
+import time
 
 import pyarrow as pa
 import pyarrow.csv
@@ -53,6 +54,31 @@ def test_every_case_about_inputs_gives_its_answer_though_requests_fail(s3, proxy
         s3.upload(data, bucket, f"odd ü+&=%41/{case.name}")
         cluster.run(workflow, f"s3://{bucket}/odd ü+&=%41/{case.name}/", folder / "got")
         case.check(case.answer(data, folder / "want"), folder / "got")
+
+
+def test_the_fleet_keeps_to_its_window_and_gives_way_to_an_overloaded_store(s3, proxy, tmp_path):
+    (data := tmp_path / "data/t").mkdir(parents=True)
+    for number in range(300):
+        (data / f"{number}.csv").write_text(f"id\n{number}\n")
+    s3.upload(data, bucket := s3.new_bucket(), "t")
+    (workflow := tmp_path / "w.yaml").write_text(
+        "{inputs: {t: t/}, loop: {iterations: 1}, steps: {s: SELECT sum(id) AS ids FROM t}, sinks: {s: {from: s}}}"
+    )
+    room = threading.Semaphore(3)
+
+    def serve_three_at_once(method, path):
+        if method == "GET" and ".csv" in path:
+            if not room.acquire(blocking=False):
+                return 503, "SlowDown"
+            time.sleep(0.02)
+            room.release()
+
+    proxy.fault = serve_three_at_once
+    with Cluster(tmp_path / "cluster", 2, BATON_S3_WINDOW="4MiB", **NO_COPIES, **proxy.environment) as cluster:
+        cluster.run(workflow, f"s3://{bucket}", tmp_path / "got")
+    assert pq.read_table(tmp_path / "got/sinks/s")["ids"].to_pylist() == [sum(range(300))]
+    reads = [fault for method, path, fault, _ in proxy.log if method == "GET" and ".csv" in path]
+    assert 0 < len(reads) - reads.count(None) < len(reads) / 5
 
 
 def test_calibrate_with_slow_and_failing_requests_and_one_that_never_ends(s3, proxy, cluster, claims, tmp_path):

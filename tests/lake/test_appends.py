@@ -30,6 +30,12 @@ def write_day(kind, folder, day, amount=1):
         pq.write_table(pa.table(rows), folder / f"{day:03}.parquet")
 
 
+def scan_of(cluster, run):
+    stages = json.loads(cluster.command("explain", run, "--json").stdout)["stages"]
+    (scan,) = [stage for stage in stages if stage["when"] == "once"]
+    return scan
+
+
 @pytest.mark.parametrize("place", ["folder", "s3"])
 @pytest.mark.parametrize("kind", ["files", "delta"])
 def test_only_new_and_changed_files_are_read(kind, place, cluster, seaweed, tmp_path):
@@ -40,9 +46,7 @@ def test_only_new_and_changed_files_are_read(kind, place, cluster, seaweed, tmp_
         query = f"SELECT sum(amount) AS total FROM t WHERE {condition} AND id + $iteration > 0"
         id = cluster.submit(lake.workflow({"t": "t/"}, {"totals": query}, 2), lake.root)
         total = lake.totals(id)[-1]
-        (scan,) = [
-            it for it in json.loads(cluster.command("explain", id, "--json").stdout)["stages"] if it["when"] == "once"
-        ]
+        scan = scan_of(cluster, id)
         columns = 2 if condition == "true" else 3
         return total / DAY_ROWS, scan["rows"] / DAY_ROWS, scan["scanned"]["source"]["values"] / columns / DAY_ROWS
 
@@ -63,3 +67,26 @@ def test_only_new_and_changed_files_are_read(kind, place, cluster, seaweed, tmp_
     lake.put(made, "t")
     total, prepared, decoded = run()
     assert total == 62 and 1 <= decoded <= prepared <= 9
+
+
+def test_overlapping_ranges_of_partitions_share_their_prepared_rows(cluster, tmp_path):
+    lake, days = Lake(cluster, tmp_path), [*range(40), None]
+    for day in days:
+        (folder := tmp_path / f"data/t/day={'__HIVE_DEFAULT_PARTITION__' if day is None else 100 + day}").mkdir(
+            parents=True
+        )
+        pq.write_table(pa.table({"id": range(5000)}), folder / "0.parquet")
+
+    def run(condition):
+        """How many days pass, and how many were prepared."""
+        query = f"SELECT count(*) AS total FROM t WHERE ({condition}) AND id + $iteration > 0"
+        id = cluster.submit(lake.workflow({"t": "t/"}, {"totals": query}, 2), lake.root)
+        return lake.totals(id)[-1] / 5000, scan_of(cluster, id)["rows"] / 5000
+
+    assert run("day BETWEEN 100 AND 129") == (30, 30)
+    assert run("day > 100 AND day <= 130") == (30, 1)
+    assert run("true") == (41, 10)
+    # These are not true of every row that pruning leaves.
+    assert run("day < 110 AND day % 2 = 0") == (5, 10)
+    assert run("day < 110 OR day = 120 AND id < 2500") == (10.5, 11)
+    assert run("(day < 110 OR day IS NULL) AND (day >= 100 OR id < 2500)") == (10.5, 11)

@@ -2,10 +2,10 @@
 //!
 //! The cheapest evidence comes first: partition values, then a table's log, and then the footers of the files that are left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ::parquet::file::metadata::ParquetStatisticsPolicy;
-use baton_types::{Bounds, Filter, Pruned};
+use baton_types::{Bounds, ColumnBounds, Filter, Pruned};
 
 use crate::{
     File, InputError, InputSpec, Snapshot,
@@ -19,17 +19,15 @@ use crate::{
 /// The footers of so many files are read first, from all over the input. If they exclude nothing, no others are.
 const SAMPLE_FILES: usize = 256;
 
-/// By the positions of the columns.
-type Known = BTreeMap<usize, Bounds>;
-
 /// Applies the `spec`'s filter to the files that are still read, and brings the snapshot's facts into line with those that are left.
 pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<(), InputError> {
     let mut files = std::mem::take(&mut snapshot.files);
-    let mut kept = Vec::new();
+    let (mut kept, mut bounds) = (Vec::new(), ColumnBounds::new());
     if spec.filter != Filter::ALWAYS {
         let source = source::open(files.first().map_or(root, |file| file.root_or(root)))?;
         let pruning = Pruning { root, source: &*source, spec, snapshot, columns: spec.filter.columns() };
         kept = pruning.by_partitions(&mut files);
+        bounds = kept.iter().cloned().reduce(together).unwrap_or_default();
         if kept.iter().any(|known| known.len() < pruning.columns.len()) {
             pruning.by_log(&mut files)?;
             kept.extend(pruning.by_footers(&mut files)?);
@@ -41,7 +39,8 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
         }
     }
     let all_rows = snapshot.rows.saturating_add(snapshot.pruned.rows);
-    snapshot.pruned = count(&files, all_rows);
+    snapshot.pruned = count(&files, all_rows, &spec.filter);
+    snapshot.partition_bounds = if snapshot.pruned.files > 0 { bounds } else { ColumnBounds::new() };
     snapshot.rows = all_rows - snapshot.pruned.rows;
     if snapshot.pruned.rows > 0 {
         parquet::guess_from_bounds(snapshot, &kept);
@@ -67,7 +66,7 @@ struct Pruning<'a> {
 
 impl Pruning<'_> {
     /// Gives what is known of the partitions that are left.
-    fn by_partitions(&self, files: &mut [File]) -> Vec<Known> {
+    fn by_partitions(&self, files: &mut [File]) -> Vec<ColumnBounds> {
         let mut kept = Vec::new();
         for partition in files.chunk_by_mut(|one, other| one.part.partition == other.part.partition) {
             let known = self.of_partition(&partition[0]);
@@ -79,7 +78,7 @@ impl Pruning<'_> {
         kept
     }
 
-    fn of_partition(&self, file: &File) -> Known {
+    fn of_partition(&self, file: &File) -> ColumnBounds {
         let schema = self.snapshot.schema();
         let of_column = |&column: &usize| {
             let value = source::constant_in(file, schema.fields().get(column)?, self.spec, &self.snapshot.mapping);
@@ -105,7 +104,7 @@ impl Pruning<'_> {
     }
 
     /// Gives what is known of the row groups that are left, as far as they have been looked at.
-    fn by_footers(&self, files: &mut [File]) -> Result<Vec<Known>> {
+    fn by_footers(&self, files: &mut [File]) -> Result<Vec<ColumnBounds>> {
         let Some(opener) = self.source.store().map(Opener::Store) else { return Ok(Vec::new()) };
         let has_footer = |&at: &usize| !files[at].is_pruned() && matches!(files[at].layout, Layout::RowGroups { .. });
         let all = Vec::from_iter((0..files.len()).filter(has_footer));
@@ -127,7 +126,7 @@ impl Pruning<'_> {
         Ok(kept)
     }
 
-    fn judge(&self, opener: &Opener, file: &File) -> Result<(Selection, Vec<Known>)> {
+    fn judge(&self, opener: &Opener, file: &File) -> Result<(Selection, Vec<ColumnBounds>)> {
         let footer = Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll)?;
         let (groups, schema, partition) =
             (footer.metadata.row_groups(), self.snapshot.schema(), self.of_partition(file));
@@ -152,14 +151,19 @@ impl Pruning<'_> {
     }
 }
 
+fn together(one: ColumnBounds, other: ColumnBounds) -> ColumnBounds {
+    one.into_iter().filter_map(|(column, bounds)| Some((column, bounds.with(other.get(&column)?)))).collect()
+}
+
 /// What cannot be read excludes nothing, and the run will say what is wrong with it.
 fn unless_lasting<T>(outcome: Result<T>) -> Result<Option<T>> {
     outcome.map(Some).or_else(|error| if error.is_transient() { Err(error) } else { Ok(None) })
 }
 
-fn count(files: &[File], all_rows: u64) -> Pruned {
+fn count(files: &[File], all_rows: u64, filter: &Filter) -> Pruned {
     let all_bytes = files.iter().map(|file| file.bytes).sum();
-    let mut pruned = Pruned { all_files: files.len() as u64, all_bytes, ..Pruned::default() };
+    let mut pruned =
+        Pruned { filter: fingerprint(filter) as u64, all_files: files.len() as u64, all_bytes, ..Pruned::default() };
     for file in files {
         let rows = match &file.part.selection {
             Selection::All | Selection::Unreadable(_) => continue,

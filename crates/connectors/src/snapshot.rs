@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use baton_digest::{Digest, Digester};
-use baton_types::{CsvOptions, Doubt, Pruned, map_leaves};
+use baton_types::{ColumnBounds, CsvOptions, Doubt, Pruned, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,6 +36,9 @@ pub struct Snapshot {
     /// What is not read.
     #[serde(default)]
     pub pruned: Pruned,
+    /// Of the partitions that are left, in the columns by which they were pruned. Their paths tell as much.
+    #[serde(default)]
+    pub partition_bounds: ColumnBounds,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
     pub variety: Vec<Option<u64>>,
     /// For each column of integers, decimals, dates or times, two numbers that its stored values seem to lie between.
@@ -269,6 +272,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         files,
         rows,
         pruned: Pruned::default(),
+        partition_bounds: ColumnBounds::new(),
         variety,
         ranges,
         sorted_columns,

@@ -139,6 +139,7 @@ pub struct DataRoot<'a> {
 impl DataRoot<'_> {
     /// Does blocking `work` with the root, on a compute thread.
     pub async fn with<T: Send + 'static>(self, work: impl FnOnce(&str) -> T + Send + 'static) -> T {
+        baton_connectors::share_buckets(self.inputs.fleet.known().len());
         let root = self.inputs.host.runtime.locate(self.name);
         self.inputs.host.compute(self.turn, move || work(&root)).await
     }

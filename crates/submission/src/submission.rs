@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Basis, Captor, Plans, Summary, Tuning, demand,
     dry_run::{self, VettedPredicates},
+    filters,
     pinning::{self, Pinning},
 };
 
@@ -225,6 +226,7 @@ impl Definition {
             Arc::make_mut(&mut input.spec).is_literal = !pinned.knows_writers;
             (input.lineage, input.pruned) = (pinned.lineage(), pinned.pruned);
         }
+        filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
         Ok(Arc::new(Graph {
             predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() }, self.edition)),
             ..graph

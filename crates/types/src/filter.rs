@@ -42,7 +42,7 @@ pub enum Value {
 }
 
 /// What is certain about one column in some rows. By default nothing is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
     /// No value is less.
     pub least: Option<Value>,
@@ -54,9 +54,14 @@ pub struct Bounds {
     pub may_have_values: bool,
 }
 
+/// By the positions of the columns.
+pub type ColumnBounds = BTreeMap<usize, Bounds>;
+
 /// How much of an input its [`Filter`] has excluded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pruned {
+    /// Tells the filter from others.
+    pub filter: u64,
     /// Whole files.
     pub files: u64,
     /// Row groups of the other files.
@@ -137,8 +142,8 @@ impl Filter {
         }
     }
 
-    /// Whether any of some rows may pass, if this is known of their columns, by position.
-    pub fn may_pass(&self, known: &BTreeMap<usize, Bounds>) -> bool {
+    /// Whether any of some rows may pass, if this is known of their columns.
+    pub fn may_pass(&self, known: &ColumnBounds) -> bool {
         match self {
             Self::All(parts) => parts.iter().all(|part| part.may_pass(known)),
             Self::Any(parts) => parts.iter().any(|part| part.may_pass(known)),
@@ -218,6 +223,16 @@ impl Bounds {
     pub fn of_constant(array: &dyn Array) -> Self {
         let (value, is_null) = (Value::of(array, 0), array.logical_null_count() > 0);
         Self { least: value.clone(), greatest: value, may_have_nulls: is_null, may_have_values: !is_null }
+    }
+
+    /// Of these rows and the `other`'s together.
+    pub fn with(&self, other: &Self) -> Self {
+        Self {
+            least: self.least.clone().min(other.least.clone()),
+            greatest: self.greatest.clone().zip(other.greatest.clone()).map(|(one, other)| one.max(other)),
+            may_have_nulls: self.may_have_nulls || other.may_have_nulls,
+            may_have_values: self.may_have_values || other.may_have_values,
+        }
     }
 }
 

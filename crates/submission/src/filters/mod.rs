@@ -2,10 +2,11 @@
 //!
 //! This goes by the graph as it is written, so no plan has a say. `wanted` takes the workflow's conditions down to the inputs,
 //! `ranges` turns each into ranges of a column's values, and `inverse` does that through casts and other increasing functions.
-//! Whatever one of them does not understand lets every row pass.
+//! Whatever one of them does not understand lets every row pass. After pruning, `redundant` drops the conditions that have done their work.
 
 mod inverse;
 mod ranges;
+mod redundant;
 mod wanted;
 
 use std::sync::Arc;
@@ -15,13 +16,15 @@ use baton_columns::{Batch, Evaluator, Iteration, RuleCache};
 use baton_plan::{Expr, ExprKind, Graph};
 use baton_types::{Filter, Value};
 
+pub(crate) use self::redundant::drop_redundant;
+
 const MOST_LEVELS: usize = 6;
 const MOST_TESTS: usize = 1000;
 
 /// In the order of the inputs. A stream is not pruned.
 pub(crate) fn of_inputs(graph: &Graph) -> Vec<Filter> {
     let rules = Arc::new(RuleCache::new(graph.predicates.clone(), Vec::new()));
-    let calculator = Calculator(Iteration::new(0, false, Vec::new(), rules));
+    let calculator = Calculator(Some(Iteration::new(0, false, Vec::new(), rules)));
     let filter = |wanted: wanted::Wanted| {
         let filter = wanted.map(&mut |clause| calculator.filter(clause).unwrap_or_default());
         filter.cut_to(MOST_LEVELS, &mut { MOST_TESTS })
@@ -31,12 +34,13 @@ pub(crate) fn of_inputs(graph: &Graph) -> Vec<Filter> {
 }
 
 /// Evaluates expressions just as the run will, so that no conversion between types is written a second time.
-struct Calculator(Iteration);
+/// Outside a dry run it has no iteration, and knows only literals.
+struct Calculator(Option<Iteration>);
 
 impl Calculator {
     /// Gives `None` if it fails for any row.
     fn evaluate(&self, value: &Evaluator, rows: &Batch) -> Option<ArrayRef> {
-        baton_sandbox::catch_panic(|| value.evaluate(rows, &self.0).ok()?[0].to_arrow().ok()).ok()?
+        baton_sandbox::catch_panic(|| value.evaluate(rows, self.0.as_ref()?).ok()?[0].to_arrow().ok()).ok()?
     }
 
     /// Unless it is no constant, or is NULL or an error. One that builds a text or a list may take any time and room.

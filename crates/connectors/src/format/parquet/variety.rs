@@ -6,7 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use baton_types::{Bounds, Value};
+use baton_types::{ColumnBounds, Value};
 use parquet::file::{
     metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
     statistics::Statistics,
@@ -52,7 +52,7 @@ pub(crate) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> S
 
 /// Guesses anew for the columns by which an input has been pruned, from their bounds in the parts that are `kept`. Or the
 /// planner would expect its filters to drop as many rows again.
-pub(crate) fn guess_from_bounds(snapshot: &mut Snapshot, kept: &[BTreeMap<usize, Bounds>]) {
+pub(crate) fn guess_from_bounds(snapshot: &mut Snapshot, kept: &[ColumnBounds]) {
     let (schema, mut by_column) = (snapshot.schema(), BTreeMap::<usize, BTreeSet<_>>::new());
     for (&column, bounds) in kept.iter().flatten() {
         by_column.entry(column).or_default().extend(bounds.least.as_ref().zip(bounds.greatest.as_ref()));

@@ -79,7 +79,9 @@ impl Recipe {
     /// It only finds the entry, whose recipe and rows are then compared.
     fn key(&self, plan: &Plan, stage: StageId, part: usize) -> Option<Key> {
         let Source::Table(table) = plan.stages[stage].source else { return None };
-        let extent = Extent::Skipper(Digest::of(format!("{:?}", self.operators).as_bytes()), part);
+        // Runs over two subsets of one input would otherwise keep replacing each other's.
+        let subsets = Vec::from_iter(plan.graph.inputs.iter().map(|input| input.pruned.filter));
+        let extent = Extent::Skipper(Digest::of_value((format!("{:?}", self.operators), subsets)), part);
         Some(Key { fingerprint: fingerprint_of_parts(&plan.tables[table]), extent })
     }
 }
