@@ -15,6 +15,11 @@ fn a_run_waits_for_its_replicas() {
 }
 
 #[test]
+fn runs_are_amended_and_forked_through_a_storm() {
+    check("experiments", 16, ("amendments that were acknowledged", 50));
+}
+
+#[test]
 fn the_workers_of_a_run_serve_it_while_half_the_fleet_is_cut_off() {
     check("half_cut_off", 5, ("pages served during a cut", 10));
 }

@@ -142,7 +142,7 @@ impl Auditor {
                 return Ok(());
             }
             let drives = world.drives.lock();
-            books.files = durable::files_of(&drives, run, saved.head)?;
+            books.files = durable::files_after(&drives, run, saved.head, new.base_version())?;
             // A checkpoint that the catalog has forgotten may have replaced earlier files, and had them removed.
             books.files.retain(|file| !self.may_have_forgotten || file.epoch == saved.head.epoch);
             let destroyed = if self.are_losses_known { Destroyed::DoesNotCount } else { Destroyed::Counts };
@@ -151,7 +151,7 @@ impl Auditor {
             world.mark(Moment::Committed, writer);
         } else if old.and_then(|old| old.saved).is_some_and(|old| old.head != saved.head) {
             // Or it was lost with the catalog and has been made again, to the same bytes, in place of the last one.
-            let named = durable::files_of(&world.drives.lock(), run, saved.head)?;
+            let named = durable::files_after(&world.drives.lock(), run, saved.head, new.base_version())?;
             books.files.retain(|file| named.contains(file));
         }
         Ok(())
@@ -210,7 +210,7 @@ impl Auditor {
                 named.insert(path);
             }
             let Some(saved) = record.saved else { continue };
-            for file in durable::files_of(&drives, &record.run, saved.head)? {
+            for file in durable::files_after(&drives, &record.run, saved.head, record.base_version())? {
                 // No client reads what a cancelled or failed run would have gone on from, so with every copy gone that is
                 // not computed again.
                 let is_moot = matches!(record.phase, Phase::Cancelled | Phase::Failed)

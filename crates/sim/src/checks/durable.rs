@@ -27,11 +27,26 @@ pub enum Destroyed {
 
 /// The head, the files that it names and those that its segments name, as far as any disk still has those lists.
 pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeSet<FileName>, Violation> {
+    files_after(drives, run, head, 0)
+}
+
+/// The same for a run whose first version is the one after `base`.
+pub fn files_after(
+    drives: &[Drive],
+    run: &RunKey,
+    head: FileName,
+    base: Version,
+) -> Result<BTreeSet<FileName>, Violation> {
     let path = path_of(run, &head);
     let Some(contents) = any_copy(drives, run, &head) else { return Ok([head].into()) };
     let decoded: Head = decode(contents).map_err(|error| Violation::new(RULE, format!("{path}: {error}")))?;
     let covered = decoded.segments.iter().flat_map(|segment| segment.first..=segment.last);
-    require!(RULE, covered.eq(1..=head.version), "{path} does not hold each version once: {:?}", decoded.segments);
+    require!(
+        RULE,
+        covered.eq(base + 1..=head.version),
+        "{path} does not hold each version once: {:?}",
+        decoded.segments
+    );
     let mut files = decoded.files();
     for segment in &decoded.segments {
         let parts = segment.files.iter().map(|file| any_copy(drives, run, file).cloned());

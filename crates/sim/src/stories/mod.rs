@@ -12,6 +12,7 @@ mod congestion;
 mod cut_off_worker;
 mod departed_members;
 mod drained_coordinator;
+mod experiments;
 mod failed_fsync;
 mod flaky_witnesses;
 mod forgotten_term;
@@ -175,6 +176,7 @@ const STORIES: &[(&str, Story)] = &[
     ("former_replicas", |cluster, seed| departed_members::and_new_disks(cluster, seed).boxed()),
     ("former_members", |cluster, seed| departed_members::and_a_power_cut(cluster, seed).boxed()),
     ("lone_epochs", |cluster, seed| lost_epochs::without_a_watermark(cluster, seed).boxed()),
+    ("experiments", |cluster, seed| experiments::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
