@@ -39,4 +39,5 @@ The coordinator keeps its fence. Taking that away, as a pause does, would be one
 
 ## Limits
 
-Amendments that follow each other faster than an epoch can begin and save a version keep the run from saving for as long as they come.
+An amendment waits up to 0.4 s for the run to save a version after the one before. A slower loop saves nothing for as long as they follow each other
+faster than it iterates.

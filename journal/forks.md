@@ -20,7 +20,8 @@ The copies pass through one worker, which will not do for carried tables of tera
 | **A scratch run repeats them, and the command waits** | The parent's time up to that version, without its sinks. |
 
 What is there anyway is used first: a checkpoint has a snapshot and all changes since, each with its version. A run that fails or is cancelled now keeps that, and every run keeps
-its back edge. So mending a failed stream needs none of its old batches. Each saved version also has the digest of its batches now, and the scratch run's must match.
+its back edge. A run with a stream also keeps the snapshot before, which doubles its carried tables on disk. So neither mending a failed stream nor a question about
+its newest version needs old batches. Each saved version also has the digest of its batches now, and the scratch run's must match.
 
 A scratch run cannot simply have `iterations: V`, as a last iteration evaluates no `next` or `update`, and sees `$last`. So Loop End ends the run after `V` and does not tell the workers.
 

@@ -164,10 +164,11 @@ impl Coordinating<'_> {
         self.loop_end.begin(&executor, &head, replacements, work);
         let more_workers =
             scale_out::look_for_workers(self.lease, &self.loop_end, self.submission, gathered, blocklist, preparation);
+        let has_stream = self.submission.has_stream();
         let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
-            ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref()).run() => ended?,
+            ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref(), has_stream).run() => ended?,
             never = self.loop_end.run(&executor, self.lease, self.submission, stop_after) => match never {},
             never = progress::report(self.lease, &self.loop_end, &executor) => match never {},
             reviewed = self.review(replay.as_ref()) => reviewed?,

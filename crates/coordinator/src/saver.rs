@@ -39,6 +39,7 @@ pub(crate) struct Saver<'a> {
     lease: &'a Lease,
     loop_end: &'a LoopEnd,
     file_bytes: usize,
+    has_stream: bool,
     head: Head,
     history: Digest,
     /// The output of the head's versions, as it counts towards the quota. It means nothing in a replay.
@@ -53,7 +54,13 @@ pub(crate) struct Saver<'a> {
 }
 
 impl<'a> Saver<'a> {
-    pub fn new(lease: &'a Lease, loop_end: &'a LoopEnd, head: Head, replay: Option<&'a Replay>) -> Self {
+    pub fn new(
+        lease: &'a Lease,
+        loop_end: &'a LoopEnd,
+        head: Head,
+        replay: Option<&'a Replay>,
+        has_stream: bool,
+    ) -> Self {
         let history = lease.record().saved.filter(|_| replay.is_none()).map(|saved| saved.history).unwrap_or_default();
         let file_bytes = lease.service.tuning.file_bytes;
         let output_bytes = lease.record().usage.output_bytes;
@@ -62,6 +69,7 @@ impl<'a> Saver<'a> {
             lease,
             loop_end,
             file_bytes,
+            has_stream,
             head,
             history,
             output_bytes,
@@ -154,7 +162,7 @@ impl<'a> Saver<'a> {
         self.head.version += cut.versions.len() as Version;
         // Also if the run ends here, as a fork may go on.
         (self.head.pending, self.head.new_tables) = (cut.pending, NewTables::default());
-        let (mut outputs, mut inline) = (Vec::new(), Vec::new());
+        let (mut outputs, mut inline, mut earlier_inline) = (Vec::new(), Vec::new(), Vec::new());
         for complete in cut.versions {
             let (output, digest) = complete.output;
             self.history = self.history.then(digest);
@@ -162,9 +170,9 @@ impl<'a> Saver<'a> {
             self.durability.add(&output);
             outputs.push(output);
             if complete.checkpoints.snapshots == complete.checkpoints.workers {
-                self.head.snapshot = Some(complete.version);
-                self.head.carried.clear();
-                inline.clear();
+                let replaced = self.head.snapshot.replace(complete.version).filter(|_| self.has_stream);
+                self.head.earlier = replaced.zip(Some(std::mem::take(&mut self.head.carried)));
+                earlier_inline = std::mem::take(&mut inline);
             }
             for rows in complete.checkpoints.carried {
                 match rows {
@@ -173,9 +181,10 @@ impl<'a> Saver<'a> {
                 }
             }
         }
-        for batches in pack(inline, self.file_bytes, |batch: &CarriedBatch| batch.rows.len()) {
-            let file = self.add_file(stored::encode(&batches));
-            self.head.carried.push(file);
+        let files = self.add_carried(inline);
+        self.head.carried.extend(files);
+        if let Some((snapshot, files)) = self.head.earlier.take() {
+            self.head.earlier = Some((snapshot, [files, self.add_carried(earlier_inline)].concat()));
         }
         self.head.pending_files.clear();
         let pending_bytes = self.head.pending.iter().flatten().map(Bytes::len).sum();
@@ -190,6 +199,11 @@ impl<'a> Saver<'a> {
         self.make_durable().await;
         self.trace("durable", first);
         Saved { head, history: self.history }
+    }
+
+    fn add_carried(&mut self, batches: Vec<CarriedBatch>) -> Vec<FileName> {
+        let files = pack(batches, self.file_bytes, |batch| batch.rows.len());
+        files.iter().map(|batches| self.add_file(stored::encode(batches))).collect()
     }
 
     async fn add_segments(&mut self, outputs: Vec<VersionOutput>) {

@@ -1,5 +1,7 @@
 //! Giving a live run new rows for a state table. See [`baton_protocol::amendments`].
 
+use std::time::Duration;
+
 use baton_coordinator::amendments_of;
 use baton_protocol::{
     Digest,
@@ -8,8 +10,9 @@ use baton_protocol::{
     experiments::{Amend, Amended},
     record::RunRecord,
     stored,
-    view::{Read, Refusal},
+    view::{Phase, Read, Refusal},
 };
+use tokio::time::timeout;
 
 use crate::{
     Terms, Worker,
@@ -17,6 +20,9 @@ use crate::{
     runs::check_owner,
     unavailable,
 };
+
+/// How long an amendment waits for the run to get past the one before.
+const MOST_WAIT: Duration = Duration::from_millis(400);
 
 impl Worker {
     /// Returns once the amendment is durable. Its id makes it safe to repeat, so the `terms` need quote nothing.
@@ -31,6 +37,7 @@ impl Worker {
         let (table, rows) = self.while_it_fits(checked).await??;
         let (digest, by) = (Digest::of(&rows), request.by.as_str().into());
         let new = Amendment { id: request.id, version: 0, table, rows: digest, by, at_ms: parts.fleet.host.now_ms() };
+        let _ = timeout(MOST_WAIT, self.let_it_save(run.record.clone(), run.graph.in_flight)).await;
         let mut seen = run.record;
         loop {
             let known = amendments_of(&parts.store, &seen).await.map_err(out_of_reach)?;
@@ -69,5 +76,16 @@ impl Worker {
                 written => written?,
             };
         }
+    }
+
+    /// Returns once the run has saved a version since its last amendment. Each ends an epoch, so a series would leave it no time to.
+    async fn let_it_save(&self, mut record: RunRecord, in_flight: u64) -> Option<()> {
+        while record.phase == Phase::Running
+            && record.amendments.recent.last()?.version == record.amendable_version(in_flight)
+        {
+            self.await_change(&record).await;
+            record = self.parts.registry.get(&record.run.id).await.ok()?.live()?.clone();
+        }
+        Some(())
     }
 }

@@ -71,9 +71,12 @@ impl Graph {
             Some(link)
         };
         let mut met = vec![None; self.state.len()];
-        for relation in self.leaves_read_by(step.node) {
+        for relation in self.upstream_of(step.node) {
             if let Relation::State(table) = relation {
                 met[*table] = Some(Vec::new());
+            }
+            for call in relation.rule_calls() {
+                met[call.state] = Some(Vec::new());
             }
         }
         for &node in step.route.iter().rev().chain([&source.node]) {

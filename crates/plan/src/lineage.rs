@@ -9,18 +9,18 @@ impl Graph {
     pub fn carried_read_by(&self, node: NodeId) -> Vec<String> {
         let name =
             |leaf: &Relation| if let Relation::Carried(table) = leaf { Some(&self.carried[*table].name) } else { None };
-        BTreeSet::from_iter(self.leaves_read_by(node).into_iter().filter_map(name)).into_iter().cloned().collect()
+        BTreeSet::from_iter(self.upstream_of(node).into_iter().filter_map(name)).into_iter().cloned().collect()
     }
 
-    /// The inputs, state tables, carried tables and constants that a node reads in its own iteration.
-    pub(crate) fn leaves_read_by(&self, node: NodeId) -> Vec<&Relation> {
-        let (mut unread, mut leaves) = (BTreeSet::from([node]), Vec::new());
+    /// The node's operator, and all that it reads in its own iteration.
+    pub(crate) fn upstream_of(&self, node: NodeId) -> Vec<&Relation> {
+        let (mut unread, mut found) = (BTreeSet::from([node]), Vec::new());
         while let Some(node) = unread.pop_last() {
             let relation = &self.nodes[node].relation;
-            leaves.extend(relation.inputs().is_empty().then_some(relation));
+            found.push(relation);
             unread.extend(relation.inputs());
         }
-        leaves
+        found
     }
 
     /// By node and column: whether it is computed from a column of a state table.

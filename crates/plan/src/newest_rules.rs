@@ -3,7 +3,7 @@
 //! Those are the rules of the newest state, which only the coordinator has, and only once the iteration before has made
 //! it. So such an operator runs at the coordinator, in a stage that waits for that state.
 
-use crate::{Expr, ExprKind, Node, Operator, RuleCall, Stage};
+use crate::{Expr, ExprKind, Node, Operator, Relation, RuleCall, Stage};
 
 impl Node {
     /// Makes its calls of the rule sets that `changes` apply the newest rules.
@@ -23,18 +23,17 @@ impl Node {
     }
 }
 
+impl Relation {
+    /// Its calls of rule sets.
+    pub fn rule_calls(&self) -> Vec<&RuleCall> {
+        rule_calls(self.exprs())
+    }
+}
+
 impl Stage {
     /// Its calls of rule sets.
     pub fn rule_calls(&self) -> Vec<&RuleCall> {
-        let (mut calls, mut open) = (Vec::new(), Vec::new());
-        self.operators().into_iter().for_each(|pipe| open.extend(exprs(&pipe.operator)));
-        while let Some(expr) = open.pop() {
-            open.extend(expr.children());
-            if let ExprKind::Rules(call) = &expr.kind {
-                calls.push(call);
-            }
-        }
-        calls
+        rule_calls(self.operators().into_iter().flat_map(|pipe| exprs(&pipe.operator)).collect())
     }
 
     /// Whether it must wait for the newest state before it starts.
@@ -42,6 +41,17 @@ impl Stage {
         let is_needed = |operator| exprs(operator).into_iter().any(needs_newest_rules);
         self.operators().into_iter().any(|pipe| is_needed(&pipe.operator))
     }
+}
+
+fn rule_calls(mut open: Vec<&Expr>) -> Vec<&RuleCall> {
+    let mut calls = Vec::new();
+    while let Some(expr) = open.pop() {
+        open.extend(expr.children());
+        if let ExprKind::Rules(call) = &expr.kind {
+            calls.push(call);
+        }
+    }
+    calls
 }
 
 fn needs_newest_rules(expr: &Expr) -> bool {

@@ -104,6 +104,10 @@ pub struct Head {
     /// The version of the snapshot that those begin with, if it is known. They hold the tables after any version since.
     #[serde(default)]
     pub snapshot: Option<Version>,
+    /// For a run with a stream: the snapshot before that, with its files. A question about the newest version may need the
+    /// tables that it began with, and the batches to compute those again may be gone.
+    #[serde(default)]
+    pub earlier: Option<(Version, Vec<FileName>)>,
     /// Where a fork begins: the tables that its parent lacks.
     #[serde(default)]
     pub new_tables: NewTables,
@@ -279,7 +283,8 @@ impl Head {
     /// The files that it names. Its segments name further ones.
     pub fn files(&self) -> BTreeSet<FileName> {
         let of_segments = self.segments.iter().flat_map(|segment| &segment.files);
-        of_segments.chain(&self.carried).chain(&self.pending_files).copied().collect()
+        let earlier = self.earlier.iter().flat_map(|(_, files)| files);
+        of_segments.chain(earlier).chain(&self.carried).chain(&self.pending_files).copied().collect()
     }
 
     /// Each file of carried rows, with the worker that is to restore it. That is its writer if possible, which has a

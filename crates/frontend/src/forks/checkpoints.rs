@@ -1,6 +1,7 @@
 //! A run's checkpoint after any of its saved versions.
 //!
-//! Every version of the state is kept. Carried tables are kept from their newest snapshot on, unless the run has finished.
+//! Every version of the state is kept. Carried tables are kept from their newest snapshot on, or with a stream
+//! from the one before. A last iteration counts as a snapshot of nothing.
 //! Earlier ones are computed again, by a scratch run that is the run without its sinks.
 
 use baton_coordinator::{amended_back_edge, checkpoint_of, first_checkpoint};
@@ -68,14 +69,14 @@ impl Worker {
         let newest = self.newest_head(record).await?;
         // In disk format 8 a head does not name its snapshot, and that of a run that has ended has no back edge.
         let snapshot = newest.snapshot.or((!newest.pending.is_empty()).then_some(newest.version));
-        if wanted.carried && snapshot.is_none_or(|snapshot| snapshot > version) {
-            return Ok(None);
-        }
+        let mut kept = snapshot.zip(Some(newest.carried.clone())).into_iter().chain(newest.earlier.clone());
+        let carried = kept.find_map(|(snapshot, files)| (snapshot <= version).then_some(files));
+        let Some(carried) = carried.or((!wanted.carried).then(Vec::new)) else { return Ok(None) };
         let mut pending = self.saved_states(record, version + 1, newest.version.min(version + wanted.states)).await?;
         pending.extend(amended_back_edge(&self.parts.store, record, &newest).await.map_err(out_of_reach)?);
         pending.truncate(wanted.states as usize);
         let is_whole = pending.len() as u64 == wanted.states;
-        let head = Head { version, pending, carried: newest.carried, ..Head::default() };
+        let head = Head { version, pending, carried, ..Head::default() };
         Ok(is_whole.then(|| Checkpoint::new(record, &run.graph, head)))
     }
 

@@ -11,7 +11,6 @@ use baton_protocol::{
     checkpoint::{FileName, RunKey},
     codec,
     record::{RunRecord, Saved},
-    view::Phase,
 };
 use baton_store::{parse_path, path_of};
 
@@ -211,9 +210,9 @@ impl Auditor {
             }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_after(&drives, &record.run, saved.head, record.base_version())? {
-                // No client reads what a cancelled or failed run would have gone on from, so with every copy gone that is
+                // No client reads what a run that has ended would have gone on from, so with every copy gone that is
                 // not computed again.
-                let is_moot = matches!(record.phase, Phase::Cancelled | Phase::Failed)
+                let is_moot = record.phase.has_ended()
                     && durable::is_for_resuming_and_extinct(&drives, &record.run, saved.head, &file);
                 if !is_moot {
                     durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;

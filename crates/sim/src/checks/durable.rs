@@ -61,7 +61,8 @@ pub fn files_after(
 /// Whether `file` holds carried rows or the next versions' states, and no disk has it.
 pub fn is_for_resuming_and_extinct(drives: &[Drive], run: &RunKey, head: FileName, file: &FileName) -> bool {
     let head = any_copy(drives, run, &head).and_then(|contents| decode::<Head>(contents).ok());
-    head.is_some_and(|head| head.carried.contains(file) || head.pending_files.contains(file))
+    let is_earlier = |head: &Head| head.earlier.iter().any(|(_, files)| files.contains(file));
+    head.is_some_and(|head| head.carried.contains(file) || is_earlier(&head) || head.pending_files.contains(file))
         && any_copy(drives, run, file).is_none()
 }
 

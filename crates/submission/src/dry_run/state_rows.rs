@@ -11,7 +11,7 @@ use arrow::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use baton_columns::{Batch, Iteration, Kernels, RuleCache, ipc};
 use baton_operators::SinkOrder;
-use baton_plan::{ExprKind, Graph, Sink};
+use baton_plan::{Graph, Sink};
 use baton_protocol::experiments::GivenRows;
 use baton_types::{in_plan, parse_literal};
 use bytes::Bytes;
@@ -133,13 +133,7 @@ fn parse_each<'a>(texts: impl Iterator<Item = Option<&'a str>>, to: &DataType) -
 /// Binds the rules wherever the workflow applies them, as a worker will.
 fn check_rules(graph: &Graph, table: usize, rows: &RecordBatch) -> Result<()> {
     let cache = Arc::new(RuleCache::new(graph.predicates.clone(), graph.state_names()));
-    let (iteration, mut calls) = (Iteration::new(1, false, vec![rows.clone(); table + 1], cache), Vec::new());
-    for expr in graph.nodes.iter().flat_map(|node| node.relation.exprs()) {
-        expr.visit(&mut |part| {
-            if let ExprKind::Rules(call) = &part.kind {
-                calls.push(call);
-            }
-        });
-    }
-    Ok(calls.into_iter().filter(|call| call.state == table).try_for_each(|call| iteration.check_rules(call))?)
+    let iteration = Iteration::new(1, false, vec![rows.clone(); table + 1], cache);
+    let mut calls = graph.nodes.iter().flat_map(|node| node.relation.rule_calls()).filter(|call| call.state == table);
+    Ok(calls.try_for_each(|call| iteration.check_rules(call))?)
 }
