@@ -100,6 +100,20 @@ def test_a_fork_mends_a_failed_stream_whose_inputs_are_gone(cluster, tmp_path):
     assert "days/11/ is no longer there" in refusal(cluster, "fork", mended, "--at", 12)
 
 
+def test_a_streams_newest_version_is_previewed_without_its_old_batches(cluster, tmp_path):
+    """Version 17 has a snapshot of the carried table, and began with the one before."""
+    run = FedRun(cluster, tmp_path, case=CASE)
+    run.advance(17)
+    whole = shutil.copytree(run.data, tmp_path / "whole")
+    shutil.copytree(tmp_path / "held-back", whole / "days", dirs_exist_ok=True)
+    oracle.run(parse(WORKFLOW + "  totals: {from: totals}\n"), whole, tmp_path / "want")
+    want = oracle.read_output(tmp_path / "want")["sinks/totals"].to_pylist()
+    for day in range(1, 17):
+        shutil.rmtree(run.batches / str(day))
+    assert answers(cluster, "preview", run.id, "totals") == [row for row in want if row.pop("_version") == 17] != []
+    cluster.command("cancel", run.id)
+
+
 def test_a_fork_reads_what_its_parent_fixed_unless_that_is_refreshed(cluster, finished):
     run, data = finished
     before = shutil.copytree(data, data.parent / "before")
@@ -141,6 +155,7 @@ def test_why_not_names_the_step_with_the_row_and_its_state(cluster, claims):
     answer = why_not(low["claim_id"])
     assert (answer["step"], answer["from"], answer["found"]["rows"]) == ("flagged", "judged", [low])
     assert answer["in_force"][0]["table"]["rows"] == [{"region": low["region"], "cutoff": low["cutoff"]}]
+    assert len(answer["in_force"][1]["table"]["rows"]) == 12
     alone = "provider_id IN (SELECT provider_id FROM provider_load WHERE provider_flags < 3)"
     (lone,) = answers(cluster, "preview", run, "flagged", "--at", 40, "--where", alone, "--limit", 1)
     assert why_not(lone["claim_id"])["step"] == "suspects"
