@@ -1,5 +1,6 @@
 """Amendments, against the sequential program."""
 
+import json
 import os
 
 import baton
@@ -42,6 +43,20 @@ def test_amendments_are_in_the_output_and_in_forks_exactly_as_show_lists_them(cl
     assert [it["void"] for it in shown] == [False] * 11 + [True]
     assert [it["replaced"] for it in shown] == [False] + [True] * 8 + [False] * 3
     assert "has ended" in cluster.command("amend", run.id, given(tmp_path, *made[0][1:]), check=False).stderr
+
+
+def test_a_state_table_that_is_given_back_as_csv_is_unchanged(cluster, tmp_path):
+    values = ["'-a > 5'", "'=x'", "'''=x'", "'''x'", "''", "' '", "CAST(NULL AS VARCHAR)", "'007'", "chr(10) || ';\"'"]
+    values += ["CAST('-inf' AS DOUBLE)", "1e0 / 3", "-5", "CAST(NULL AS BIGINT)", "CAST(-1.5 AS DECIMAL(9, 2))", "true"]
+    values += ["DATE '2024-02-29'", "TIMESTAMP '2024-02-29 01:02:03.000004'"]
+    start = "SELECT " + ", ".join(f'{value} AS "-{number}"' for number, value in enumerate(values))
+    parts = {"loop": {"iterations": 3}, "state": {"s": {"start": start}}, "steps": {"t": "SELECT * FROM s"}}
+    (workflow := tmp_path / "texts.yaml").write_text(json.dumps(parts | {"sinks": {"t": {"from": "t"}}}))
+    cluster.wait_for_phase(run := cluster.submit(workflow, tmp_path), "finished")
+    table = cluster.command("table", run, "state/s", "--from", 1, "--to", 1, "--format", "csv")
+    (rows := tmp_path / "s.csv").write_text(table.stdout)
+    fork = cluster.command("fork", run, "--at", 1, f"--state=s={rows}").stdout.strip()
+    assert answers(cluster, "state", fork, "--follow")[-1] == answers(cluster, "state", run)[0]
 
 
 def test_a_bad_amendment_is_refused_and_harms_nothing(cluster, tmp_path):

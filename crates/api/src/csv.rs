@@ -30,11 +30,21 @@ pub fn records(version: Version, rows: &RecordBatch) -> Result<impl Iterator<Ite
 
 /// Quotes do not keep a spreadsheet from running a formula. An apostrophe in front of it does.
 fn text_cell(text: &str) -> String {
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
-    let guard = if is_formula || text.starts_with(['\t', '\r', '\n']) { "'" } else { "" };
+    let guard = if needs_guard(text) { "'" } else { "" };
     if text.is_empty() || text.contains([',', ';', '"', '\t', '\r', '\n']) {
         format!("\"{guard}{}\"", text.replace('"', "\"\""))
     } else {
         format!("{guard}{text}")
     }
+}
+
+/// The text that a cell was written for.
+pub fn unguarded(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| needs_guard(text)).unwrap_or(cell)
+}
+
+/// So does a text that looks guarded already, or it could not be told from one that is.
+fn needs_guard(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
+    text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) || text.starts_with(['\t', '\r', '\n'])
 }

@@ -8,17 +8,16 @@ use std::{
 
 use anyhow::{Context, Result};
 use arrow::{
-    array::RecordBatch,
-    compute::cast,
-    datatypes::{DataType, SchemaRef},
+    array::{ArrayRef, RecordBatch, StringArray},
+    datatypes::SchemaRef,
     ipc::{
         CompressionType,
         writer::{IpcWriteOptions, StreamWriter},
     },
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
+use baton_api::csv::unguarded;
 use baton_protocol::experiments::GivenRows;
-use baton_types::{DeclaredColumn, InputSpec};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 #[derive(Clone)]
@@ -52,23 +51,14 @@ fn read_parquet(path: &Path) -> Result<(SchemaRef, Vec<RecordBatch>)> {
     ))
 }
 
-/// As an input is read, but with every column as text: only the table knows whether `007` is a number.
+/// The inverse of `baton table --format csv`, with every column as text: only the table knows whether `007` is a number.
 fn read_csv(path: &Path) -> Result<(SchemaRef, Vec<RecordBatch>)> {
     let path = path.canonicalize()?;
     let (folder, name) = path.parent().zip(path.file_name()).context("it is not a file")?;
-    let (root, mut spec) = (folder.to_string_lossy(), InputSpec::from(&*name.to_string_lossy()));
-    let found = baton_connectors::pin(&root, &spec)?.schema();
-    let names = found.fields().iter().map(|field| field.name().clone());
-    spec.columns = names.map(|name| DeclaredColumn { name, data_type: DataType::Utf8 }).collect();
-    let (pinned, spec) = (baton_connectors::pin(&root, &spec)?, Arc::new(spec));
-    let (schema, mut batches) = (pinned.schema(), Vec::new());
-    let all = Vec::from_iter(0..schema.fields().len());
-    for split in baton_connectors::split(&pinned.files, u64::MAX) {
-        for batch in baton_connectors::read(&root, &split, &spec, &pinned.mapping, &schema, &all)? {
-            let texts =
-                batch?.columns().iter().map(|column| cast(column, &DataType::Utf8)).collect::<Result<_, _>>()?;
-            batches.push(RecordBatch::try_new(schema.clone(), texts)?);
-        }
-    }
-    Ok((schema, batches))
+    let columns = baton_connectors::csv_cells(&folder.to_string_lossy(), &name.to_string_lossy())?;
+    let rows = RecordBatch::try_from_iter(columns.iter().map(|(name, cells)| {
+        let texts = StringArray::from_iter(cells.iter().map(|cell| cell.as_deref().map(unguarded)));
+        (unguarded(name), Arc::new(texts) as ArrayRef)
+    }))?;
+    Ok((rows.schema(), vec![rows]))
 }

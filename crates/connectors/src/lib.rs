@@ -45,7 +45,7 @@ pub use baton_types::InputSpec;
 pub use confine::{AllowedRoots, is_allowed};
 pub use error::InputError;
 pub use file::{File, identity};
-pub use format::DECODE_TASK;
+pub use format::{DECODE_TASK, csv_cells};
 pub use listing::{ListedBytes, limit_listings};
 pub use mapping::ColumnMapping;
 pub use probe::Probe;

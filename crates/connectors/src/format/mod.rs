@@ -10,13 +10,13 @@ mod survey;
 
 use std::sync::Arc;
 
-pub use self::sandboxed::DECODE_TASK;
 pub(crate) use self::survey::Opener;
 pub(crate) use self::{
     columns::{batch, check_spelling},
     csv::{parse_text, survey_texts},
     declared::declare,
 };
+pub use self::{csv::csv_cells, sandboxed::DECODE_TASK};
 use self::{sandboxed::Sandboxed, survey::survey_each};
 use crate::{
     File, InputError, InputSpec,

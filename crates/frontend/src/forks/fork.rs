@@ -82,12 +82,13 @@ fn check_fit(parent: &Graph, fork: &Graph, version: u64) -> Result<(), String> {
         return Err(format!("`iterations` is {}, and must exceed the version of the fork, {version}", fork.iterations));
     }
     let kept = looped_tables(fork);
-    let Some((kind, name, schema, _)) = looped_tables(parent).into_iter().find(|table| !kept.contains(table)) else {
+    let Some((kind, name, schema, key)) = looped_tables(parent).into_iter().find(|table| !kept.contains(table)) else {
         return Ok(());
     };
     let columns = Vec::from_iter(schema.fields().iter().map(|field| format!("{} {}", field.name(), field.data_type())));
     Err(format!(
-        "a fork keeps its parent's {kind} table `{name}`, with any key and with its columns: {}",
+        "a fork keeps its parent's {kind} table `{name}`, with {}these columns: {}",
+        if key.is_empty() { "" } else { "the same key and " },
         columns.join(", ")
     ))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array},
+    array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, new_null_array},
     compute::{CastOptions, cast_with_options, concat, concat_batches},
     datatypes::{DataType, Field, Schema, SchemaRef},
     json::ReaderBuilder,
@@ -107,8 +107,11 @@ fn without_loss(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let from = &in_plan(values.data_type());
     let values = cast(values, from)?;
     if let Some(texts) = values.as_string_opt::<i32>() {
+        // Some programs put every field of a CSV file in quotes, also an empty one.
+        let may_be_empty = matches!(to, DataType::Utf8 | DataType::Binary);
+        let texts = StringArray::from_iter(texts.iter().map(|text| text.filter(|it| may_be_empty || !it.is_empty())));
         let is_exact = to.is_integer() || to.is_floating() || matches!(to, DataType::Utf8 | DataType::Boolean);
-        return if is_exact { Ok(cast(&values, to)?) } else { parse_each(texts.iter(), to) };
+        return if is_exact { Ok(cast(&(Arc::new(texts) as _), to)?) } else { parse_each(texts.iter(), to) };
     }
     let converted = cast(&values, to)?;
     let is_same_kind = from.is_temporal() == to.is_temporal() && from.is_nested() == to.is_nested();

@@ -3,6 +3,7 @@
 //! A file's `text` is cut into `records`, of which a `sheet` keeps the header and the rows. Its `notation` gives each
 //! field the plain form that `values` can parse. A `survey` gathers `evidence` of each column's type.
 
+mod cells;
 mod column;
 mod dates;
 mod evidence;
@@ -22,6 +23,7 @@ mod values;
 
 use std::sync::Arc;
 
+pub use self::cells::csv_cells;
 pub(crate) use self::column::{parse_text, parse_texts, survey_texts};
 use super::{Format, Opener};
 use crate::{
