@@ -229,7 +229,7 @@ def test_a_worker_that_the_store_does_not_answer_is_named_and_left_out(s3, tmp_p
     oracle.compare(case.answer(case.write(tmp_path / "whole")[1], tmp_path / "want"), tmp_path / "got")
 
 
-def test_a_run_says_why_while_silent_requests_hold_the_threads_that_would_plan_it(s3, tmp_path):
+def test_a_small_run_gets_past_the_silent_requests_that_hold_a_workers_threads(s3, tmp_path):
     bucket, case = s3.new_bucket(), load_case("loop/carry_in_flight")
     workflow, data = case.write(tmp_path)
     for path in ("sales", "days/1"):
@@ -249,10 +249,8 @@ def test_a_run_says_why_while_silent_requests_hold_the_threads_that_would_plan_i
         proxies[cut_off].fault = lambda *_: is_held.set() or (healed.wait() and None)
         assert is_held.wait(60)
         run = fleet.submit(counter, f"s3://{bucket}/data")
-        reason = f"{cut_off} gets no answer from the object store"
-        fleet.wait_for_status(run, "the reason", lambda status: status["reason"] == reason)
-        healed.set()
-        fleet.wait_for_phase(run, "finished")
+        status = fleet.wait_for_phase(run, "finished")
+        assert status["epoch"] == 1 and cut_off in status["workers"]
 
 
 def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp_path):
