@@ -113,3 +113,16 @@ It took 245 s of processor time in place of 43.
 - A window that breaks ties by all remaining columns still decodes them all, so that damage in them fails every plan alike. A
   `row_number()` straight over the claims takes 2.2 times the processor time that it took at 05b55ff. Most of that is Snappy.
 - On a running cluster the dry run still follows the pinning. [`baton run` overlaps them](the-cost-of-a-start.md#a-second-round-the-dry-run-while-the-cluster-starts).
+
+## Snappy, a second time
+
+On DuckDB's files Snappy is a third of a cold iteration of `calibrate`, as each plain 64-bit value is a literal and a copy. We tried two decoders against the `snap` crate, on single pages,
+at best of 40 turns on a crowded Xeon. Neither was kept.
+
+| decoder | three columns of integers | long texts |
+| --- | --- | --- |
+| A short literal and the copy after it in one step, without a branch | 0.82 to 0.85 of the time | 1.23 |
+| The same, and a value of up to 8 bytes is put together in a register | 0.67 to 0.90 | 1.31 |
+
+That would be 5% of the iteration, for 100 lines of unsafe code. On that host the iteration took 1.9 times what Polars takes to decode, for 20 million claims on 4 cores, while pages were still
+decompressed twice. [The figure on a quiet one](../docs/performance.md#lakes-forks-and-sweeps) is better, and we did not tell the two causes apart.

@@ -35,7 +35,8 @@ The coordinator keeps its fence. Taking that away, as a pause does, would be one
   It was found by reading every use of `start` and `next` in the compiler and the optimizer. The others are estimates, or are checked as the run goes.
 - **The record is written at every checkpoint**, so it cannot hold a year of daily amendments. It has the newest eight, and the name of a file with those before.
 - **Rows are sorted as `next` sorts them**, or two equal states would have different digests.
-- **CSV is sent as text**, and is cast by the cluster. Inferring types first would make 7 of the code `007`.
+- **CSV is sent as text**, and is cast by the cluster. Inferring types first would make 7 of the code `007`. It was first read as an input is, and an independent check found
+  that an unedited download then changed the state: `-a > 5` kept the apostrophe that guards it in a spreadsheet, and the empty text became NULL. The reader is now the writer's inverse.
 
 ## Limits
 

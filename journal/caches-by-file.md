@@ -40,3 +40,5 @@ It is now dropped from the graph (`filters/redundant.rs`): a condition goes if i
 The dry run keeps the filter, as forks and the queue must still tell the subsets apart. A filter on any other column stays in the name.
 
 Shuffled and aggregated tables go by the whole input.
+
+[After an append of 1%](../docs/performance.md#lakes-forks-and-sweeps) a run takes 1.06 times a warm one. Both still hash the 2.4 GB that they could read, unless the input is a table with a log.

@@ -40,6 +40,18 @@ run never fixed, or it would have to read `notes` for no reason.
 
 It took 4 s after 100,000 versions, as it searched them all, also with `--at`. An index of keys would cost every run time and disk. It now searches 1,000 versions, and only the one with `--at --json`.
 
+## Sweeps share their reading, and not their passes
+
+A sweep fixes its inputs once, and the queue lets one run prepare the tables for all. In a sweep of six, five runs decoded no value. But on 10 million claims that is the smaller part:
+a warm run of `calibrate` with another value takes 3.5 s of processor time, and a cold one 5.0 s. So [the aim of 4 cold runs for 20 values](../docs/performance.md#lakes-forks-and-sweeps) leaves 0.9 s for each loop,
+and is missed by far. Each run even takes a third more in the sweep than warm and alone. We did not find out why; a stage's settled rows are lent to one run at a time, so the others must find their own.
+
+| option | verdict |
+| --- | --- |
+| One pass over the rows for all runs | Not built. A loop already skips 95% of its rows. In one of those six runs the passes had 3.5 of 17.5 busy seconds, on a crowded host. The rest is work on the rows that the run itself flags, and the fixed cost of its iterations. |
+| One run, with the parameter as a column of every table | It would share the fixed cost too, but each run must be paused, forked and failed by itself. |
+
 ## Wrong guesses
 
 - A carried table that is new in a fork was at first saved like any other, by its changes. No checkpoint then has its `start` rows, and the first failure would lose them. Such a fork's first version is a snapshot.
+- A run with a stream first kept only its newest snapshot. A preview of the very version that has a snapshot needs the one before, and was refused once old batches were gone.
