@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from harness import ROOT, baton
+from harness import ROOT, Cluster, baton
 
 
 def test_the_page_is_what_the_binary_prints():
@@ -52,3 +52,10 @@ def test_a_misspelt_secret_is_not_quoted_and_help_still_works():
 
 def test_empty_variables_and_those_of_the_tests_are_left_alone():
     baton("schema", env=os.environ | {"BATON_REPLAN": "", "BATON_TEST_PERCENT": "2", "BATON_BENCH_CACHE": "x"})
+
+
+def test_the_variables_of_a_kubernetes_service_stop_no_worker(tmp_path):
+    kinds = ["SERVICE_HOST", "SERVICE_PORT", "SERVICE_PORT_HTTP", "PORT", "PORT_7420_TCP", "PORT_7420_TCP_ADDR"]
+    variables = {f"{service}_{kind}": "tcp://10.0.0.1:7420" for service in ("BATON", "BATON_WORKER") for kind in kinds}
+    with Cluster(tmp_path / "cluster", 2, **variables) as cluster:
+        assert cluster.command("status").returncode == 0

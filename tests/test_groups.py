@@ -98,13 +98,16 @@ def test_no_route_shows_an_outsider_anything_of_the_run(fleet):
     run.advance(2)
     sink = fleet.request("GET", f"/v1/runs/{run.id}/tables", fleet.insider).json["sinks"][0]["name"]
     colleague, namesake = fleet.token("dee", "--groups", "motor,audit"), fleet.token("ann")
+    bodies = {"fork": {"id": "f", "version": 1}, "amend": {"id": "a", "table": "knob", "rows": {"json": [{"k": 1}]}}}
     for template, operations in yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())["paths"].items():
-        path = re.sub(r"\{\w+\}", "cancel", template.replace("{id}", run.id).replace("{sink}", sink))
-        path += "?key=1" if path.endswith("/why") else ""
+        names = {"id": run.id, "other": run.id, "sink": sink, "step": sink}
+        path = re.sub(r"\{(\w+)\}", lambda part, names=names: names.get(part[1], "cancel"), template)
+        path += {"why": "?key=1", "why-not": "?key=-1"}.get(path.rpartition("/")[2], "")
+        path += "?key=account" * ("/diff/" in path)
         path += f"?uid={fleet.status(run.id)['uid']}&sink=0&offset=0&rows=1&file=2-1-2-0" * path.endswith("/rows")
         for method in map(str.upper, operations):
             for token, worker in [(fleet.outsider, 0), (namesake, 1)]:
-                answer = fleet.request(method, path, token, worker=worker)
+                answer = fleet.request(method, path, token, bodies.get(template.rpartition("/")[2]), worker)
                 if "{id}" not in template:
                     assert run.id.encode() not in answer.content, path
                 else:

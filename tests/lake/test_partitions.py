@@ -79,7 +79,7 @@ def test_a_partition_that_changes_in_mid_run_gives_the_pinned_rows_or_a_stop(cha
         run = lake.begin("t/", "SELECT sum(id * year) AS total FROM t")
         kill(fleet.workers)
         if change != "added":
-            shutil.rmtree(table / "year=2026")
+            (table / "year=2026").rename(tmp_path / "removed")
         if change != "dropped":
             pq.write_to_dataset(pa.table({"id": [3], "year": [2026]}), table, ["year"])
         start(fleet.workers)
@@ -87,5 +87,9 @@ def test_a_partition_that_changes_in_mid_run_gives_the_pinned_rows_or_a_stop(cha
         if change == "added":
             assert lake.totals(run) == [2025 + 2 * 2026] * 2
         else:
-            reason = fleet.wait_for_phase(run, "failed")["reason"]
-            assert "`t/year=2026/" in reason and "has changed" in reason
+            # A stream's batches cannot be had again, so its run waits where another would fail.
+            status = fleet.wait_for_own_pause(run)
+            assert "`t/year=2026/" in status["reason"] and "has changed" in status["reason"]
+            assert status["saved_version"] == 1
+            shutil.copytree(tmp_path / "removed", table / "year=2026", dirs_exist_ok=True)
+            assert lake.totals(run) == [2025 + 2 * 2026] * 2

@@ -167,6 +167,7 @@ pub fn load() -> Result<()> {
     let config = Config::from_env()?;
     config.kernels.use_everywhere();
     config.simd.use_at_most();
+    baton_connectors::use_iceberg_catalogs(environment());
     CONFIG.get_or_init(|| config);
     Ok(())
 }
@@ -196,7 +197,11 @@ pub fn refuse_unknown_variables(cli: &Command) -> Result<()> {
             .chain([&&*postgres, &baton_connectors::ICEBERG_VARIABLES])
             .any(|prefix| name.starts_with(prefix))
     };
-    let is_unknown = |name: &String| name.starts_with("BATON_") && !known.contains_key(name) && !is_exempt(name);
+    // For a service called `baton` or `baton-worker`, Kubernetes sets `..._SERVICE_HOST`, `..._PORT` and their kin.
+    let is_of_service = |name: &str| name.split('_').any(|word| word == "PORT") || name.ends_with("_SERVICE_HOST");
+    let is_unknown = |name: &String| {
+        name.starts_with("BATON_") && !known.contains_key(name) && !is_exempt(name) && !is_of_service(name)
+    };
     let Some(name) = environment().map(|(name, _)| name).find(is_unknown) else { return Ok(()) };
     let distance = |known: &&String| strsim::damerau_levenshtein(known, &name);
     match known.keys().min_by_key(distance).filter(|nearest| distance(nearest) <= 3) {

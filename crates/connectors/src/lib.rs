@@ -59,7 +59,7 @@ pub use snapshot::{
 pub use source::{
     captured::Capture,
     delta::DELTA_LOG_TASK,
-    iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES},
+    iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, use_iceberg_catalogs},
 };
 pub use split::{Cut, Split, split, split_like};
 pub use store::{

@@ -13,7 +13,7 @@ use baton_sandbox::Task;
 use baton_types::ConnectedTable;
 
 use self::replay::{Metadata, Request};
-pub use self::rest::ICEBERG_VARIABLES;
+pub use self::rest::{ICEBERG_VARIABLES, use_iceberg_catalogs};
 use super::{Survey, join, table};
 use crate::{File, InputError, InputSpec, ListedBytes, error::Result, source, store::Store};
 

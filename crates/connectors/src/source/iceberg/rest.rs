@@ -2,7 +2,12 @@
 //!
 //! Its URL is the worker's own, from a variable, and may hold secrets. So no message quotes it, or the catalog's answer.
 
-use std::{collections::HashMap, error::Error as _, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    error::Error as _,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use baton_types::ConnectedTable;
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent, io::MemoryStorageFactory, spec::TableMetadata};
@@ -14,12 +19,19 @@ use crate::{InputError, error::Result, store::s3};
 /// How the variables begin that hold the URLs of catalogs.
 pub const ICEBERG_VARIABLES: &str = "BATON_ICEBERG_";
 
+static CATALOGS: OnceLock<HashMap<String, String>> = OnceLock::new();
+
 const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Gives this process its catalogs, from among these variables.
+pub fn use_iceberg_catalogs(variables: impl Iterator<Item = (String, String)>) {
+    CATALOGS.get_or_init(|| variables.filter(|(name, _)| name.starts_with(ICEBERG_VARIABLES)).collect());
+}
 
 /// Messages call the table `path`.
 pub(super) fn load(ConnectedTable { connection, table }: &ConnectedTable, path: &str) -> Result<TableMetadata> {
     let variable = format!("{ICEBERG_VARIABLES}{}", connection.to_ascii_uppercase());
-    let url = std::env::var(&variable).ok().and_then(|url| Url::parse(&url).ok());
+    let url = CATALOGS.get().and_then(|urls| Url::parse(urls.get(&variable)?).ok());
     let mut url = url.filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
         let advice =
             format!("an operator sets {variable} to its URL, such as https://host/api/catalog?warehouse=claims");
