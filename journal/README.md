@@ -61,6 +61,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.
+- [statistics](statistics.md): Correlations come from exact sums, a quantile is a window and a `min`, and `arg_min` is a `min` of packed bytes.
+- [models](models.md): A model is an input, and its trees are run on sets of rows as bits.
+- [functions-and-files](functions-and-files.md): A call is replaced in the parsed query, and the client puts files into the workflow's text.
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [a-cold-start](a-cold-start.md): Fewer bytes are touched, unread texts are not pinned, and flat Parquet columns have a decoder of our own.
 - [pins-by-column](pins-by-column.md): Only readable columns are digested, and each is cached by its own contents.

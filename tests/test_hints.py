@@ -44,11 +44,9 @@ MEANINGS = {
     },
     **{name: [f"{name}(date)"] for name in ("year", "month", "day", "dayofweek")},
     "hash": ["starts_with(md5(id::VARCHAR), '0')"],
-    # DuckDB takes any of the tied rows, unless it is given an order.
-    **{name: [per_key("arg_max(y, x ORDER BY y)")] for name in ("arg_max", "argmax", "max_by")},
-    **{name: [per_key("arg_min(y, x ORDER BY y)")] for name in ("arg_min", "argmin", "min_by")},
-    **{name: [per_key("median(x)")] for name in ("median", "approx_median")},
-    **{name: [per_key("quantile_disc(x, 0.9)")] for name in ("quantile", "quantile_disc", "percentile_disc")},
+    "approx_median": [per_key("median(x)")],
+    "percentile_disc": [per_key("quantile_disc(x, 0.9)")],
+    **{name: [per_key("quantile_cont(x, 0.9)")] for name in ("percentile_cont", "approx_percentile_cont")},
 }
 # Every name that has a hint is in a pattern of this file's `match`.
 PATTERNS = re.findall(r'^ +("\w+"(?:\s+\| "\w+")*) =>', (ROOT / "crates/sql/src/dialects.rs").read_text(), re.M)

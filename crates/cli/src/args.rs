@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use baton_client::Client;
 use baton_protocol::{
     checkpoint::{ID_RULE, is_valid_id},
@@ -78,11 +78,10 @@ pub fn new_id(kind: &str) -> String {
 }
 
 impl WorkflowArgs {
-    pub fn load(&self) -> Result<Source> {
-        let file = self.file.display().to_string();
-        let text = std::fs::read_to_string(&self.file).with_context(|| format!("cannot read the workflow {file}"))?;
+    pub fn load(&self, format: crate::show::Format) -> Result<Source> {
+        let (file, workflow) = (self.file.display().to_string(), crate::workflow_file::read(&self.file, format)?);
         let data = baton_connectors::resolve_root(&self.data).map_err(|error| anyhow!("{error}; check --data"))?;
-        Ok(Source { file, text, data, params: params(&self.settings.set)? })
+        Ok(Source { file, workflow, data, params: params(&self.settings.set)? })
     }
 }
 
@@ -90,7 +89,7 @@ impl WorkflowArgs {
 pub struct Source {
     /// What to call it in messages.
     pub file: String,
-    pub text: String,
+    pub workflow: baton_sql::Assembled,
     /// The data root, as a worker can use it.
     pub data: String,
     /// What `--set` has given.
@@ -101,7 +100,7 @@ impl Source {
     pub fn submission(&self, id: Option<String>, workers: Option<usize>) -> Submit {
         Submit {
             id: id.unwrap_or_else(|| new_id("run")),
-            workflow: self.text.clone(),
+            workflow: self.workflow.text.clone(),
             data: self.data.clone(),
             params: self.params.clone(),
             owner: config::get().owner(),

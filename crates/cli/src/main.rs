@@ -17,6 +17,7 @@ mod restrict;
 mod show;
 mod stamp;
 mod state_file;
+mod workflow_file;
 
 use std::{thread::sleep, time::Duration};
 

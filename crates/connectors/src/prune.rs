@@ -23,7 +23,7 @@ const SAMPLE_FILES: usize = 256;
 pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<(), InputError> {
     let mut files = std::mem::take(&mut snapshot.files);
     let (mut kept, mut bounds) = (Vec::new(), ColumnBounds::new());
-    if spec.filter != Filter::ALWAYS {
+    if spec.filter != Filter::ALWAYS && !spec.is_model {
         let source = source::open(files.first().map_or(root, |file| file.root_or(root)))?;
         let pruning = Pruning { root, source: &*source, spec, snapshot, columns: spec.filter.columns() };
         kept = pruning.by_partitions(&mut files);

@@ -72,6 +72,9 @@ pub struct Snapshot {
     /// If it is a table with a log.
     #[serde(default)]
     pub table: Option<TableVersion>,
+    /// If it is a model. It then has no columns, and its file is never read again.
+    #[serde(default)]
+    pub model: Option<Arc<baton_models::Forest>>,
     /// The bytes of its file, if it has just been [captured](crate::Capture).
     #[serde(skip)]
     pub captured: Option<bytes::Bytes>,
@@ -152,7 +155,11 @@ pub fn list(root: &str, spec: &InputSpec) -> Result<Vec<File>, InputError> {
         return Ok(Vec::new());
     }
     let own = spec.clone();
-    on_one_helper(root, &spec.path, move |root, _| source::open(root)?.list(&own))
+    let list = move |root: &str, _: &str| match own.is_model {
+        true => source::model::list(root, &own),
+        false => source::open(root)?.list(&own),
+    };
+    on_one_helper(root, &spec.path, list)
 }
 
 /// The files that a stream has for `iteration`, or `None` if its `_SUCCESS` file is not there yet. A later batch is
@@ -257,7 +264,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
 }
 
 pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: Survey) -> Snapshot {
-    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table } = survey;
+    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table, model } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -265,7 +272,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let InputSpec { path, columns, csv, version: _, service: _, is_literal: _, filter: _ } = spec;
+    let InputSpec { path, columns, csv, version: _, service: _, is_model: _, is_literal: _, filter: _ } = spec;
     let (stream, table_id) = (path.contains(ITERATION).then_some(path), table.as_ref().map(|table| &table.id));
     let lineage = fingerprint((root, stream, columns, csv, &schema, &mapping, table_id));
     Snapshot {
@@ -285,6 +292,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         schema,
         mapping: mapping.into(),
         table,
+        model,
         captured: None,
     }
 }

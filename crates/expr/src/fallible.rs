@@ -30,6 +30,8 @@ const TOTAL: [&str; 21] = [
     "interval_length",
     "to_text",
 ];
+/// How the names of more such functions begin.
+const TOTAL_FAMILIES: [&str; 3] = ["predict[", "values_before[", "interpolate["];
 /// Functions that have one if it is a floating-point number, which may be NaN or infinite.
 const TOTAL_ON_FLOATS: [&str; 11] =
     ["abs", "floor", "ceil", "exp", "ln", "log2", "log10", "sin", "cos", "atan", "tanh"];
@@ -69,6 +71,7 @@ fn is_total(expr: &Expr) -> bool {
         Binary(operator, _, right) => is_total_operator(*operator, right, &expr.data_type),
         Function(function, _) => {
             TOTAL.contains(&function.name())
+                || TOTAL_FAMILIES.iter().any(|family| function.name().starts_with(family))
                 || (expr.data_type.is_floating() && TOTAL_ON_FLOATS.contains(&function.name()))
         }
         Rules(_) | Raise(..) => false,

@@ -17,32 +17,14 @@ pub fn instead_of(function: &str) -> Option<String> {
         "year" | "month" | "day" => format!("write `date_part('{function}', date)`"),
         "dayofweek" => "write `date_part('dow', date)`, which is 0 on a Sunday".into(),
         "hash" => "to draw a sample of 1 in 16, write `md5(CAST(id AS VARCHAR)) < '1'`".into(),
-        "arg_max" | "argmax" | "max_by" => value_at_extreme("max"),
-        "arg_min" | "argmin" | "min_by" => value_at_extreme("min"),
-        "median" | "approx_median" => {
-            format!("write {}", ranked("avg(x) FILTER (WHERE 2 * place BETWEEN n AND n + 2)"))
+        "approx_median" => "write `SELECT key, median(x) FROM t GROUP BY key`".into(),
+        "percentile_disc" => "write `SELECT key, quantile_disc(x, 0.9) FROM t GROUP BY key`".into(),
+        "percentile_cont" | "approx_percentile_cont" => {
+            "write `SELECT key, quantile_cont(x, 0.9) FROM t GROUP BY key`".into()
         }
-        "quantile" | "quantile_disc" | "percentile_disc" => {
-            format!("for the 90th percentile, write {}", ranked("min(x) FILTER (WHERE 100 * place >= 90 * n)"))
-        }
-        "mode" | "quantile_cont" | "percentile_cont" | "approx_percentile_cont" => {
+        "mode" => {
             "there is no short formula for it; docs/workflows.md lists the aggregates and window functions".into()
         }
         _ => return None,
     })
-}
-
-fn value_at_extreme(extreme: &str) -> String {
-    format!(
-        "for the y of the row with the {extreme} of x, write `SELECT key, min(y) FILTER (WHERE x = best) FROM (SELECT \
-         key, x, y, {extreme}(x) FILTER (WHERE y IS NOT NULL) OVER (PARTITION BY key) AS best FROM t) GROUP BY key`"
-    )
-}
-
-/// NULLs are ranked last and are not counted, so they never have one of the places up to `n`.
-fn ranked(aggregate: &str) -> String {
-    format!(
-        "`SELECT key, {aggregate} FROM (SELECT key, x, row_number() OVER (PARTITION BY key ORDER BY x) AS place, \
-         count(x) OVER (PARTITION BY key) AS n FROM t) GROUP BY key`"
-    )
 }

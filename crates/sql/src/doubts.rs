@@ -208,7 +208,9 @@ impl Tracker {
             ExprKind::Function(function, arguments) => {
                 let doubt = self.exprs(arguments, columns);
                 self.examined.extend(doubt.clone());
-                if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max") {
+                if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max")
+                    || function.name().starts_with("packed[")
+                {
                     self.note(&doubt, Comparison::Order);
                 }
                 return doubt.filter(|_| KEEPING_FUNCTIONS.contains(&function.name()));

@@ -29,9 +29,10 @@ use serde::{Deserialize, Serialize};
 use crate::file::Sections;
 pub use crate::{
     edition::{EDITION, as_in_edition},
+    file::{Assembled, MAX_FILE_BYTES},
     params::with_settings,
     predicate::Predicates,
-    query::scalar_function,
+    query::{FunctionText, scalar_function},
 };
 
 /// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of errors.
@@ -87,13 +88,16 @@ pub struct InputFacts {
     pub column_fingerprints: Vec<u128>,
     /// The columns whose inferred types may not be those that are meant.
     pub doubts: Vec<baton_types::Doubt>,
+    /// If it is an entry of `models`.
+    pub model: Option<std::sync::Arc<baton_models::Forest>>,
 }
 
 impl Workflow {
     /// Fails only if the text is no workflow at all. Other errors wait, to be reported together.
     pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {
         let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
-        Ok(Self { sections, bytes: text.len() })
+        let least_bytes = if sections.functions.is_empty() { 0 } else { query::EXPANDED_BYTES };
+        Ok(Self { sections, bytes: text.len().max(least_bytes) })
     }
 
     /// Its parameters, with their defaults.
@@ -119,6 +123,11 @@ impl Workflow {
         self.sections.ask(queries);
         self.bytes += queries.iter().map(String::len).sum::<usize>();
         self
+    }
+
+    /// What reads its rules.
+    pub fn predicates(&self) -> Predicates {
+        Predicates::new(self.sections.params.clone(), &self.sections.function_texts())
     }
 
     /// The inputs, in the order of the file.

@@ -17,7 +17,10 @@ use crate::{
     algebra::{Column, expr::cast},
     doubts::Tracker,
     lower,
-    query::{Binder, folded, parse_condition, path_of, quoted, separate_path, with_fields, with_stack_for},
+    query::{
+        Binder, Declarations, EXPANDED_BYTES, FunctionText, folded, parse_condition, path_of, quoted, separate_path,
+        with_fields, with_stack_for,
+    },
     sql_error::SqlError,
     types::{storable, type_name},
 };
@@ -28,9 +31,19 @@ const MAX_SIMPLE_AMBIGUITIES: usize = 4;
 
 /// Reads a predicate exactly as the same words would be read after `WHERE`.
 #[derive(Clone, Debug, Default)]
-pub struct Predicates {
-    /// Those of the run.
-    pub params: Params,
+pub struct Predicates(pub(crate) Declarations);
+
+impl Predicates {
+    /// With a run's parameters, and the functions of its workflow.
+    pub fn new(params: Params, functions: &[FunctionText]) -> Self {
+        let bytes = if functions.is_empty() { 0 } else { EXPANDED_BYTES };
+        Self(with_stack_for(bytes, || Declarations::new(params, functions).0))
+    }
+
+    /// What [`Self::new`] was given.
+    pub fn parts(&self) -> (Params, Vec<FunctionText>) {
+        (self.0.params.clone(), self.0.functions().cloned().collect())
+    }
 }
 
 impl PredicateParser for Predicates {
@@ -60,7 +73,7 @@ impl PredicateParser for Predicates {
                     }
                     _ => return false,
                 },
-                Token::Placeholder(name) if self.params.get(&name[1..]).is_some_and(is_short) => {}
+                Token::Placeholder(name) if self.0.params.get(&name[1..]).is_some_and(is_short) => {}
                 Token::LParen if !follows_name => ambiguities += 1,
                 Token::Number(..) | Token::SingleQuotedString(_) | Token::RParen | Token::Comma | Token::Period => {}
                 Token::Eq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq => {}
@@ -73,7 +86,8 @@ impl PredicateParser for Predicates {
     }
 
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        with_stack_for(text.len(), || predicate(text, scope, &self.params)).map_err(|sql_error| {
+        let bytes = if self.0.functions().next().is_some() { EXPANDED_BYTES } else { text.len() };
+        with_stack_for(bytes, || predicate(text, scope, &self.0)).map_err(|sql_error| {
             let shown: String = text.chars().take(200).collect();
             EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", sql_error.cause, sql_error.hint))
         })
@@ -87,10 +101,10 @@ fn is_simple_function(name: &str) -> bool {
     names.split(' ').any(|known| known.eq_ignore_ascii_case(name))
 }
 
-fn predicate(text: &str, scope: &[ScopeColumn], params: &Params) -> Result<Expr, SqlError> {
-    let (mut syntax, survey) = parse_condition(text, params).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
-    if survey.has_query || !survey.rule_sets.is_empty() || !survey.variables.is_empty() {
-        let cause = "a predicate cannot hold a subquery, a rule set, `$iteration` or `$last`";
+fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Result<Expr, SqlError> {
+    let (mut syntax, survey) = parse_condition(text, declared).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
+    if survey.has_query || !survey.rule_sets.is_empty() || !survey.variables.is_empty() || !survey.models.is_empty() {
+        let cause = "a predicate cannot hold a subquery, a rule set, a model, `$iteration` or `$last`";
         return Err(SqlError::new(cause, "compute that in a step, and name its column"));
     }
     // DataFusion sees only the columns that are named, so a wide `FROM` costs nothing.

@@ -52,7 +52,8 @@ impl SqlError {
     }
 
     pub fn unknown_aggregate(function: &str) -> Self {
-        let known = Vec::from_iter(baton_functions::AggregateFunction::all().map(|function| function.name()));
+        let simple = baton_functions::AggregateFunction::all().map(|function| function.name());
+        let known = Vec::from_iter(simple.chain(crate::query::Composite::ALL.map(|it| it.names()[0])));
         let hint = format!("build it from {}, which do not depend on the rows' order", known.join(", "));
         Self::new(
             format!("the aggregate `{function}` is not supported"),

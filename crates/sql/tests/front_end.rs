@@ -14,6 +14,7 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
     let workflow = Workflow::parse(&format!("{sections}\n{settings}\ninputs: {{claims: claims/}}\n"))?;
     workflow.compile(&vec![
         InputFacts {
+            model: None,
             schema,
             rows: 1000,
             variety: vec![],

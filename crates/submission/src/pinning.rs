@@ -154,14 +154,16 @@ fn uncaptured(InputPath { name, line, column, .. }: &InputPath, refusal: Refusal
 }
 
 pub(crate) fn diagnostic(
-    InputPath { name, line, column, .. }: &InputPath,
+    InputPath { name, line, column, spec, .. }: &InputPath,
     error: &InputError,
     data: &str,
 ) -> Diagnostic {
-    let hint = format!(
-        "give a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table, relative to the data root {data}"
-    );
-    Diagnostic { line: *line, column: *column, cause: format!("input `{name}`: {error}"), hint }
+    let (noun, wanted) = match spec.is_model {
+        true => ("model", "the file of a LightGBM or XGBoost model"),
+        false => ("input", "a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table"),
+    };
+    let hint = format!("give {wanted}, relative to the data root {data}");
+    Diagnostic { line: *line, column: *column, cause: format!("{noun} `{name}`: {error}"), hint }
 }
 
 /// For the lists of the inputs' files.

@@ -19,7 +19,7 @@ use baton_protocol::{
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
-use baton_sql::{EDITION, InputFacts, InputPath, Predicates, Workflow, as_in_edition};
+use baton_sql::{EDITION, InputFacts, InputPath, Workflow, as_in_edition};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -227,10 +227,7 @@ impl Definition {
             (input.lineage, input.pruned) = (pinned.lineage(), pinned.pruned);
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
-        Ok(Arc::new(Graph {
-            predicates: Arc::new(VettedPredicates(Predicates { params: self.params.clone() }, self.edition)),
-            ..graph
-        }))
+        Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates(workflow.predicates(), self.edition)), ..graph }))
     }
 }
 
@@ -242,6 +239,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         ranges: input.ranges.clone(),
         sorted_columns: input.sorted_columns.clone(),
         doubts: input.doubts.clone(),
+        model: input.model.clone(),
         fingerprint: input.fingerprint,
         column_fingerprints: input.column_fingerprints.clone(),
     }

@@ -10,6 +10,8 @@ pub struct InputSpec {
     pub path: String,
     /// Who has the table, if it is not in the data root.
     pub service: Option<Service>,
+    /// Whether it is an entry of `models`, which is pinned like a table of one file.
+    pub is_model: bool,
     /// Which version to read of a table with a log, if not the newest.
     pub version: Option<u64>,
     /// The columns whose types are not to be inferred.

@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
-    let source = args.load()?;
+    let source = args.load(format)?;
     let graph = compile(&source, format)?;
     let text = format!(
         "{} is valid: {}, {}, at most {}",
@@ -35,7 +35,7 @@ pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
             .map_err(|cause| InputError::Denied { path: spec.path.clone(), cause: format!("{cause:#}") }),
         _ => baton_connectors::look_at(&source.data, spec),
     };
-    baton_node::check(&source.text, &source.data, &source.params, look_at).map_err(|refusal| match refusal {
+    baton_node::check(&source.workflow.text, &source.data, &source.params, look_at).map_err(|refusal| match refusal {
         Refusal::Diagnostics(diagnostics) => show::diagnostics(source, &diagnostics, format),
         other => other.into(),
     })

@@ -61,7 +61,7 @@ pub async fn note(client: &Client, id: &str) {
 }
 
 fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: Format) -> Result<()> {
-    let graph = compile(&workflow.load()?, format)?;
+    let graph = compile(&workflow.load(format)?, format)?;
     let sizing = Sizing {
         workers,
         shards: workers * threads,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use baton_protocol::{Version, experiments::Fork};
 
 use super::{control::OrderArgs, submit};
@@ -44,18 +44,14 @@ pub async fn fork(args: Args, format: Format) -> Result<()> {
     let OrderArgs { run, uid } = &args.parent;
     let file =
         args.file.as_ref().map_or_else(|| format!("the workflow of {}", run.id), |file| file.display().to_string());
-    let workflow = args.file.as_ref().map(std::fs::read_to_string).transpose();
-    let workflow = workflow.with_context(|| format!("cannot read the workflow {file}"))?;
+    let assembled = args.file.as_ref().map(|file| crate::workflow_file::read(file, format)).transpose()?;
+    let workflow = assembled.as_ref().map(|assembled| assembled.text.clone());
     let mut state = BTreeMap::new();
     for given in &args.state {
         ensure!(state.insert(given.table.clone(), given.read()?).is_none(), "--state gives `{}` twice", given.table);
     }
-    let source = Source {
-        file,
-        text: workflow.clone().unwrap_or_default(),
-        data: String::new(),
-        params: args::params(&args.set)?,
-    };
+    let source =
+        Source { file, workflow: assembled.unwrap_or_default(), data: String::new(), params: args::params(&args.set)? };
     let fork = Fork {
         id: args.name.unwrap_or_else(|| args::new_id("fork")),
         version: args.at,

@@ -54,7 +54,7 @@ pub struct Job<'a> {
 }
 
 pub async fn run(args: Args, format: Format) -> Result<()> {
-    let source = args.workflow.load()?;
+    let source = args.workflow.load(format)?;
     let default_workers = if resources::cores() < 8 { 2 } else { 4 };
     let workers = args.workers.or(args.cluster.is_none().then_some(default_workers));
     let submission = source.submission(args.id, workers);

@@ -24,7 +24,7 @@ pub struct Args {
 }
 
 pub async fn submit(args: Args, format: Format) -> Result<()> {
-    let source = args.workflow.load()?;
+    let source = args.workflow.load(format)?;
     let status = send(&args.cluster.client()?, &source, &source.submission(args.id, args.workers), format).await?;
     format.answer(&status, &status.id);
     Ok(())

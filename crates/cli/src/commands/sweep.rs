@@ -58,12 +58,12 @@ struct Outcome<'a> {
 }
 
 pub async fn sweep(args: Args, format: Format) -> Result<()> {
-    let (client, source) = (args.cluster.client()?, args.workflow.load()?);
+    let (client, source) = (args.cluster.client()?, args.workflow.load(format)?);
     let is_table = |table: &String| table.starts_with("sinks/") || table.starts_with("state/");
     ensure!(args.show.as_ref().is_none_or(is_table), "--show takes sinks/NAME or state/NAME");
     let sweep = Sweep {
         id: args.id.unwrap_or_else(|| args::new_id("sweep")),
-        workflow: source.text.clone(),
+        workflow: source.workflow.text.clone(),
         data: source.data.clone(),
         values: source.params.iter().map(|(name, list)| (name.clone(), values(list))).collect(),
         deliver: args.deliver,

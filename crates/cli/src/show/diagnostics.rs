@@ -9,10 +9,13 @@ use crate::args::Source;
 /// Shows each diagnostic, and gives the error with which the command ends.
 pub fn diagnostics(source: &Source, diagnostics: &[Diagnostic], format: Format) -> anyhow::Error {
     for diagnostic in diagnostics {
-        note(render(&source.file, &source.text, diagnostic));
+        let (name, text, diagnostic) = source.workflow.locate(diagnostic);
+        let beside = || std::path::Path::new(&source.file).with_file_name(name).display().to_string();
+        let file = if name.is_empty() { source.file.clone() } else { beside() };
+        note(render(&file, text, &diagnostic));
         if format == Format::Json {
             let Diagnostic { line, column, cause, hint } = diagnostic;
-            print_json(json!({ "file": source.file, "line": line, "column": column, "cause": cause, "hint": hint }));
+            print_json(json!({ "file": file, "line": line, "column": column, "cause": cause, "hint": hint }));
         }
     }
     anyhow::anyhow!("{} has {}; nothing was run", source.file, count(diagnostics.len(), "error"))

@@ -4,6 +4,7 @@ pub(crate) mod captured;
 pub(crate) mod delta;
 mod files;
 pub(crate) mod iceberg;
+pub(crate) mod model;
 mod synthetic;
 pub(crate) mod table;
 
@@ -63,13 +64,14 @@ pub(crate) struct Survey {
     pub doubts: Vec<baton_types::Doubt>,
     pub mapping: ColumnMapping,
     pub table: Option<TableVersion>,
+    pub model: Option<std::sync::Arc<baton_models::Forest>>,
 }
 
 impl Survey {
     /// Of an input of which nothing else is known.
     pub fn new(schema: Schema, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, doubts, mapping, table) = Default::default();
-        Self { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table }
+        let (variety, ranges, sorted_columns, doubts, mapping, table, model) = Default::default();
+        Self { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table, model }
     }
 }
 
@@ -106,6 +108,7 @@ pub(crate) fn open(root: &str) -> Result<Box<dyn Source>> {
 /// [`Source::survey`], by the source that has the input.
 pub(crate) fn survey(root: &str, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
     match &spec.service {
+        None if spec.is_model => model::survey(root, spec, files),
         None => open(root)?.survey(spec, files),
         Some(baton_types::Service::Iceberg(table)) => iceberg::survey_in_catalog(table, spec, files),
         Some(_) => Err(InputError::path(&spec.path, "can be read only by a cluster; submit the workflow to one")),

@@ -1,15 +1,20 @@
 //! The registry of aggregate functions. Each module has one, or a family that shares its state.
 
 mod count;
+mod covariance;
 mod extreme;
+mod gather;
+mod moments;
 mod sum;
 mod variance;
 
 use std::{fmt, hash, ops::Deref};
 
+pub use self::gather::gathered;
 use crate::Aggregate;
 
-const REGISTRY: &[&[&dyn Aggregate]] = &[count::FUNCTIONS, sum::FUNCTIONS, extreme::FUNCTIONS, variance::FUNCTIONS];
+const REGISTRY: &[&[&dyn Aggregate]] =
+    &[count::FUNCTIONS, sum::FUNCTIONS, extreme::FUNCTIONS, variance::FUNCTIONS, covariance::FUNCTIONS];
 
 /// One of the aggregate functions, as a plan names it. Two are equal if their names are.
 #[derive(Clone, Copy)]
@@ -24,8 +29,10 @@ impl AggregateFunction {
     pub const MIN: Self = Self(&extreme::MIN);
     /// `max`.
     pub const MAX: Self = Self(&extreme::MAX);
+    /// Gives all byte strings of a group, for [`gathered`] to read in their order.
+    pub const GATHER: Self = Self(&gather::Gather);
 
-    /// Every one.
+    /// Every one that a query can name.
     pub fn all() -> impl Iterator<Item = Self> {
         REGISTRY.iter().copied().flatten().copied().map(Self)
     }

@@ -1,11 +1,13 @@
 //! Sums that lose nothing, so that they cannot depend on the order of their terms. Only a final result can overflow.
 
 mod big;
+mod dyadic;
 mod float;
 mod grid;
 mod unrounded;
 mod wide;
 
+pub(crate) use dyadic::{Dyadic, LEAST_EXPONENT};
 pub(crate) use float::{FloatSum, float_terms};
 pub(crate) use grid::Grid;
 pub(crate) use unrounded::UnroundedSums;

@@ -24,6 +24,7 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
             _ => (Table::Claims, claims),
         };
         InputFacts {
+            model: None,
             schema: Arc::new(table.schema()),
             rows,
             variety: vec![],

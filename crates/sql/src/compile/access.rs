@@ -31,6 +31,7 @@ impl Role {
     /// `varies_with` names something in the loop that a step depends on, if there is any.
     pub fn check_table(self, table: &Definition, varies_with: Option<&str>) -> Result<(), SqlError> {
         let hint = match (self, table.kind) {
+            (_, Kind::Model) => "a model is no table: it is the first argument of `predict`",
             (Self::Step | Self::Update, _) | (Self::Next | Self::Until, Kind::State) => return Ok(()),
             (Self::Next, Kind::Step) | (Self::Start, Kind::FixedInput) => return Ok(()),
             (Self::Start, Kind::Step) if varies_with.is_none() => return Ok(()),

@@ -41,7 +41,7 @@ impl Compiler<'_> {
             carried: carried.into_iter().collect::<Option<_>>()?,
             sinks: sinks.into_iter().collect::<Option<_>>()?,
             until,
-            predicates: Arc::new(Predicates { params: sections.params.clone() }),
+            predicates: Arc::new(Predicates(self.declared.clone())),
         })
     }
 

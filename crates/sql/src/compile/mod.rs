@@ -7,9 +7,10 @@ mod assemble;
 mod doubts;
 mod tables;
 
-use std::{collections::HashMap, rc::Rc};
+use std::{collections::HashMap, rc::Rc, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
+use baton_models::Forest;
 use baton_plan::{Expr, Graph, Node, NodeId, Relation};
 use baton_protocol::view::Diagnostic;
 use baton_types::in_plan;
@@ -20,7 +21,7 @@ use crate::{
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
     lower,
-    query::{Binder, Mention, Query},
+    query::{Binder, Declarations, Mention, Query},
     sql_error::{SqlError, suggest},
     types::storable,
     unique::distinct_names,
@@ -45,6 +46,7 @@ pub fn compile(
 /// Tables go by their position in [`Sections::tables`].
 struct Compiler<'a> {
     sections: &'a Sections,
+    declared: Declarations,
     facts: &'a [Option<&'a InputFacts>],
     progress: &'a dyn Fn(&Location),
     /// The text of each query and each input, by its origin.
@@ -84,8 +86,10 @@ struct Lowered {
 
 impl<'a> Compiler<'a> {
     fn new(sections: &'a Sections, facts: &'a [Option<&'a InputFacts>], progress: &'a dyn Fn(&Location)) -> Self {
+        let (declared, sql_errors) = Declarations::new(sections.params.clone(), &sections.function_texts());
         let mut compiler = Self {
             sections,
+            declared,
             facts,
             progress,
             sources: HashMap::new(),
@@ -97,6 +101,10 @@ impl<'a> Compiler<'a> {
             nodes: vec![],
             diagnostics: sections.diagnostics.clone(),
         };
+        for (position, sql_error) in sql_errors {
+            let (function, sql) = &sections.functions[position];
+            compiler.diagnostics.push(sql.locate(&format!("function `{}`", function.name), sql_error));
+        }
         for table in &sections.tables {
             let sql = table.source.as_ref().filter(|_| !table.kind.is_input());
             let query = sql.and_then(|sql| compiler.parse(sql, &role_of(table).origin(&table.name.value)));
@@ -109,7 +117,7 @@ impl<'a> Compiler<'a> {
     fn parse(&mut self, sql: &Text, origin: &str) -> Option<Query> {
         self.sources.insert(origin.into(), sql.clone());
         self.begin(sql, origin.into());
-        Query::parse(&sql.value, &self.sections.params).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
+        Query::parse(&sql.value, &self.declared).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }
 
     fn begin(&self, sql: &Text, origin: String) {
@@ -253,6 +261,13 @@ impl<'a> Compiler<'a> {
                 Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
             }
         }
+        for mention in &query.survey.models {
+            match self.model(&mention.name) {
+                Ok(Some(forest)) => _ = binder.models.insert(mention.name.clone(), forest),
+                Ok(None) => is_broken = true,
+                Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
+            }
+        }
         if is_broken || !sql_errors.is_empty() {
             self.report(sql, origin, sql_errors);
             return None;
@@ -284,6 +299,15 @@ impl<'a> Compiler<'a> {
             return Err(SqlError::new(format!("the steps form a cycle: {}", cycle.join(" -> ")), hint));
         }
         Ok(self.table(position))
+    }
+
+    fn model(&self, name: &str) -> Result<Option<Arc<Forest>>, SqlError> {
+        let tables = &self.sections.tables;
+        let Some(&position) = self.positions.get(name).filter(|&&at| tables[at].kind == Kind::Model) else {
+            let known = tables.iter().filter(|table| table.kind == Kind::Model).map(|table| &*table.name.value);
+            return Err(SqlError::new(format!("there is no `{name}` under `models`"), suggest(name, "models", known)));
+        };
+        Ok(tables[position].source.as_ref().and_then(|_| self.facts[self.ordinal(position)]?.model.clone()))
     }
 
     /// A rule set's position in the state, and the type of its weights.

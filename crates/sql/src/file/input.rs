@@ -59,15 +59,32 @@ impl Sections {
             csv: self.read_csv(csv),
             ..InputSpec::default()
         };
-        let is_stream = spec.path.contains("{iteration}");
         // Files that are read without one of their options would only give misleading errors.
         let source = path.filter(|_| self.diagnostics.len() == earlier_errors);
+        self.define_input(name, spec, source);
+    }
+
+    pub(super) fn read_model(&mut self, name: &Text, path: &Yaml) {
+        let mut source = self.scalar(path, "a path");
+        if let Some(path) = source.take_if(|path| path.value.contains("{iteration}")) {
+            self.diagnostics.push(path.diagnostic("a model is fixed at submission", "name one file"));
+        }
+        let path = source.as_ref().map_or("", |path| path.value.trim());
+        self.define_input(name, InputSpec { is_model: true, ..path.into() }, source);
+    }
+
+    fn define_input(&mut self, name: &Text, spec: InputSpec, source: Option<Text>) {
+        let is_stream = spec.path.contains("{iteration}");
+        let kind = match spec.is_model {
+            true => Kind::Model,
+            false if is_stream => Kind::Stream,
+            false => Kind::FixedInput,
+        };
         if let Some(Text { line, column, .. }) = source
             && self.tables.iter().all(|other| other.name.value != name.value)
         {
             self.inputs.push(InputPath { name: name.value.to_string(), spec, is_stream, line, column });
         }
-        let kind = if is_stream { Kind::Stream } else { Kind::FixedInput };
         self.define(Definition { name: name.clone(), kind, source, feedback: None, key: vec![] });
     }
 
@@ -142,7 +159,7 @@ impl Sections {
 
     /// What `parse` makes of a scalar. If that is nothing, there is a diagnostic.
     fn option<T>(&mut self, value: Option<&Yaml>, key: &str, hint: &str, parse: fn(&str) -> Option<T>) -> Option<T> {
-        let Yaml { text, shape } = value?;
+        let Yaml { text, shape, .. } = value?;
         let parsed = matches!(shape, Shape::Scalar | Shape::Null).then(|| parse(&text.value)).flatten();
         if parsed.is_none() {
             let shown = if text.value.is_empty() { "this".into() } else { format!("`{}`", text.value) };

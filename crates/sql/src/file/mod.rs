@@ -1,6 +1,8 @@
 //! The workflow file: its YAML, its sections, and the way back from a place in a query to a line of the file.
 
+mod assembled;
 mod destination;
+mod functions;
 mod input;
 mod params;
 mod queries;
@@ -8,5 +10,6 @@ mod sections;
 mod text;
 mod yaml;
 
-pub use sections::{Definition, Kind, Sections, SinkSection};
+pub use assembled::Assembled;
+pub use sections::{Definition, Kind, MAX_FILE_BYTES, Sections, SinkSection};
 pub use text::Text;

@@ -9,7 +9,7 @@ use super::{
 use crate::params::{MAX_TEXT_BYTES, unquoted};
 
 impl Sections {
-    pub(super) fn read_param(&mut self, name: &Text, Yaml { text, shape }: &Yaml) {
+    pub(super) fn read_param(&mut self, name: &Text, Yaml { text, shape, .. }: &Yaml) {
         if matches!(&*name.value, "iteration" | "last") {
             let cause = format!("`{0}` is reserved: `${0}` belongs to the loop", name.value);
             return self.diagnostics.push(name.diagnostic(cause, "give the parameter another name"));

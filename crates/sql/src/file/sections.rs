@@ -7,12 +7,14 @@ use baton_protocol::{params::Params, text::Name, view::Diagnostic};
 
 use super::{
     Text,
+    assembled::Inclusion,
     destination::DestinationSection,
     yaml::{self, Shape, Yaml},
 };
-use crate::{InputPath, sql_error::suggest};
+use crate::{InputPath, query::FunctionText, sql_error::suggest};
 
-const MAX_FILE_BYTES: usize = 4 << 20;
+/// Of a workflow, with the queries of its files.
+pub const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_TABLES: usize = 2000;
 const MAX_IN_FLIGHT: u64 = 1024;
 const DEFAULT_STATE_BYTES: u64 = 16 << 20;
@@ -24,6 +26,9 @@ pub struct Sections {
     pub name: String,
     /// With their defaults, until a run's values take their place.
     pub params: Params,
+    /// Each with the place of its expression.
+    pub functions: Vec<(FunctionText, Text)>,
+    pub(super) inclusions: Vec<Inclusion>,
     pub iterations: u64,
     pub in_flight: u64,
     pub max_state_bytes: u64,
@@ -54,6 +59,7 @@ pub struct Definition {
 pub enum Kind {
     FixedInput,
     Stream,
+    Model,
     State,
     Carried,
     Step,
@@ -61,13 +67,14 @@ pub enum Kind {
 
 impl Kind {
     pub fn is_input(self) -> bool {
-        matches!(self, Self::FixedInput | Self::Stream)
+        matches!(self, Self::FixedInput | Self::Stream | Self::Model)
     }
 
     pub fn noun(self) -> &'static str {
         match self {
             Self::FixedInput => "input",
             Self::Stream => "stream",
+            Self::Model => "model",
             Self::State => "state table",
             Self::Carried => "carried table",
             Self::Step => "step",
@@ -95,19 +102,21 @@ impl Sections {
             return Err(root.text.diagnostic("this is not a workflow", "start from one of the workflows in examples/"));
         }
         let mut sections = Self { name: "workflow".into(), ..Self::default() };
-        let keys = ["name", "params", "inputs", "loop", "state", "carry", "steps", "sinks"];
-        let [name, params, inputs, settings, state, carry, steps, sinks] =
+        let keys = ["name", "params", "functions", "inputs", "models", "loop", "state", "carry", "steps", "sinks"];
+        let [name, params, functions, inputs, models, settings, state, carry, steps, sinks] =
             sections.fields(Some(&root), "a workflow", keys);
         if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
             sections.name = Name::from(&*name.value).to_string();
         }
         sections.read_loop(&root.text, settings);
         sections.each(params, "`params`", Self::read_param);
+        sections.each(functions, "`functions`", Self::read_function);
         sections.each(inputs, "`inputs`", Self::read_input);
+        sections.each(models, "`models`", Self::read_model);
         sections.each(state, "`state`", Self::read_state);
         sections.each(carry, "`carry`", Self::read_carried);
         sections.each(steps, "`steps`", |sections, name, query| {
-            let source = sections.scalar(query, "a query");
+            let source = sections.query(query);
             sections.define(Definition { name: name.clone(), kind: Kind::Step, source, feedback: None, key: vec![] });
         });
         sections.each(sinks, "`sinks`", Self::read_sink);
@@ -130,13 +139,13 @@ impl Sections {
         self.in_flight = self.number(in_flight, "in_flight", 1..=MAX_IN_FLIGHT).unwrap_or(1);
         self.max_state_bytes =
             self.number(state_bytes, "max_state_bytes", 1..=MAX_STATE_BYTES).unwrap_or(DEFAULT_STATE_BYTES);
-        self.until = until.and_then(|until| self.scalar(until, "a query"));
+        self.until = until.and_then(|until| self.query(until));
     }
 
     fn read_state(&mut self, name: &Text, table: &Yaml) {
         let [start, next] = self.fields(Some(table), "a state table", ["start", "next"]);
-        let source = self.required(name, "start", start).and_then(|start| self.scalar(start, "a query"));
-        let feedback = next.and_then(|next| self.scalar(next, "a query"));
+        let source = self.required(name, "start", start).and_then(|start| self.query(start));
+        let feedback = next.and_then(|next| self.query(next));
         self.define(Definition { name: name.clone(), kind: Kind::State, source, feedback, key: vec![] });
     }
 
@@ -144,8 +153,8 @@ impl Sections {
         let [key, start, update] = self.fields(Some(table), "a carried table", ["key", "start", "update"]);
         let key = key.filter(|key| !matches!(&key.shape, Shape::List(columns) if columns.is_empty()));
         let key = self.required(name, "key", key).map(|key| self.column_names(key)).unwrap_or_default();
-        let source = self.required(name, "start", start).and_then(|start| self.scalar(start, "a query"));
-        let feedback = update.and_then(|update| self.scalar(update, "a query"));
+        let source = self.required(name, "start", start).and_then(|start| self.query(start));
+        let feedback = update.and_then(|update| self.query(update));
         self.define(Definition { name: name.clone(), kind: Kind::Carried, source, feedback, key });
     }
 

@@ -51,8 +51,11 @@ impl Text {
     fn position(&self, offset: usize) -> (usize, usize) {
         let mut wanted = self.value.chars().enumerate().filter(|(_, character)| !character.is_whitespace()).peekable();
         let (mut here, mut found) = ((self.line, self.column), (self.line, self.column));
+        let mut is_escaped = false;
         for written in self.written.chars() {
-            if let Some((at, _)) = wanted.next_if(|(_, character)| *character == written) {
+            let is_space = is_escaped && "nrt".contains(written);
+            is_escaped = !is_escaped && written == '\\' && self.written.starts_with('"');
+            if let Some((at, _)) = wanted.next_if(|(_, character)| *character == written && !is_space) {
                 found = here;
                 if at >= offset {
                     break;

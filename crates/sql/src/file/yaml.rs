@@ -1,6 +1,6 @@
 //! YAML as a tree with positions. Deserialising would stop at the first error, and we report them all.
 
-use std::{collections::HashMap, rc::Rc};
+use std::{collections::HashMap, ops::Range, rc::Rc};
 
 use baton_protocol::view::Diagnostic;
 use granit_parser::{Event, Parser, ScalarStyle, Span};
@@ -15,6 +15,8 @@ const MAX_DEPTH: usize = 16;
 pub struct Yaml {
     pub text: Text,
     pub shape: Shape,
+    /// Where it is in the file.
+    pub bytes: Range<usize>,
 }
 
 #[derive(Clone)]
@@ -29,6 +31,7 @@ pub enum Shape {
 /// A list or mapping whose end has not come yet.
 struct Open {
     text: Text,
+    start: usize,
     anchor: usize,
     items: Vec<Yaml>,
 }
@@ -43,11 +46,12 @@ pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
             hint: "check the indentation; SQL that has `: ` or ` #` in it, or spans lines, goes below a `|`".into(),
         })?;
         let is_list = matches!(event, Event::SequenceEnd { .. });
+        let bytes = span.byte_range().unwrap_or_default();
         let (node, anchor) = match event {
             Event::Scalar { value, style, anchor_id, .. } => {
                 let is_null = matches!(style, ScalarStyle::Plain { .. }) && matches!(&*value, "" | "~" | "null");
                 let shape = if is_null { Shape::Null } else { Shape::Scalar };
-                (Yaml { text: text(source, span, &value), shape }, anchor_id)
+                (Yaml { text: text(source, span, &value), shape, bytes }, anchor_id)
             }
             Event::Alias { anchor_id, .. } => {
                 let circular =
@@ -61,14 +65,18 @@ pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
                         text.diagnostic("this is nested too deeply", "docs/workflows.md shows a workflow's sections")
                     );
                 }
-                open.push(Open { text, anchor: anchor_id, items: vec![] });
+                open.push(Open { text, start: bytes.start, anchor: anchor_id, items: vec![] });
                 continue;
             }
             Event::SequenceEnd { .. } | Event::MappingEnd { .. } => {
-                let Some(Open { text, anchor, items }) = open.pop() else { continue };
+                let Some(Open { text, start, anchor, items }) = open.pop() else { continue };
+                // Only in flow style has its end a sign of its own.
+                let is_flow = source[start..].starts_with(['{', '[']);
+                let end = items.last().filter(|_| !is_flow).map_or(bytes.end, |last| last.bytes.end);
                 (
                     Yaml {
                         text,
+                        bytes: start..end.max(start),
                         shape: if is_list { Shape::List(items.into()) } else { Shape::Mapping(items.into()) },
                     },
                     anchor,

@@ -3,6 +3,8 @@
 //! They run in the worker's own process, so each makes one pass over its arguments.
 
 mod formats;
+mod packed;
+mod quantiles;
 mod texts;
 mod times;
 
@@ -21,6 +23,8 @@ use baton_types::{Style, formatter};
 use datafusion_common::{Result, ScalarValue, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 pub use formats::{as_strftime, strftime_formats};
+pub use packed::Packing;
+pub use quantiles::{Neighbour, interpolate, values_before};
 pub use texts::{has_own_text, to_text};
 pub use times::{durations_as_intervals, round_timestamps, scale_spans, seconds_of_intervals};
 

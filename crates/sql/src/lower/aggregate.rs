@@ -10,10 +10,12 @@ use datafusion_expr::{self as df, GroupingSet, utils::grouping_set_to_exprlist};
 
 use super::{
     Lowered, Lowering, Result, Site,
+    composite::Recipe,
     interval::{comparable, refuse_as_key},
 };
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
+    query::Composite,
     sql_error::SqlError,
     types::storable,
 };
@@ -25,6 +27,7 @@ const MAX_TERM_DIGITS: u8 = 56;
 /// One column of the result, after the keys.
 enum Output {
     Call(Column, AggregateCall),
+    Composite(Recipe),
     /// `grouping(..)`, of the keys at these positions.
     Grouping(Vec<usize>),
 }
@@ -51,6 +54,8 @@ impl Lowering<'_> {
             let params = &call.params;
             outputs.push(if call.func.name() == "grouping" {
                 Output::Grouping(positions(&params.args, &written)?)
+            } else if let Some(composite) = Composite::named(call.func.name()) {
+                Output::Composite(site.composite(composite, &params.args, params.distinct, params.filter.as_deref())?)
             } else {
                 let (filter, data_type) = (params.filter.as_deref(), field.data_type());
                 let function = call.func.name();
@@ -115,11 +120,7 @@ impl Site<'_, '_> {
         if function.ignores_values() && distinct {
             arguments = arguments.into_iter().map(comparable).collect();
         }
-        // SQL gives such an aggregate to the outer query, and DataFusion to this one.
-        if arguments.iter().any(|it| !columns_of(it).is_empty()) && !arguments.iter().any(|it| self.rel.feeds(it)) {
-            let cause = format!("this `{name}` in a subquery names only columns of the outer query");
-            return Err(SqlError::new(cause, "compute it in the outer query, or in a step of its own").near(name));
-        }
+        self.refuse_outer_aggregate(name, &arguments)?;
         for argument in
             arguments.iter_mut().filter(|it| function.prefers_integers() && it.data_type == DataType::Float64)
         {
@@ -136,6 +137,15 @@ impl Site<'_, '_> {
             arguments.retain(|argument| constant_of(argument).is_none_or(|value| value.is_null()));
         }
         Ok(AggregateCall { function, arguments, distinct: distinct && !function.ignores_duplicates(), data_type })
+    }
+
+    /// SQL gives such an aggregate to the outer query, and DataFusion to this one.
+    pub(super) fn refuse_outer_aggregate(&self, name: &str, arguments: &[Expr]) -> Result<()> {
+        if arguments.iter().any(|it| !columns_of(it).is_empty()) && !arguments.iter().any(|it| self.rel.feeds(it)) {
+            let cause = format!("this `{name}` in a subquery names only columns of the outer query");
+            return Err(SqlError::new(cause, "compute it in the outer query, or in a step of its own").near(name));
+        }
+        Ok(())
     }
 }
 
@@ -168,16 +178,22 @@ fn aggregate_set(input: &Rel, keys: &[(Column, Expr)], set: &[usize], outputs: &
         values.push(if set.contains(&position) { column.expr() } else { null(&column.data_type) });
         used.extend(set.contains(&position).then(|| (column.clone(), key.clone())));
     }
+    let (mut input, partition) = (input.clone(), Vec::from_iter(used.iter().map(|(_, key): &(_, Expr)| key.clone())));
     for output in outputs {
         values.push(match output {
             Output::Call(column, call) => {
                 calls.push((column.clone(), call.clone()));
                 column.expr()
             }
+            Output::Composite(recipe) => recipe.value(&mut input, &partition, |call| {
+                let column = Column::new(call.function.name(), call.data_type.clone());
+                calls.push((column.clone(), call));
+                column.expr()
+            }),
             Output::Grouping(of) => integer(of.iter().fold(0, |bits, key| bits << 1 | i64::from(!set.contains(key)))),
         });
     }
-    (Rel::new(Op::Aggregate(input.clone(), used, calls)), values)
+    (Rel::new(Op::Aggregate(input, used, calls)), values)
 }
 
 fn positions(of: &[df::Expr], keys: &[&df::Expr]) -> Result<Vec<usize>> {

@@ -19,7 +19,7 @@ use crate::{
         expr::*,
         fields::{ByName, with_names_of},
     },
-    query::from_digits,
+    query::{Composite, from_digits},
     sql_error::SqlError,
     types::storable,
 };
@@ -28,7 +28,7 @@ impl Lowering<'_> {
     pub(super) fn window(&mut self, plan: &df::Window) -> Result<Lowered> {
         let input = self.relation(&plan.input)?;
         let mut site = self.site(&input);
-        let mut columns = input.scope.columns.clone();
+        let (mut columns, mut values) = (input.scope.columns.clone(), vec![]);
         let mut windows: Vec<(Window, Vec<Column>)> = vec![];
         for (written, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
             let df::Expr::WindowFunction(written) = unaliased(written) else {
@@ -37,27 +37,27 @@ impl Lowering<'_> {
             let partition_by: Vec<_> =
                 site.exprs(&written.params.partition_by)?.into_iter().map(stored).map(comparable).collect();
             let order_by = site.sort_keys(&written.params.order_by)?;
-            let call = site.window_call(written, &order_by, field.data_type())?;
-            let column = site.lowering.result_column(field.name(), written.fun.name(), &call.data_type);
-            columns.push(column.clone());
-            match windows.iter_mut().find(|(it, _)| it.partition_by == partition_by && it.order_by == order_by) {
-                Some((window, added)) => {
-                    window.calls.push(call);
-                    added.push(column);
-                }
-                None => {
-                    windows.push((
-                        Window {
-                            partition_by,
-                            order_by,
-                            tie_breakers: vec![],
-                            pruned: None,
-                            domain: vec![],
-                            calls: vec![call],
-                        },
-                        vec![column],
-                    ));
-                }
+            let mut calls = vec![];
+            let name = site.lowering.result_column(field.name(), written.fun.name(), field.data_type()).name;
+            let mut add = |call: WindowCall| {
+                let column = Column::new(&name, call.data_type.clone());
+                calls.push((call, column.clone()));
+                column.expr()
+            };
+            let value = match Composite::named(written.fun.name()) {
+                Some(composite) => site.composite_over(composite, written, &partition_by, &order_by, add)?,
+                None => add(site.window_call(written, &order_by, field.data_type())?),
+            };
+            values.push((name, value));
+            let known = windows.iter().position(|(it, _)| it.partition_by == partition_by && it.order_by == order_by);
+            let position = known.unwrap_or_else(|| {
+                let (tie_breakers, domain, calls) = Default::default();
+                windows.push((Window { partition_by, order_by, tie_breakers, pruned: None, domain, calls }, vec![]));
+                windows.len() - 1
+            });
+            for (call, column) in calls {
+                windows[position].0.calls.push(call);
+                windows[position].1.push(column);
             }
         }
         // Earlier windows' results come last among the tie breakers, so equal rows keep one order in all windows.
@@ -69,11 +69,34 @@ impl Lowering<'_> {
             deciding.extend(added.iter().cloned());
             rel = Rel::new(Op::Window(rel, window, added));
         }
+        let (rel, added) = rel.compute(values.iter().map(|(name, value)| (&**name, value.clone())));
+        columns.extend(added);
         Ok(input.then(rel, &plan.schema, columns))
     }
 }
 
 impl Site<'_, '_> {
+    fn composite_over(
+        &mut self,
+        composite: Composite,
+        written: &df::expr::WindowFunction,
+        partition_by: &[Expr],
+        order_by: &[SortKey],
+        mut add: impl FnMut(WindowCall) -> Expr,
+    ) -> Result<Expr> {
+        let (name, params) = (written.fun.name(), &written.params);
+        let frame = fitted_frame(&params.window_frame, order_by)?;
+        if composite.is_quantile() && !(frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded()) {
+            let cause = format!("`{name}` over a part of a partition is not supported");
+            return Err(SqlError::new(cause, "leave out the window's ORDER BY and frame").near(name));
+        }
+        let recipe = self.composite(composite, &params.args, params.distinct, params.filter.as_deref())?;
+        Ok(recipe.value(&mut self.rel, partition_by, |call| {
+            let (frame, data_type) = (frame.clone(), call.data_type.clone());
+            add(WindowCall { function: WindowFunction::Aggregate(call), frame, data_type })
+        }))
+    }
+
     fn window_call(
         &mut self,
         written: &df::expr::WindowFunction,

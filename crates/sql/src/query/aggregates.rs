@@ -7,6 +7,7 @@ use baton_functions::{AggregateFunction, Typing};
 use datafusion_common::{Result, internal_err, plan_datafusion_err};
 use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility, function::AccumulatorArgs};
 
+use super::Composite;
 use crate::{sql_error::EXPECTS, types::QUOTIENT_PLACES};
 
 /// DataFusion's own, most of which are there to be refused by name; and then those that take their place or are new.
@@ -15,10 +16,12 @@ pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
     for function in all.iter_mut().filter(|function| function.name() == "avg") {
         *function = Arc::new(Mean(function.clone()).into());
     }
-    for function in AggregateFunction::all().filter(|function| matches!(function.typing(), Typing::Own(_))) {
-        let aliases = function.aliases().iter().map(ToString::to_string).collect();
+    let own = AggregateFunction::all().filter(|function| matches!(function.typing(), Typing::Own(_)));
+    let composites = Composite::ALL.map(|composite| (composite.names()[0], &composite.names()[1..]));
+    for (name, aliases) in own.map(|function| (function.name(), function.aliases())).chain(composites) {
+        let aliases = aliases.iter().map(ToString::to_string).collect();
         all.push(Arc::new(
-            Declared { function, aliases, signature: Signature::user_defined(Volatility::Immutable) }.into(),
+            Declared { name, aliases, signature: Signature::user_defined(Volatility::Immutable) }.into(),
         ));
     }
     all
@@ -27,21 +30,24 @@ pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
 /// An aggregate that has its own typing.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Declared {
-    function: AggregateFunction,
+    name: &'static str,
     aliases: Vec<String>,
     signature: Signature,
 }
 
 impl Declared {
     fn types(&self, arguments: &[DataType]) -> Result<baton_functions::Signature> {
-        let Typing::Own(types) = self.function.typing() else { unreachable!("no other is declared") };
-        types(arguments).map_err(|expected| plan_datafusion_err!("{EXPECTS}{expected};"))
+        let types = match AggregateFunction::named(self.name).map(|function| function.typing()) {
+            Some(Typing::Own(types)) => types(arguments),
+            _ => Composite::named(self.name).expect("no other is declared").types(arguments),
+        };
+        types.map_err(|expected| plan_datafusion_err!("{EXPECTS}{expected};"))
     }
 }
 
 impl AggregateUDFImpl for Declared {
     fn name(&self) -> &str {
-        self.function.name()
+        self.name
     }
 
     fn aliases(&self) -> &[String] {

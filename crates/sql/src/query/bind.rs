@@ -28,6 +28,7 @@ use super::{
     Query, RuleSetFunction, clocks,
     functions::REGISTRY,
     names::resolve,
+    predict::bind_models,
     relations::Relations,
     rewrite::rewrite,
     steady::steady,
@@ -43,18 +44,20 @@ pub struct Binder {
     pub tables: HashMap<String, SchemaRef>,
     /// Each one's position in the state, and the type of its weights.
     pub rule_sets: HashMap<String, (usize, DataType)>,
-    rule_functions: Vec<Arc<ScalarUDF>>,
+    pub models: HashMap<String, Arc<baton_models::Forest>>,
+    own_functions: Vec<Arc<ScalarUDF>>,
     relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 impl Binder {
     /// The plan, and the names of its columns as they were written.
     pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>), Vec<SqlError>> {
+        self.own_functions = bind_models(&mut query.syntax, &self.models)?;
         let resolved = resolve(&mut query.syntax, &self.tables)?;
         rewrite(&mut query.syntax);
         for (position, call) in resolved.rule_calls.into_iter().enumerate() {
             let (state, weight) = &self.rule_sets[&call.rule_set];
-            self.rule_functions.push(RuleSetFunction::of(call, position, *state, weight));
+            self.own_functions.push(RuleSetFunction::of(call, position, *state, weight));
         }
         self.relation_planners.push(Arc::new(Relations));
         Ok((self.plan(query)?, resolved.names))
@@ -161,7 +164,7 @@ impl ContextProvider for Binder {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        REGISTRY.scalars.get(name).or_else(|| self.rule_functions.iter().find(|it| it.name() == name)).cloned()
+        REGISTRY.scalars.get(name).or_else(|| self.own_functions.iter().find(|it| it.name() == name)).cloned()
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {

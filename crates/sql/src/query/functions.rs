@@ -98,6 +98,7 @@ impl Registry {
             "rule_score",
             "rules_hit",
             "unnest",
+            super::predict::PREDICT,
         ])
     }
 

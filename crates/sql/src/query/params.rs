@@ -8,7 +8,7 @@ use datafusion_sql::sqlparser::{
     tokenizer::Span,
 };
 
-use super::{bare, quoted, take};
+use super::{bare, parts::name_as_written};
 use crate::sql_error::SqlError;
 
 pub fn bind_params(syntax: &mut impl VisitMut, params: &Params) -> Result<(), Vec<SqlError>> {
@@ -62,14 +62,7 @@ impl VisitorMut for Binding<'_> {
             keys.iter().try_for_each(|key| self.refuse_as_key(key))?;
         }
         // A column's name must not depend on a value.
-        for item in &mut select.projection {
-            let find = |part: &ast::Expr| self.value_of(part).map_or(ControlFlow::Continue(()), ControlFlow::Break);
-            if let ast::SelectItem::UnnamedExpr(expr) = item
-                && ast::visit_expressions(expr, find).is_break()
-            {
-                *item = ast::SelectItem::ExprWithAlias { alias: quoted(&bare(expr).to_string()), expr: take(expr) };
-            }
-        }
+        name_as_written(select, |part| self.value_of(part).is_some());
         ControlFlow::Continue(())
     }
 

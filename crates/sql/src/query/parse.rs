@@ -2,7 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use baton_protocol::params::Params;
 use datafusion_sql::sqlparser::{
     ast,
     dialect::GenericDialect,
@@ -11,7 +10,7 @@ use datafusion_sql::sqlparser::{
 };
 
 use super::{
-    Survey,
+    Declarations, Survey,
     ignored::{refuse_ignored_syntax, refuse_misleading_tokens},
     params::bind_params,
     path_of,
@@ -38,25 +37,40 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn parse(sql: &str, params: &Params) -> Result<Self, Vec<SqlError>> {
+    pub fn parse(sql: &str, declared: &Declarations) -> Result<Self, Vec<SqlError>> {
         let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
-        let survey = Survey::of(&syntax, params)?;
-        bind_params(&mut syntax, params)?;
-        refuse_ignored_syntax(&syntax)?;
-        restore_names(&mut syntax);
+        let survey = complete(&mut syntax, declared)?;
         Ok(Self { syntax, survey })
     }
 }
 
 /// A rule's predicate, fit for DataFusion's planner.
-pub fn parse_condition(sql: &str, params: &Params) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
+pub fn parse_condition(sql: &str, declared: &Declarations) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
     let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
-    let survey = Survey::of(&syntax, params)?;
-    bind_params(&mut syntax, params)?;
-    refuse_ignored_syntax(&syntax)?;
-    restore_names(&mut syntax);
+    let survey = complete(&mut syntax, declared)?;
     rewrite(&mut syntax);
     Ok((syntax, survey))
+}
+
+/// The expression of one of the workflow's functions.
+pub(super) fn parse_body(sql: &str, declared: &Declarations) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
+    let mut syntax = parse(sql, "a function is one expression, without SELECT", Parser::parse_expr)?;
+    let survey = Survey::of(&syntax, declared)?;
+    refuse_ignored_syntax(&syntax)?;
+    restore_names(&mut syntax);
+    Ok((syntax, survey))
+}
+
+/// Puts in the functions and the parameters, and checks the result.
+fn complete(syntax: &mut (impl ast::Visit + ast::VisitMut), declared: &Declarations) -> Result<Survey, Vec<SqlError>> {
+    let mut survey = Survey::of(syntax, declared)?;
+    if declared.expand(syntax)? {
+        survey = Survey::of(syntax, declared)?;
+    }
+    bind_params(syntax, &declared.params)?;
+    refuse_ignored_syntax(syntax)?;
+    restore_names(syntax);
+    Ok(survey)
 }
 
 /// The parser takes `user` and a few other words for calls without parentheses. The survey has refused those that are
@@ -83,6 +97,9 @@ fn restore_names(syntax: &mut impl ast::VisitMut) {
         ControlFlow::<()>::Continue(())
     });
 }
+
+/// With functions, a short text can make as deep a tree as one of this length.
+pub const EXPANDED_BYTES: usize = 32 << 10;
 
 /// Runs `work` with room for the deepest tree that so many bytes of SQL can make. Unused stack costs no memory.
 pub fn with_stack_for<T>(sql_bytes: usize, work: impl FnOnce() -> T) -> T {

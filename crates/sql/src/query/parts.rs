@@ -5,8 +5,9 @@ use std::ops::ControlFlow;
 use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 
 use super::{
-    folded_path,
+    bare, folded_path,
     functions::{REGISTRY, rule_function_named},
+    quoted, take,
 };
 
 /// Columns and rules count wherever they are, and other calls only outside the expression's subqueries.
@@ -71,6 +72,17 @@ impl Visitor for Parts {
 pub fn any_part(expr: &ast::Expr, holds: impl Fn(&ast::Expr) -> bool) -> bool {
     let check = |part: &ast::Expr| if holds(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
     ast::visit_expressions(expr, check).is_break()
+}
+
+/// Gives each unnamed column that has such a part its text for a name, before that part is replaced.
+pub fn name_as_written(select: &mut ast::Select, is_replaced: impl Fn(&ast::Expr) -> bool) {
+    for item in &mut select.projection {
+        if let ast::SelectItem::UnnamedExpr(expr) = item
+            && any_part(expr, &is_replaced)
+        {
+            *item = ast::SelectItem::ExprWithAlias { alias: quoted(&bare(expr).to_string()), expr: take(expr) };
+        }
+    }
 }
 
 /// Whether it is the call of an aggregate or of a window function.

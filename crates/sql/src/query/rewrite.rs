@@ -6,7 +6,7 @@ use arrow::compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, par
 use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
 use super::{
-    argument, call,
+    Composite, argument, call,
     calls::{Calls, disguise},
     folded_path,
     functions::REGISTRY,
@@ -129,6 +129,9 @@ impl VisitorMut for Rewriter {
             }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);
+                if let Some(composite) = Composite::named(&name) {
+                    composite.take_in_order(function);
+                }
                 let is_aggregate = REGISTRY.aggregates.contains_key(&name) && name != "grouping";
                 if is_aggregate || function.over.is_some() || name == "unnest" {
                     self.calls.tell_apart(function);

@@ -3,7 +3,6 @@
 use std::{collections::VecDeque, ops::ControlFlow};
 
 use baton_plan::AggregateFunction;
-use baton_protocol::params::Params;
 use datafusion_expr::Volatility;
 use datafusion_sql::sqlparser::{
     ast::{self, Spanned, Visit, Visitor},
@@ -11,8 +10,9 @@ use datafusion_sql::sqlparser::{
 };
 
 use super::{
-    folded, folded_path,
+    Composite, Declarations, folded, folded_path,
     functions::{REGISTRY, SERIES, rule_function_named},
+    predict::{PREDICT, model_of},
 };
 use crate::sql_error::{SqlError, suggest};
 
@@ -36,6 +36,8 @@ pub struct Survey {
     pub tables: Vec<Mention>,
     /// The arguments of `rule_score` and `rules_hit`.
     pub rule_sets: Vec<Mention>,
+    /// The first arguments of `predict`.
+    pub models: Vec<Mention>,
     /// `$iteration` and `$last`.
     pub variables: Vec<Mention>,
     /// Whether it is or has a `SELECT`.
@@ -43,8 +45,8 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of(syntax: &impl Visit, params: &Params) -> Result<Self, Vec<SqlError>> {
-        let mut surveyor = Surveyor { params: Some(params), ..Surveyor::default() };
+    pub fn of(syntax: &impl Visit, declared: &Declarations) -> Result<Self, Vec<SqlError>> {
+        let mut surveyor = Surveyor { declared: Some(declared), ..Surveyor::default() };
         if syntax.visit(&mut surveyor).is_break() {
             return Err(vec![SqlError::too_large()]);
         }
@@ -54,7 +56,7 @@ impl Survey {
 
 #[derive(Default)]
 struct Surveyor<'a> {
-    params: Option<&'a Params>,
+    declared: Option<&'a Declarations>,
     survey: Survey,
     sql_errors: Vec<SqlError>,
     queries: Vec<Enclosing>,
@@ -175,10 +177,11 @@ impl Surveyor<'_> {
 
     fn variable(&mut self, name: &str, span: Span) -> Result<(), SqlError> {
         let known = ["$iteration", "$last"];
-        if self.params.zip(name.strip_prefix('$')).is_some_and(|(params, name)| params.contains_key(name)) {
+        let params = self.declared.map(|declared| &declared.params);
+        if params.zip(name.strip_prefix('$')).is_some_and(|(params, name)| params.contains_key(name)) {
             return Ok(());
         } else if !known.contains(&name) {
-            let params = Vec::from_iter(self.params.into_iter().flatten().map(|(name, _)| format!("${name}")));
+            let params = Vec::from_iter(params.into_iter().flatten().map(|(name, _)| format!("${name}")));
             let known = known.into_iter().chain(params.iter().map(String::as_str));
             return Err(
                 SqlError::new(format!("there is no variable `{name}`"), suggest(name, "variables", known)).at(span)
@@ -190,6 +193,7 @@ impl Surveyor<'_> {
 
     fn function(&mut self, function: &ast::Function) -> Result<(), SqlError> {
         let name = folded_path(&function.name);
+        let own = || self.declared.into_iter().flat_map(Declarations::functions).map(|it| it.name.as_str());
         if rule_function_named(&name).is_some() {
             let hint = format!("write `{name}(rules)`, where `rules` is a state table");
             let table =
@@ -199,6 +203,10 @@ impl Surveyor<'_> {
                 return Err(SqlError::new(cause, "choose the rules in the state table's own `start` and `next`"));
             }
             self.survey.rule_sets.push(Mention { name: folded(table), span: table.span });
+        } else if name == PREDICT {
+            let hint = "write `predict(model, feature, ...)`, where `model` is an entry of `models`";
+            let model = model_of(function).ok_or_else(|| SqlError::new("`predict` takes a model first", hint))?;
+            self.survey.models.push(Mention { name: folded(model), span: model.span });
         } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
             // The version names the processor's architecture.
             if scalar.signature().volatility != Volatility::Immutable || name == "version" {
@@ -211,13 +219,18 @@ impl Surveyor<'_> {
             if function.over.is_none() {
                 return Err(SqlError::new(format!("`{name}` is a window function"), "add OVER (ORDER BY ...)"));
             }
+        } else if let Some(composite) = Composite::named(&name) {
+            composite.check(function)?;
         } else if let Some(aggregate) = REGISTRY.aggregates.get(&name) {
             if AggregateFunction::named(aggregate.name()).is_none() && name != "grouping" {
                 return Err(SqlError::unknown_aggregate(&name));
             }
             check_wildcard(function, &name)?;
-        } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
-            let hint = Some(suggest(&name, "functions", REGISTRY.names())).filter(|hint| hint.starts_with("did you"));
+        } else if !["unnest", "make_map"].into_iter().chain(own()).any(|known| known == name)
+            && function.args != ast::FunctionArguments::None
+        {
+            let hint = suggest(&name, "functions", REGISTRY.names().chain(own()));
+            let hint = Some(hint).filter(|hint| hint.starts_with("did you"));
             let hint = crate::dialects::instead_of(&name).or(hint);
             let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/workflows.md".into());
             return Err(SqlError::new(format!("there is no function `{name}`"), hint));

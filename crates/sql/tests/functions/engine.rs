@@ -57,6 +57,7 @@ impl Query {
         let workflow = Workflow::parse(&format!("inputs: {{t: t/}}\nloop: {{iterations: 1}}\n{steps}")).unwrap();
         workflow
             .compile(&[InputFacts {
+                model: None,
                 schema,
                 rows: 1,
                 variety: vec![],

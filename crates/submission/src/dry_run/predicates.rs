@@ -10,7 +10,7 @@ use baton_columns::{check_wanted, ipc};
 use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
 use baton_protocol::{codec, params::Params};
 use baton_sandbox::{Limits, Stop, report_progress};
-use baton_sql::Predicates;
+use baton_sql::{FunctionText, Predicates};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ pub(crate) struct VettedPredicates(pub Predicates, pub u32);
 #[derive(Serialize, Deserialize)]
 pub(super) struct NewPredicates {
     texts: Vec<String>,
-    params: Params,
+    declared: (Params, Vec<FunctionText>),
     /// The columns' names and types, as a table without rows.
     columns: Bytes,
     /// Each column's table.
@@ -54,11 +54,8 @@ impl PredicateParser for VettedPredicates {
         }
         let mut rest = &doubtful[..];
         while !rest.is_empty() && baton_sandbox::is_available() {
-            let job = Job::Predicates(NewPredicates::new(
-                rest.iter().map(|&at| texts[at].into()).collect(),
-                &self.0.params,
-                scope,
-            ));
+            let job =
+                Job::Predicates(NewPredicates::new(rest.iter().map(|&at| texts[at].into()).collect(), &self.0, scope));
             let mut progress = Vec::new();
             let outcome =
                 baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut |report| {
@@ -81,13 +78,13 @@ impl PredicateParser for VettedPredicates {
 }
 
 impl NewPredicates {
-    fn new(texts: Vec<String>, params: &Params, scope: &[ScopeColumn]) -> Self {
+    fn new(texts: Vec<String>, predicates: &Predicates, scope: &[ScopeColumn]) -> Self {
         let fields =
             Vec::from_iter(scope.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true)));
         let columns = ipc::encode(&Schema::new(fields).into(), &[]).expect("every type of a plan has an IPC form");
         Self {
             texts,
-            params: params.clone(),
+            declared: predicates.parts(),
             columns,
             tables: scope.iter().map(|column| column.table.clone()).collect(),
         }
@@ -99,7 +96,7 @@ impl NewPredicates {
         let column =
             |(field, table): (&Arc<Field>, _)| ScopeColumn::new(table, field.name().clone(), field.data_type().clone());
         let scope = schema.fields().iter().zip(self.tables).map(column).collect();
-        let predicates = Predicates { params: self.params };
+        let predicates = Predicates::new(self.declared.0, &self.declared.1);
         let parse = |(at, text): (usize, &String)| {
             report_progress(&codec::encode(&at));
             predicates.parse(text, &scope)

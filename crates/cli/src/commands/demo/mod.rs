@@ -87,7 +87,7 @@ async fn prepare(root: &Path, claims: u64) -> Result<Source> {
     let (file, data) = (root.join("calibrate.yaml"), std::path::absolute(root.join("data"))?);
     let source = Source {
         file: file.display().to_string(),
-        text: WORKFLOW.into(),
+        workflow: WORKFLOW.to_owned().into(),
         data: data.display().to_string(),
         params: Default::default(),
     };

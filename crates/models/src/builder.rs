@@ -1,0 +1,75 @@
+//! Makes a [`Forest`] of trees as a file has them, and checks that they are trees.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::{Feature, Forest, LEAF, Library, Link, Result, Split};
+
+pub(crate) const MAX_FEATURES: usize = 4096;
+/// The number of a leaf must fit 16 bits.
+const MAX_LEAVES_OF_A_TREE: usize = 1 << 16;
+/// A model goes to every worker with its run's submission.
+const MAX_LEAVES: usize = 1 << 19;
+const MAX_CATEGORIES: usize = 1 << 22;
+
+pub(crate) const SEVERAL_OUTPUTS: &str = "has several outputs, and `predict` gives one; train a model for each";
+
+pub(crate) enum Node {
+    Leaf(f64),
+    /// With its left and right sides.
+    Split(Split, i32, i32),
+}
+
+pub(crate) struct Builder {
+    pub forest: Forest,
+    positions: HashMap<Split, u32>,
+    categories: usize,
+}
+
+pub(crate) fn damaged(part: impl std::fmt::Display) -> String {
+    format!("is damaged or cut off: {part:.200}")
+}
+
+impl Builder {
+    pub fn new(library: Library, features: Vec<Feature>, link: Link) -> Result<Self> {
+        if !(1..=MAX_FEATURES).contains(&features.len()) {
+            return Err(format!("must have from 1 to {MAX_FEATURES} features"));
+        }
+        let (digest, splits, nodes, leaves) = Default::default();
+        let forest = Forest { digest, features, library, splits, nodes, leaves, base: 0.0, divisor: 1.0, link };
+        Ok(Self { forest, positions: HashMap::new(), categories: 0 })
+    }
+
+    /// To be called before sets with so many categories are made.
+    pub fn count_categories(&mut self, count: usize) -> Result<()> {
+        self.categories += count;
+        (self.categories <= MAX_CATEGORIES)
+            .then_some(())
+            .ok_or(format!("names over {MAX_CATEGORIES} categories in its splits"))
+    }
+
+    /// Adds a tree. `node` gives `None` for one that is not there.
+    pub fn tree(&mut self, root: i32, mut node: impl FnMut(i32) -> Option<Node>) -> Result<()> {
+        let Forest { features, splits, nodes, leaves, .. } = &mut self.forest;
+        let (mut waiting, mut seen, first_leaf) = (vec![root], HashSet::new(), leaves.len());
+        while let Some(id) = waiting.pop() {
+            match seen.insert(id).then(|| node(id)).flatten() {
+                Some(Node::Leaf(value)) => {
+                    nodes.push(LEAF);
+                    leaves.push(value);
+                }
+                Some(Node::Split(split, left, right)) if (split.feature as usize) < features.len() => {
+                    nodes.push(*self.positions.entry(split).or_insert_with_key(|split| {
+                        splits.push(split.clone());
+                        splits.len() as u32 - 1
+                    }));
+                    waiting.extend([right, left]);
+                }
+                _ => return Err(damaged("a tree's nodes do not fit together")),
+            }
+        }
+        if leaves.len() > MAX_LEAVES || leaves.len() - first_leaf > MAX_LEAVES_OF_A_TREE {
+            return Err(format!("has over {MAX_LEAVES} leaves, or over {MAX_LEAVES_OF_A_TREE} in one tree"));
+        }
+        Ok(())
+    }
+}

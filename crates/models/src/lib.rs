@@ -1,0 +1,128 @@
+//! Models of boosted trees, for `predict`. See journal/models.md.
+//!
+//! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], and `predict` runs it. The crate knows nothing
+//! of Arrow or of SQL.
+
+mod builder;
+mod lightgbm;
+mod predict;
+mod xgboost;
+
+use baton_digest::Digest;
+use serde::{Deserialize, Serialize};
+
+/// The size of the largest file that is read.
+pub const MAX_MODEL_BYTES: u64 = 64 << 20;
+
+/// What is wrong with a file, as the end of a sentence that begins with its name.
+type Result<T> = std::result::Result<T, String>;
+
+/// A model with one output. It is stored with a run's submission.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Forest {
+    /// That of its file.
+    pub digest: u128,
+    /// In the order in which it takes them.
+    pub features: Vec<Feature>,
+    library: Library,
+    /// Each is here once, however many trees have it.
+    splits: Vec<Split>,
+    /// Each tree in turn, depth first: the position of a split, which its left side follows, or [`LEAF`].
+    nodes: Vec<u32>,
+    /// The values of the leaves, in the same order.
+    leaves: Vec<f64>,
+    /// What the sum of the trees begins with, and what it is divided by.
+    base: f64,
+    divisor: f64,
+    link: Link,
+}
+
+const LEAF: u32 = u32::MAX;
+
+/// One of a model's inputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feature {
+    /// It is empty if the model has none.
+    pub name: String,
+    /// If it was trained on a data frame's categories: those, in the order of their codes.
+    pub labels: Option<Labels>,
+}
+
+/// The values that the codes of a feature stand for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Labels {
+    Texts(Vec<String>),
+    Numbers(Vec<f64>),
+}
+
+/// LightGBM takes a tiny value for zero. XGBoost compares and adds in 32-bit floats.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Library {
+    LightGbm,
+    XgBoost,
+}
+
+/// Which rows go left.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Split {
+    feature: u32,
+    test: Test,
+    takes_missing: bool,
+    is_zero_missing: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Test {
+    /// The bits of an `f64`.
+    AtMost(u64),
+    /// Codes of categories, ascending.
+    Among(Vec<u32>),
+}
+
+/// From the sum of the trees to the prediction.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Link {
+    Identity,
+    /// With this steepness.
+    Sigmoid(f64),
+    Exp,
+    Softplus,
+    SignedSquare,
+    Step,
+}
+
+impl Forest {
+    /// From a LightGBM model as text, or an XGBoost model as JSON.
+    pub fn read(file: &[u8]) -> Result<Self> {
+        let unknown = "is not a LightGBM model as text or an XGBoost model as JSON; write it with `save_model`, \
+                       and for XGBoost give a name that ends in .json";
+        let text = std::str::from_utf8(file).map_err(|_| unknown)?.trim_start_matches('\u{feff}').trim_start();
+        let forest = match text {
+            _ if text.starts_with('{') && text.contains("\"learner\"") => xgboost::read(text)?,
+            _ if text.lines().next() == Some("tree") => lightgbm::read(text)?,
+            _ => return Err(unknown.into()),
+        };
+        Ok(Self { digest: Digest::of(file).0, ..forest })
+    }
+}
+
+impl PartialEq for Forest {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for Forest {}
+
+impl std::hash::Hash for Forest {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.digest.hash(hasher);
+    }
+}
+
+impl std::fmt::Debug for Forest {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "Forest({:032x})", self.digest)
+    }
+}

@@ -1,0 +1,95 @@
+//! Where in a group's order a quantile is, and the value between two neighbours.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, PrimitiveArray},
+    compute::cast,
+    datatypes::{ArrowPrimitiveType, DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, Int64Type, i256},
+};
+
+use super::Kernel;
+
+/// A share that is written with up to 15 places is a whole number of these parts, so `0.07 * 100` is exactly 7.
+const PARTS: i128 = 10_i128.pow(15);
+
+/// Which value a quantile needs.
+#[derive(Clone, Copy, Debug)]
+pub enum Neighbour {
+    /// The first that has the share at or below it.
+    Reaching,
+    Below,
+    Above,
+}
+
+/// From the number of values: how many come before that one.
+pub fn values_before(neighbour: Neighbour, share: f64) -> Kernel {
+    Kernel::new(format!("values_before[{neighbour:?} {share}]"), None, move |arguments| {
+        let before = |count: i64| match neighbour {
+            Neighbour::Reaching => ((i128::from(count) * parts(share) - 1) / PARTS) as i64,
+            Neighbour::Below => position(count, share).floor() as i64,
+            Neighbour::Above => position(count, share).ceil() as i64,
+        };
+        // The rows of a group are together.
+        let mut last = (0, before(0));
+        let places = arguments[0].as_primitive::<Int64Type>().values().iter().map(|&count| {
+            last = if count == last.0 { last } else { (count, before(count)) };
+            last.1
+        });
+        Ok(Arc::new(PrimitiveArray::<Int64Type>::new(places.collect(), arguments[0].nulls().cloned())))
+    })
+}
+
+/// From the values below and above, and the number of values. As in DuckDB, a decimal is cut and a time is rounded.
+pub fn interpolate(share: f64) -> Kernel {
+    Kernel::new(format!("interpolate[{share}]"), None, move |arguments| {
+        let data_type = arguments[0].data_type();
+        let between = match *data_type {
+            DataType::Float32 | DataType::Float64 => {
+                each::<Float64Type>(arguments, DataType::Float64, share, |low, high, way| {
+                    if low == high { low } else { low * (1.0 - way) + high * way }
+                })
+            }
+            DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => {
+                let wide = DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale);
+                each::<Decimal256Type>(arguments, wide, share, |low, high, way| {
+                    let (floor, rest) = exactly(low, high, way);
+                    floor + i256::from(i64::from(floor.is_negative() && rest > 0))
+                })
+            }
+            _ => each::<Int64Type>(arguments, DataType::Int64, share, |low, high, way| {
+                let (floor, rest) = exactly(low.into(), high.into(), way);
+                floor.as_i128() as i64 + i64::from(2 * rest >= PARTS)
+            }),
+        };
+        Ok(cast(&between?, data_type)?)
+    })
+}
+
+fn parts(share: f64) -> i128 {
+    (share * PARTS as f64).round() as i128
+}
+
+fn position(count: i64, share: f64) -> f64 {
+    (count - 1) as f64 * share
+}
+
+/// The whole number at or below the point, and by how many [`PARTS`] the point is above it.
+fn exactly(low: i256, high: i256, way: f64) -> (i256, i128) {
+    let (all, taken) = (i256::from_i128(PARTS), parts(way));
+    let small = ((high - low) % all).as_i128() * taken;
+    (low + (high - low) / all * i256::from_i128(taken) + i256::from_i128(small / PARTS), small % PARTS)
+}
+
+fn each<T: ArrowPrimitiveType>(
+    arguments: &[ArrayRef],
+    data_type: DataType,
+    share: f64,
+    between: impl Fn(T::Native, T::Native, f64) -> T::Native,
+) -> datafusion_common::Result<ArrayRef> {
+    let (low, high) = (cast(&arguments[0], &data_type)?, cast(&arguments[1], &data_type)?);
+    let rows =
+        low.as_primitive::<T>().iter().zip(high.as_primitive::<T>()).zip(arguments[2].as_primitive::<Int64Type>());
+    let values = rows.map(|((low, high), count)| Some(between(low?, high?, position(count?, share).fract())));
+    Ok(Arc::new(PrimitiveArray::<T>::from_iter(values).with_data_type(data_type)))
+}

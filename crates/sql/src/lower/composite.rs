@@ -1,0 +1,138 @@
+//! Quantiles, and the aggregates that take their rows in an order, in terms of windows and of simpler aggregates.
+//!
+//! So they are spread over the workers, spilled and cached like any other query. See journal/statistics.md.
+
+use arrow::datatypes::DataType;
+use baton_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Window, WindowCall, WindowFunction};
+use datafusion_common::ScalarValue;
+use datafusion_expr::{self as df, Operator, WindowFrame};
+
+use super::{Result, Site, interval::comparable, refuse_as_key};
+use crate::{
+    algebra::{Column, Op, Rel, expr::*},
+    kernels::{Neighbour, Packing, interpolate, values_before},
+    query::{Composite, DESCENDING, NULLS_FIRST, between},
+    sql_error::SqlError,
+};
+
+/// How one call is computed.
+pub(super) enum Recipe {
+    Quantile {
+        value: Expr,
+        share: f64,
+        is_continuous: bool,
+        is_distinct: bool,
+    },
+    /// One aggregate, and an expression over its result, which is that column.
+    Packed(AggregateCall, Column, Expr),
+}
+
+impl Recipe {
+    /// The call's value for the groups of `rel` that have these `keys`. It may add columns to `rel`. `add` is given
+    /// each aggregate that it needs, and gives the column of its result.
+    pub fn value(&self, rel: &mut Rel, keys: &[Expr], mut add: impl FnMut(AggregateCall) -> Expr) -> Expr {
+        let (value, share, is_continuous, is_distinct) = match self {
+            Self::Packed(call, result, value) => return substituted(value, &[(result.id, add(call.clone()))].into()),
+            &Self::Quantile { ref value, share, is_continuous, is_distinct } => {
+                (value, share, is_continuous, is_distinct)
+            }
+        };
+        let (extended, columns) = rel.clone().compute([("value", value.clone())]);
+        let value = columns[0].expr();
+        let (place, count);
+        (*rel, [place, count]) = ranked(extended, keys, &value, is_distinct);
+        let mut nth = |neighbour| {
+            let is_reached =
+                test(place.clone(), Operator::Gt, values_before(neighbour, share).apply(vec![count.clone()]));
+            add(aggregate(AggregateFunction::MIN, Some(only_if(is_reached, value.clone()))))
+        };
+        let Some(result) = between(&value.data_type).filter(|_| is_continuous) else { return nth(Neighbour::Reaching) };
+        let [low, high] = [Neighbour::Below, Neighbour::Above].map(|neighbour| cast(nth(neighbour), &result));
+        interpolate(share).apply(vec![low, high, add(aggregate(AggregateFunction::MAX, Some(count)))])
+    }
+}
+
+/// Adds how many values of its group are at or below each row's, and how many the group has. Peers have the same.
+fn ranked(rel: Rel, keys: &[Expr], value: &Expr, distinct: bool) -> (Rel, [Expr; 2]) {
+    let count = WindowFunction::Aggregate(AggregateCall {
+        distinct,
+        ..aggregate(AggregateFunction::COUNT, Some(value.clone()))
+    });
+    let call = |function, frame| WindowCall { function, frame, data_type: DataType::Int64 };
+    let calls = vec![call(count.clone(), WindowFrame::new(Some(false))), call(count, WindowFrame::new(None))];
+    let (partition_by, order_by) = (keys.to_vec(), vec![ascending(value.clone())]);
+    let window = Window { partition_by, order_by, tie_breakers: vec![], pruned: None, domain: vec![], calls };
+    let columns = ["place", "values"].map(|name| Column::new(name, DataType::Int64));
+    (Rel::new(Op::Window(rel, window, columns.to_vec())), columns.map(|column| column.expr()))
+}
+
+impl Site<'_, '_> {
+    pub(super) fn composite(
+        &mut self,
+        composite: Composite,
+        arguments: &[df::Expr],
+        is_distinct: bool,
+        filter: Option<&df::Expr>,
+    ) -> Result<Recipe> {
+        let (name, arguments) = (composite.names()[0], self.exprs(arguments)?);
+        self.refuse_outer_aggregate(name, &arguments)?;
+        let filter = filter.map(|filter| self.condition(filter)).transpose()?;
+        let filtered = |value| filter.iter().fold(value, |value, filter| only_if(filter.clone(), value));
+        let (own, order) = arguments.split_at(composite.arguments());
+        let refuse = |cause: &str, hint: &str| SqlError::new(format!("`{name}` {cause}"), hint).near(name);
+        let mut value = stored(own[0].clone());
+        if is_distinct {
+            refuse_as_key(&value.data_type, &format!("`{name}` with DISTINCT"))?;
+        }
+        if composite.is_quantile() {
+            let share = match own.get(1).map(constant_of) {
+                None => 0.5,
+                Some(Some(&ScalarValue::Float64(Some(share)))) if (0.0..=1.0).contains(&share) => share,
+                _ => return Err(refuse("needs a constant from 0 to 1", "write a number such as 0.9, or a parameter")),
+            };
+            let is_continuous = composite != Composite::Discrete;
+            return Ok(Recipe::Quantile { value: filtered(value), share, is_continuous, is_distinct });
+        }
+
+        let mut keys = Vec::from_iter(order.as_chunks().0.iter().map(sort_key));
+        let is_extreme = matches!(composite, Composite::ArgMin | Composite::ArgMax);
+        if is_distinct && !is_extreme && keys.iter().any(|key| key.value != value) {
+            return Err(refuse(
+                "with DISTINCT can only be ordered by its argument",
+                "find the distinct rows in a step",
+            ));
+        }
+        if is_extreme {
+            let by = ascending(comparable(stored(own[1].clone())));
+            keys.insert(0, SortKey { descending: composite == Composite::ArgMax, ..by });
+        } else if composite == Composite::Text {
+            value = cast(value, &DataType::Utf8);
+        }
+        let needed = match composite {
+            Composite::Array => vec![],
+            Composite::Text => vec![keys.len()],
+            _ => vec![0, keys.len()],
+        };
+        keys.push(ascending(value));
+        let (distinct, result) = (is_distinct && !is_extreme, Column::new(name, DataType::Binary));
+        let packing = Packing::new(&keys, distinct);
+        let packed = filtered(packing.clone().pack(needed).apply(keys.into_iter().map(|key| key.value).collect()));
+        let (function, unpack) = match (composite, own.get(1).and_then(constant_of)) {
+            (Composite::Array, _) => (AggregateFunction::GATHER, packing.unpack_list()),
+            (Composite::Text, Some(ScalarValue::Utf8(Some(separator)))) => {
+                (AggregateFunction::GATHER, packing.unpack_text(separator.clone()))
+            }
+            (Composite::Text, _) => return Err(refuse("needs a constant text between its values", "write ', '")),
+            _ => (AggregateFunction::MIN, packing.unpack()),
+        };
+        let value = unpack.apply(vec![result.expr()]);
+        Ok(Recipe::Packed(AggregateCall { distinct, ..aggregate(function, Some(packed)) }, result, value))
+    }
+}
+
+/// See [`Composite::take_in_order`].
+fn sort_key([value, direction]: &[Expr; 2]) -> SortKey {
+    let has =
+        |flag: usize| matches!(constant_of(direction), Some(ScalarValue::Int64(Some(it))) if it & flag as i64 != 0);
+    SortKey { value: comparable(stored(value.clone())), descending: has(DESCENDING), nulls_first: has(NULLS_FIRST) }
+}

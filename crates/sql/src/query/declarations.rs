@@ -1,0 +1,241 @@
+//! A workflow's own `functions`. A call is replaced in the parsed query by the function's expression, so no later pass,
+//! and no cache, knows of them.
+
+use std::ops::ControlFlow;
+
+use baton_protocol::params::Params;
+use datafusion_sql::sqlparser::ast::{self, Spanned, VisitMut, VisitorMut};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    FIRST, Survey, argument, bare, call, folded, folded_path, functions::REGISTRY, number, parse::parse_body,
+    parts::name_as_written, path_of, quoted, separate_path, survey::MAX_DEPTH, take, with_fields,
+};
+use crate::sql_error::{SqlError, suggest};
+
+/// Of the parts of expressions that the calls in one query may add to it.
+const MAX_ADDED_PARTS: usize = 20_000;
+
+/// An entry of `functions`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FunctionText {
+    pub(crate) name: String,
+    pub(crate) arguments: Vec<String>,
+    pub(crate) sql: String,
+}
+
+/// What a query or a rule may name, besides tables and columns.
+#[derive(Clone, Debug, Default)]
+pub struct Declarations {
+    pub params: Params,
+    /// The expression of a broken one is NULL, so that its calls get no second complaint.
+    functions: Vec<(FunctionText, ast::Expr)>,
+}
+
+impl Declarations {
+    /// It also gives each error in a function, with that function's position. A function may call those before it.
+    pub fn new(params: Params, functions: &[FunctionText]) -> (Self, Vec<(usize, SqlError)>) {
+        let (mut declarations, mut sql_errors) = (Self { params, functions: vec![] }, vec![]);
+        for (position, function) in functions.iter().enumerate() {
+            let body = declarations.body_of(function).unwrap_or_else(|own| {
+                sql_errors.extend(own.into_iter().map(|sql_error| (position, sql_error)));
+                ast::Expr::value(ast::Value::Null)
+            });
+            declarations.functions.push((function.clone(), body));
+        }
+        (declarations, sql_errors)
+    }
+
+    pub fn functions(&self) -> impl Iterator<Item = &FunctionText> {
+        self.functions.iter().map(|(text, _)| text)
+    }
+
+    /// Whether SQL has a function of this name already.
+    pub fn is_built_in(name: &str) -> bool {
+        REGISTRY.names().chain(["make_map"]).any(|known| known == name)
+    }
+
+    /// Replaces each call in a syntax that has been surveyed, and says whether there was one.
+    pub(super) fn expand(&self, syntax: &mut impl VisitMut) -> Result<bool, Vec<SqlError>> {
+        let mut expansion = Expansion { declarations: self, room: Room(MAX_ADDED_PARTS) };
+        match self.functions.is_empty() {
+            true => Ok(false),
+            false => match syntax.visit(&mut expansion) {
+                ControlFlow::Break(sql_error) => Err(vec![sql_error]),
+                ControlFlow::Continue(()) => Ok(expansion.room.0 < MAX_ADDED_PARTS),
+            },
+        }
+    }
+
+    fn body_of(&self, function: &FunctionText) -> Result<ast::Expr, Vec<SqlError>> {
+        let (mut body, Survey { has_query, rule_sets, .. }) = parse_body(&function.sql, self)?;
+        if has_query || !rule_sets.is_empty() {
+            let cause = "a function cannot hold a subquery or a rule set";
+            return Err(vec![SqlError::new(cause, "give it that value as an argument")]);
+        }
+        self.expand(&mut body)?;
+        let models = Survey::of(&body, self)?.models;
+        let check = |path: &[ast::Ident]| {
+            let name = folded(&path[0]);
+            if function.arguments.contains(&name) || models.iter().any(|model| model.name == name) {
+                return Ok(None);
+            }
+            let hint = suggest(&name, "arguments", function.arguments.iter().map(String::as_str));
+            Err(SqlError::new(format!("`{name}` is not one of its `args`"), hint).at(path[0].span))
+        };
+        body.visit(&mut Names(check)).break_value().map_or(Ok(body), |sql_error| Err(vec![sql_error]))
+    }
+
+    fn callee(&self, expr: &ast::Expr) -> Option<&(FunctionText, ast::Expr)> {
+        let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(_), .. }) = expr else {
+            return None;
+        };
+        let name = folded_path(name);
+        self.functions.iter().find(|(text, _)| text.name == name)
+    }
+}
+
+struct Expansion<'a> {
+    declarations: &'a Declarations,
+    room: Room,
+}
+
+impl VisitorMut for Expansion<'_> {
+    type Break = SqlError;
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<SqlError> {
+        name_as_written(select, |part| self.declarations.callee(part).is_some());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        if let Some((text, body)) = self.declarations.callee(expr)
+            && let ast::Expr::Function(function) = take(expr)
+        {
+            let span = function.name.span();
+            match self.room.instance(text, body, function) {
+                Ok(instance) => *expr = instance,
+                Err(sql_error) => return ControlFlow::Break(sql_error.at(span)),
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// How many more parts may be added.
+struct Room(usize);
+
+impl Room {
+    fn instance(
+        &mut self,
+        text: &FunctionText,
+        body: &ast::Expr,
+        call_of_it: ast::Function,
+    ) -> Result<ast::Expr, SqlError> {
+        let (span, FunctionText { name, arguments: names, .. }) = (call_of_it.name.span(), text);
+        let values = plain_arguments(call_of_it).filter(|values| values.len() == names.len()).ok_or_else(|| {
+            SqlError::new(format!("`{name}` cannot be called so"), format!("write `{name}({})`", names.join(", ")))
+        })?;
+        let mut instance = self.copy(body)?;
+        // Its own places are in another text.
+        _ = ast::visit_expressions_mut(&mut instance, |part| {
+            match part {
+                ast::Expr::Value(value) => value.span = span,
+                ast::Expr::Function(ast::Function { name, .. }) => {
+                    if let [ast::ObjectNamePart::Identifier(name)] = &mut name.0[..] {
+                        name.span = span;
+                    }
+                }
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        let substitute = |path: &[ast::Ident]| {
+            let Some(position) = names.iter().position(|name| *name == folded(&path[0])) else { return Ok(None) };
+            Ok(Some(with_fields(enclosed(self.copy(&values[position])?), &path[1..])))
+        };
+        instance.visit(&mut Names(substitute)).break_value().map_or(Ok(()), Err)?;
+        Size::of(&instance).ok_or_else(SqlError::too_large)?;
+        Ok(match bare(&instance) {
+            // As a key, a number would be taken for a column's position.
+            ast::Expr::Value(_) => call(quoted(FIRST), vec![argument(instance), argument(number(0))]),
+            _ => enclosed(instance),
+        })
+    }
+
+    fn copy(&mut self, expr: &ast::Expr) -> Result<ast::Expr, SqlError> {
+        self.0 = Size::of(expr).and_then(|parts| self.0.checked_sub(parts)).ok_or_else(SqlError::too_large)?;
+        Ok(expr.clone())
+    }
+}
+
+/// `None` if the call has anything else, such as `DISTINCT` or `OVER`.
+fn plain_arguments(function: ast::Function) -> Option<Vec<ast::Expr>> {
+    let ast::Function { args: ast::FunctionArguments::List(list), .. } = &function else { return None };
+    let value = |written: &ast::FunctionArg| match written {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => Some(value.clone()),
+        _ => None,
+    };
+    let values = list.args.iter().map(value).collect();
+    let plain = call(function.name.0[0].as_ident()?.clone(), list.args.clone());
+    if plain == ast::Expr::Function(function) { values } else { None }
+}
+
+/// Some passes tell expressions apart by their text, so that must show what belongs together.
+fn enclosed(expr: ast::Expr) -> ast::Expr {
+    use ast::Expr::*;
+    match expr {
+        Identifier(_) | CompoundIdentifier(_) | Value(_) | Function(_) | Nested(_) => expr,
+        _ => Nested(expr.into()),
+    }
+}
+
+/// Replaces each dotted name for which the function gives something.
+struct Names<F>(F);
+
+impl<F: FnMut(&[ast::Ident]) -> Result<Option<ast::Expr>, SqlError>> VisitorMut for Names<F> {
+    type Break = SqlError;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        separate_path(expr);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        match path_of(expr).map(&mut self.0) {
+            Some(Err(sql_error)) => return ControlFlow::Break(sql_error),
+            Some(Ok(Some(value))) => *expr = value,
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+#[derive(Default)]
+struct Size {
+    parts: usize,
+    depth: usize,
+}
+
+impl Size {
+    /// How many parts it has, unless it is too deep. A text counts by its length.
+    fn of(expr: &ast::Expr) -> Option<usize> {
+        let mut size = Self::default();
+        ast::Visit::visit(expr, &mut size).is_continue().then_some(size.parts)
+    }
+}
+
+impl ast::Visitor for Size {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        let bytes = if let ast::Expr::Value(value) = expr { value.to_string().len() } else { 0 };
+        (self.parts, self.depth) = (self.parts + 1 + bytes / 64, self.depth + 1);
+        if self.depth > MAX_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,162 @@
+"""`predict`, against LightGBM and XGBoost themselves."""
+
+import json
+import random
+
+import lightgbm
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import xgboost
+import yaml
+
+from faults.fleet import Fleet, kill, start
+from harness import baton
+
+FEATURES = "amount, items, age, channel, region, is_new"
+
+
+def claims(rows, seed):
+    draw = np.random.default_rng(seed)
+    frame = pd.DataFrame(
+        {
+            "amount": np.where(draw.random(rows) < 0.1, np.nan, draw.lognormal(5, 2, rows).round(seed % 2 * 8)),
+            "items": draw.integers(-2, 9, rows),
+            # Only the rows that are predicted lack it.
+            "age": np.where(draw.random(rows) < 0.1 * (seed > 1), np.nan, draw.normal(0, 1, rows)).astype("float32"),
+            "channel": pd.Categorical(draw.choice(np.array(["web", "phone", "agent", None]), rows)),
+            "region": pd.Categorical(draw.integers(0, 200, rows) * 7, categories=range(0, 1400, 7)),
+            "is_new": draw.random(rows) < 0.3,
+        }
+    )
+    signal = frame.amount.isna() + (frame["items"] == 0) + (frame.channel == "web") * 1.0 + frame.is_new
+    signal += frame.age.fillna(0) + (frame.region.astype(int) % 3) + np.log(frame.amount.fillna(1) + 1) / 5
+    return frame, (signal + draw.normal(0, 1, rows) > 3).astype(float)
+
+
+def with_lightgbm(path, rounds=12, **options):
+    frame, label = claims(4000, 1)
+    options = {"objective": "binary", "verbose": -1, "num_threads": 1, "min_data_per_group": 5} | options
+    model = lightgbm.train(options, lightgbm.Dataset(frame, label + (options["objective"] == "gamma")), rounds)
+    model.save_model(path)
+    return model.predict
+
+
+def with_xgboost(path, **options):
+    frame, label = claims(4000, 1)
+    options = {"objective": "binary:logistic", "nthread": 1} | options
+    label += options["objective"] in ("reg:gamma", "survival:cox")
+    model = xgboost.train(options, xgboost.DMatrix(frame, label, enable_categorical=True), 12)
+    path.write_bytes(model.save_raw("json"))
+    return lambda rows: model.predict(xgboost.DMatrix(rows, enable_categorical=True))
+
+
+def workflow(folder, steps, models, **more):
+    sections = {"inputs": {"t": "t.parquet"}, "models": models, "loop": {"iterations": 1}, "steps": steps}
+    sections["sinks"] = {name: {"from": name, "order_by": "id"} for name in steps}
+    (folder / "w.yaml").write_text(yaml.safe_dump(sections | more))
+    return folder / "w.yaml"
+
+
+@pytest.fixture
+def rows(tmp_path):
+    frame = claims(3001, 2)[0]
+    table = pa.Table.from_pandas(frame.assign(id=range(len(frame)), region=frame.region.astype(int)))
+    pq.write_table(table.replace_schema_metadata(), tmp_path / "t.parquet")
+    return frame
+
+
+def predictions(out, sink):
+    return pq.read_table(out / "sinks" / sink)["p"].to_numpy()
+
+
+LIGHTGBM = [
+    *(
+        {"objective": name}
+        for name in ["binary", "regression", "regression_l1", "poisson", "gamma", "tweedie", "quantile", "mape"]
+    ),
+    *({"objective": name} for name in ["huber", "fair", "cross_entropy", "cross_entropy_lambda"]),
+    *({"objective": name, "reg_sqrt": True} for name in ("regression", "huber")),
+    {"sigmoid": 0.4, "zero_as_missing": True},
+    {"use_missing": False, "boosting": "dart"},
+    {"boosting": "rf", "bagging_fraction": 0.5, "bagging_freq": 1},
+    {"num_leaves": 900, "min_data_in_leaf": 1, "objective": "regression"},
+    {"min_data_in_leaf": 4000},
+]
+XGBOOST = [
+    *({"objective": f"binary:{name}"} for name in ("logistic", "logitraw", "hinge")),
+    *({"objective": f"reg:{name}"} for name in ["squarederror", "logistic", "gamma", "tweedie", "absoluteerror"]),
+    *({"objective": name} for name in ("count:poisson", "survival:cox", "rank:pairwise", "reg:pseudohubererror")),
+    {"booster": "dart", "rate_drop": 0.3},
+    {"num_parallel_tree": 3, "subsample": 0.5, "max_cat_to_onehot": 10},
+    {"max_depth": 14, "gamma": 0.5, "tree_method": "approx"},
+]
+
+
+@pytest.mark.parametrize(("train", "kinds"), [(with_lightgbm, LIGHTGBM), (with_xgboost, XGBOOST)])
+def test_a_prediction_is_the_librarys_own(train, kinds, rows, run_every_way, tmp_path):
+    wanted = {f"m{n}": train(tmp_path / f"m{n}", **options)(rows) for n, options in enumerate(kinds)}
+    steps = {f"of_{name}": f"SELECT id, predict({name}, {FEATURES}) AS p FROM t" for name in wanted}
+    out = run_every_way(workflow(tmp_path, steps, {name: name for name in wanted}), tmp_path)
+    for (name, want), options in zip(wanted.items(), kinds, strict=True):
+        np.testing.assert_allclose(predictions(out, f"of_{name}"), want, rtol=1e-6, atol=1e-6, err_msg=str(options))
+
+
+def test_a_run_keeps_its_model_and_the_next_gets_the_new_one(rows, tmp_path):
+    old = with_lightgbm(tmp_path / "m.txt", rounds=500, num_leaves=63, min_data_in_leaf=2)(rows)
+    (tmp_path / "ticks/1").mkdir(parents=True)
+    (tmp_path / "ticks/1/0.csv").write_text("one\n1\n")
+    (tmp_path / "ticks/1/_SUCCESS").touch()
+    file = workflow(
+        tmp_path,
+        {"s": "SELECT id, risk(amount * one, items, age, channel, region, is_new) AS p FROM t, ticks WHERE $last"},
+        {"gbm": "m.txt"},
+        functions={"risk": {"args": FEATURES.split(", "), "sql": f"predict(gbm, {FEATURES})"}},
+        inputs={"t": "t.parquet", "ticks": "ticks/{iteration}/"},
+        loop={"iterations": 2},
+    )
+    with Fleet(tmp_path / "fleet", 3, members=1) as fleet:
+        first = fleet.submit(file, tmp_path)
+        fleet.wait_for_version(first, 1)
+        kill(fleet.workers)
+        new = with_xgboost(tmp_path / "m.txt")(rows)
+        (tmp_path / "ticks/2").symlink_to("1")
+        start(fleet.workers)
+        for run, want in [(first, old), (fleet.submit(file, tmp_path), new)]:
+            fleet.command("results", run, "--out", tmp_path / run, "--follow")
+            np.testing.assert_allclose(predictions(tmp_path / run, "s"), want, rtol=0, atol=1e-6)
+
+
+def refusal(folder, query=f"SELECT id, predict(m, {FEATURES}) AS p FROM t", path="m"):
+    checked = baton("check", workflow(folder, {"s": query}, {"m": path}), "--data", folder, "--json", check=False)
+    return json.loads(checked.stdout.splitlines()[0]).get("cause")
+
+
+@pytest.mark.parametrize("train", [with_lightgbm, with_xgboost])
+def test_a_wrong_call_or_file_is_refused(train, rows, tmp_path):
+    train(tmp_path / "m")
+    for arguments, cause in [
+        ("amount", "has 6 features, and is given 1"),
+        ("t.items, amount, age, channel, region, is_new", "`items` is feature 2 of `m`, but is given as feature 1"),
+        ("'1', 1, age, channel, region, is_new", "a number as feature 1"),
+    ]:
+        assert cause in refusal(tmp_path, f"SELECT id, predict(m, {arguments}) AS p FROM t")
+    assert "cannot read the model" in refusal(tmp_path, "SELECT * FROM m")
+    assert "is not a LightGBM model" in refusal(tmp_path, path="t.parquet")
+    assert "model `m`" in refusal(tmp_path, path="../m")
+
+    whole, draw = (tmp_path / "m").read_bytes(), random.Random(1)
+    (tmp_path / "m").write_bytes(b"\xef\xbb\xbf" + whole.replace(b"\n", b"\r\n"))
+    assert refusal(tmp_path) is None
+    (tmp_path / "m").write_bytes(whole[: len(whole) // 2])
+    assert "damaged or cut off" in refusal(tmp_path)
+    # Any panic fails the test.
+    for _ in range(20):
+        changed = (draw.choice(b"0123456789") if 48 <= byte < 58 and draw.random() < 0.003 else byte for byte in whole)
+        (tmp_path / "m").write_bytes(bytes(changed))
+        refusal(tmp_path)
+
+    train(tmp_path / "m", objective="multiclass" if train is with_lightgbm else "multi:softprob", num_class=2)
+    assert "several outputs" in refusal(tmp_path)
