@@ -61,6 +61,29 @@ def test_a_run_tells_what_it_was_given_and_when_it_ran(cluster, tmp_path):
     assert run.csv("sinks/out", "newest") == "_version,n,note\n3,-1,'=1+1\n"
 
 
+def test_tables_in_memory_are_checked_explained_and_run(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "one.sql").write_text("SELECT sum(a.x * b.y) AS n\nFROM a JOIN b USING (k)")
+    workflow = COUNT | {"inputs": {"a": "a/", "b": "in/b.parquet"}, "steps": {"one": {"file": "one.sql"}}}
+    frame = pandas.DataFrame({"k": pandas.Categorical(["p", "q", "r"]), "x": [1, 2, 3]})
+    tables = {"a/": frame[frame.x != 2], "in/b.parquet": polars.DataFrame({"k": ["p", "q", "r"], "y": [10, 20, 30]})}
+    baton.check(workflow, tables)
+    assert "join" in baton.explain(workflow, tables).lower()
+    with pytest.raises(baton.WorkflowError) as refusal:
+        baton.check(workflow, tables | {"a/": frame[["x"]]})
+    assert [(it.file, it.line) for it in refusal.value.diagnostics] == [(str(tmp_path / "one.sql"), 2)]
+    with pytest.raises(baton.BatonError, match="staging"):
+        baton.Cluster(cluster.file).submit(workflow, tables)
+
+    client = baton.Cluster(cluster.file, staging="staged")
+    run, again = (client.submit(workflow, tables, id="from-memory") for _ in range(2))
+    assert run.wait(progress=False).uid == again.status().uid
+    assert run.results("out", "newest").to_arrow()["n"].to_pylist() == [100]
+    assert run.explain()
+    with pytest.raises(baton.BatonError, match="not the path"):
+        client.submit(workflow, {"../a": frame})
+
+
 def test_values_and_columns_survive(cluster, tmp_path):
     odd = "SELECT * FROM (VALUES (9007199254740993, '🦀: #\"\n', [1, 2]), (NULL, NULL, NULL)) t(id, text, list)"
     steps = {"odd": odd, "none": "SELECT * FROM odd WHERE false"}

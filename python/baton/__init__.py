@@ -9,7 +9,7 @@ Every call runs the `baton` command that was installed with this package. So it 
 authenticates exactly as that does.
 """
 
-from ._cluster import Cluster, generate, local
+from ._cluster import Cluster, check, explain, generate, local
 from ._errors import BatonError, Diagnostic, RunError, WorkflowError
 from ._provenance import Input, InputFile, Provenance
 from ._rows import Rows
@@ -32,6 +32,8 @@ __all__ = [
     "Status",
     "Sweep",
     "WorkflowError",
+    "check",
+    "explain",
     "generate",
     "local",
 ]

@@ -7,11 +7,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from ._command import Caller, answers
+from ._command import Caller, answers, checked
 from ._files import Place, Value, as_file
 from ._run import Run
 from ._status import Status
 from ._sweep import Sweep
+from ._tables import Data, data_root
 
 
 class Cluster:
@@ -20,6 +21,7 @@ class Cluster:
     `workers` is `host:port` of one or more of them, or the path of a `cluster.json`. A secured cluster needs `ca`, the
     path of its authority's certificate, and a `token`. Left out, these three are `BATON_CLUSTER`, `BATON_CA` and
     `BATON_TOKEN`. A call gives up when the cluster has been unavailable for `timeout_s`; following a run never does.
+    `staging` is a folder or an `s3://` prefix that the workers can read, for tables that are submitted from memory.
     """
 
     def __init__(
@@ -29,17 +31,19 @@ class Cluster:
         token: str | None = None,
         ca: Place | None = None,
         timeout_s: int = 15,
+        staging: Place | None = None,
     ) -> None:
         if workers is not None and not isinstance(workers, str | os.PathLike):
             workers = ",".join(workers)
         given = {"BATON_CLUSTER": workers, "BATON_TOKEN": token, "BATON_CA": ca}
         variables = {name: os.fspath(value) for name, value in given.items() if value is not None}
         self._caller = Caller([f"--timeout={timeout_s}"], variables)
+        self._staging = staging
 
     def submit(
         self,
         workflow: Place | Mapping[str, Any],
-        data: Place,
+        data: Data,
         *,
         params: Mapping[str, Value] | None = None,
         id: str | None = None,
@@ -47,11 +51,12 @@ class Cluster:
     ) -> Run:
         """Returns once the submission is durable, or raises a `WorkflowError` with every diagnostic.
 
-        `workflow` is the path of a YAML file, or a dict with the same keys. `data` is a folder that the workers see, or
-        `s3://bucket/prefix`. The same `id` again starts no second run. `workers` is how many to spread the run over.
+        `workflow` is the path of a YAML file, or a dict with the same keys. `data` is a folder that the workers see,
+        `s3://bucket/prefix`, or a dict from the inputs' paths to tables of Arrow, pandas or Polars.
+        The same `id` again starts no second run. `workers` is how many to spread the run over.
         `params` gives some of the workflow's parameters other values than their defaults, as `--set` does.
         """
-        given = {"data": os.fspath(data), "id": id, "workers": workers}
+        given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None]
         options += [f"--set={name}={value}" for name, value in (params or {}).items()]
         with as_file(workflow) as file:
@@ -60,7 +65,7 @@ class Cluster:
     def sweep(
         self,
         workflow: Place | Mapping[str, Any],
-        data: Place,
+        data: Data,
         values: Mapping[str, Sequence[Value]],
         *,
         id: str | None = None,
@@ -68,7 +73,7 @@ class Cluster:
         deliver: bool = False,
     ) -> Sweep:
         """Like `submit`, with a run for each combination of the `values`. Databases need `deliver`."""
-        given = {"data": os.fspath(data), "id": id, "workers": workers}
+        given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None] + ["--deliver"] * deliver
         for name, listed in values.items():
             escaped = (str(value).replace("\\", "\\\\").replace(",", "\\,") for value in listed)
@@ -90,13 +95,33 @@ class Cluster:
 @contextlib.contextmanager
 def local(workers: int = 2) -> Iterator[Cluster]:
     """A cluster on this host, for the length of a `with` block. Its runs go with it."""
-    with tempfile.TemporaryDirectory(prefix="baton-") as folder:
+    with tempfile.TemporaryDirectory(prefix="baton-") as folder, tempfile.TemporaryDirectory(prefix="baton-") as tables:
         try:
             (started,) = answers("up", f"--dir={folder}", f"--workers={workers}")
-            yield Cluster(started["cluster"])
+            yield Cluster(started["cluster"], staging=tables)
         finally:
             if Path(folder, "cluster.json").exists():
                 list(answers("down", f"--dir={folder}"))
+
+
+def check(workflow: Place | Mapping[str, Any], data: Data, *, params: Mapping[str, Value] | None = None) -> None:
+    """Raises the `WorkflowError` that a submission would. It needs no cluster."""
+    _examine("check", workflow, data, params)
+
+
+def explain(
+    workflow: Place | Mapping[str, Any], data: Data, *, params: Mapping[str, Value] | None = None, workers: int = 4
+) -> str:
+    """The plan that so many workers would run. It needs no cluster."""
+    return str(_examine("explain", workflow, data, params, f"--workers={workers}")["plan"])
+
+
+def _examine(
+    verb: str, workflow: Place | Mapping[str, Any], data: Data, params: Mapping[str, Value] | None, *options: str
+) -> dict[str, Any]:
+    settings = [f"--set={name}={value}" for name, value in (params or {}).items()]
+    with as_file(workflow) as file, tempfile.TemporaryDirectory() as staging:
+        return checked(answers(verb, f"--data={data_root(data, staging)}", *settings, *options, "--", file))[0]
 
 
 def generate(folder: Place, claims: int, *, seed: int = 1) -> None:

@@ -18,7 +18,7 @@ from ._errors import BatonError, Diagnostic, WorkflowError
 def binary() -> str:
     """The one that came with this package, which need not be on the PATH: a notebook's kernel often has another."""
     with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-        for file in importlib.metadata.files("baton") or []:
+        for file in importlib.metadata.files("baton-dataflow") or []:
             if file.name == "baton" and os.path.isfile(file.locate()):
                 return os.path.abspath(file.locate())
     if found := shutil.which("baton"):
@@ -55,6 +55,19 @@ def answers(*arguments: object, variables: Mapping[str, str] | None = None) -> G
         yield from map(json.loads, lines)
 
 
+def checked(given: Iterator[dict[str, Any]]) -> list[dict[str, Any]]:
+    """The answers of a command that checks a workflow. If it fails, those are its diagnostics."""
+    lines = []
+    try:
+        for line in given:
+            lines.append(line)
+    except BatonError as error:
+        if diagnostics := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"], it["file"]) for it in lines]:
+            raise WorkflowError(str(error), diagnostics) from None
+        raise
+    return lines
+
+
 class Caller:
     """Runs commands against one cluster. The token goes in their environment, where other users cannot see it."""
 
@@ -69,16 +82,11 @@ class Caller:
         return only
 
     def new_runs(self, verb: str, *arguments: object) -> list[dict[str, Any]]:
-        """The answers of a command that checks a workflow. If it fails, those are its diagnostics."""
-        lines = []
-        try:
-            for line in self.answers(verb, *arguments):
-                lines.append(line)
-        except BatonError as error:
-            if diagnostics := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"]) for it in lines]:
-                raise WorkflowError(str(error), diagnostics) from None
-            raise
-        return lines
+        return checked(self.answers(verb, *arguments))
+
+    def explain(self, id: str) -> dict[str, Any]:
+        (only,) = answers("explain", "--", id, variables=self._variables)
+        return only
 
     def output(self, verb: str, *arguments: object) -> contextlib.AbstractContextManager[IO[bytes]]:
         return output(verb, *self._options, *arguments, variables=self._variables)

@@ -17,6 +17,7 @@ class Diagnostic:
     column: int
     cause: str
     hint: str
+    file: str = ""
 
 
 class WorkflowError(BatonError):

@@ -31,10 +31,14 @@ def state_options(tables: Mapping[str, Any]) -> Iterator[list[str]]:
 def _as_rows_file(rows: Any, spare: Path) -> str:
     if isinstance(rows, str | os.PathLike):
         return str(os.fspath(rows))
+    pq.write_table(as_table(rows), spare)
+    return str(spare)
+
+
+def as_table(rows: Any) -> pa.Table:
     table = pa.Table.from_pylist(rows) if isinstance(rows, list) else pa.table(rows)
     # That is the index of a pandas frame from which rows were removed.
-    pq.write_table(table.drop_columns([it for it in table.column_names if it == "__index_level_0__"]), spare)
-    return str(spare)
+    return table.drop_columns([it for it in table.column_names if it == "__index_level_0__"])
 
 
 @contextlib.contextmanager
@@ -58,4 +62,15 @@ def _as_yaml(workflow: Mapping[str, Any]) -> str:
             raise TypeError(f"a workflow cannot hold a {type(value).__name__}")
         return f"{mark}{value}"
 
-    return re.sub(f'"{mark}(.*?)"', r"\1", json.dumps(dict(workflow), indent=2, ensure_ascii=False, default=marked))
+    return re.sub(
+        f'"{mark}(.*?)"', r"\1", json.dumps(_anchored(workflow), indent=2, ensure_ascii=False, default=marked)
+    )
+
+
+def _anchored(part: Any) -> Any:
+    """In a dict, the path of a query's file is relative to the working directory."""
+    if not isinstance(part, Mapping):
+        return part
+    if list(part) == ["file"] and str(part["file"]).lower().endswith(".sql"):
+        return {"file": os.path.abspath(part["file"])}
+    return {key: _anchored(value) for key, value in part.items()}

@@ -39,6 +39,12 @@ class Run:
         self.status()  # It fails if the id has become another run's.
         return files
 
+    def explain(self) -> dict[str, Any]:
+        """Its plan, and where its time and its bytes have gone."""
+        explanation = self._caller.explain(self.id)
+        self.status()  # It fails if the id has become another run's.
+        return explanation
+
     def follow(self) -> Iterator[Status]:
         """Each new status, until the run has ended and its rows are in any PostgreSQL tables that it names.
 
