@@ -5,6 +5,9 @@
 //!   3 ──4─► 5          Each row has a hub, which stands between the row and the coordinator.
 //!   6   7   8
 //! ```
+//!
+//! An exchange that takes all columns costs each worker `2 * sqrt(n)` messages. One with few rows takes a narrower
+//! [`Way`]. Through the middle column alone, 3 reaches 8 by 4 and 7, and an exchange costs each worker three messages.
 
 use crate::Rank;
 
@@ -31,9 +34,9 @@ impl Grid {
         self.width
     }
 
-    /// Who passes on what `from` has for `to`. That may be either of them.
-    pub fn relay(&self, from: Rank, to: Rank) -> Rank {
-        self.row(from) * self.width + to % self.width
+    /// A way through so many columns. Those with different `number`s begin at different columns, to share the work.
+    pub fn way(self, columns: usize, number: usize) -> Way {
+        Way { grid: self, columns: columns.clamp(1, self.width), number }
     }
 
     /// Who speaks to the coordinator for the row of `rank`. It is never the coordinator, which has enough to do.
@@ -63,6 +66,41 @@ impl Grid {
     }
 }
 
+/// The columns whose workers relay one edge in one version.
+#[derive(Clone, Copy, Debug)]
+pub struct Way {
+    grid: Grid,
+    columns: usize,
+    number: usize,
+}
+
+impl Way {
+    /// How many they are.
+    pub fn columns(&self) -> usize {
+        self.columns
+    }
+
+    /// For how many of the grid's columns each of them stands, at most.
+    pub fn columns_each(&self) -> usize {
+        self.grid.width.div_ceil(self.columns)
+    }
+
+    /// Whether rows also pass a relay in their receiver's row.
+    pub fn has_second_relay(&self) -> bool {
+        self.columns < self.grid.width
+    }
+
+    /// Who, in the row of `rank`, passes on rows for `to`. A narrow way spares the coordinator's column.
+    pub fn relay(&self, rank: Rank, to: Rank) -> Rank {
+        let Grid { width, coordinator, .. } = self.grid;
+        let column = match self.has_second_relay() {
+            true => coordinator + 1 + (self.number + to % width % self.columns) % (width - 1),
+            false => to,
+        };
+        self.grid.row(rank) * width + column % width
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -79,8 +117,11 @@ mod tests {
             for rank in 0..workers {
                 let row: BTreeSet<_> = grid.row_of(rank).collect();
                 assert!(row.len() <= side + 2 && row.contains(&grid.hub(rank)) && grid.hub(rank) != grid.coordinator);
-                assert!((0..workers).all(|to| row.contains(&grid.relay(rank, to))));
-                assert!((0..workers).filter(|&to| grid.relay(rank, to) == rank).count() <= side + 1);
+                let (wide, narrow) = (grid.way(workers, rank), grid.way(rank % grid.width, rank));
+                assert!((0..workers).all(|to| row.contains(&wide.relay(rank, to))));
+                assert!((0..workers).filter(|&to| wide.relay(rank, to) == rank).count() <= side + 1);
+                let mut relays = (0..workers).map(|to| narrow.relay(rank, to));
+                assert!(relays.all(|relay| row.contains(&relay) && relay != grid.coordinator));
             }
         }
     }

@@ -8,15 +8,20 @@
 
 use std::collections::BTreeMap;
 
-use baton_columns::{BATCH_ROWS, Batch, Column};
+use baton_columns::Batch;
 use baton_operators::{Output, bundle};
 use baton_plan::{EdgeId, Route, Scope};
-use baton_protocol::Rank;
+use baton_protocol::{Rank, grid::Way};
+use bytes::Bytes;
 
-use super::{inlet::Rows, topology::Topology};
+use super::{
+    condense::{concat_alike, full_batches},
+    inlet::Rows,
+    topology::Topology,
+};
 use crate::message::Fault;
 
-/// A worker's bundles for one relay may have so many times as much as one of its quiet channels. With more, there are
+/// A worker's bundles for one column of the grid may have so many times as much as one of its quiet channels. With more, there are
 /// enough rows for each receiver to be worth a batch.
 const BUNDLE_FACTOR: usize = 8;
 
@@ -33,30 +38,31 @@ impl Topology {
     /// The most that one lane may leave in a bundle, for all relays together.
     pub fn bundle_bytes(&self, edge: EdgeId) -> usize {
         let relays = self.grid.filter(|_| self.has_bundles(edge)).map_or(0, |grid| grid.width());
-        relays * BUNDLE_FACTOR * self.lane_quiet_bytes(edge)
+        relays * BUNDLE_FACTOR * self.lane_quiet_bytes(edge, 1)
     }
 
     /// Cuts a lane's bundle into one for each relay. Bundles take no credit, so any that would bring a receiver more than
     /// a quiet channel may is cut into ordinary batches. Any other output is left as it is.
-    pub fn split_bundle(&self, output: Output) -> Vec<Output> {
+    pub fn split_bundle(&self, output: Output, way: impl FnOnce() -> Way) -> Vec<Output> {
         let Output { edge, shard: None, batch } = &output else { return vec![output] };
-        let Some(grid) = self.grid.filter(|_| self.has_bundles(*edge)) else { return vec![output] };
-        let (edge, quiet_bytes) = (*edge, self.lane_quiet_bytes(*edge));
+        let Some(way) = self.has_bundles(*edge).then(way) else { return vec![output] };
+        let (edge, quiet_bytes) = (*edge, self.lane_quiet_bytes(*edge, way.columns_each()));
         let destinations = |bundle: &Batch| self.destinations_in(edge, bundle).expect("a lane has made it");
         let receiver = |&destination: &u32| self.place(edge, destination as usize).0;
-        let (mut rows_of, mut columns) = (vec![0; self.workers], Vec::with_capacity(batch.rows()));
-        let mut most_rows_in = vec![0; grid.width()];
+        let relay_of = Vec::from_iter((0..self.workers).map(|to| way.relay(self.rank, to)));
+        let (mut rows_of, mut relays) = (vec![0; self.workers], Vec::with_capacity(batch.rows()));
+        let mut most_rows_by = vec![0; self.workers];
         for to in destinations(batch).iter().map(receiver) {
-            let column = to % grid.width();
+            let relay = relay_of[to];
             rows_of[to] += 1;
-            most_rows_in[column] = most_rows_in[column].max(rows_of[to]);
-            columns.push(column as u32);
+            most_rows_by[relay] = most_rows_by[relay].max(rows_of[to]);
+            relays.push(relay as u32);
         }
-        let mut outputs = Vec::new();
-        for (column, batch) in bundle::split(batch, &columns) {
+        let (mut outputs, most_bytes) = (Vec::new(), BUNDLE_FACTOR * quiet_bytes * way.columns_each());
+        for (relay, batch) in bundle::split(batch, &relays) {
             // The relay joins it to others, after which each row may have its own copy of a text.
             let bytes = batch.written_bytes();
-            if bytes <= BUNDLE_FACTOR * quiet_bytes && bytes * most_rows_in[column] <= quiet_bytes * batch.rows() {
+            if bytes <= most_bytes && bytes * most_rows_by[relay] <= quiet_bytes * batch.rows() {
                 outputs.push(Output { edge, shard: None, batch });
             } else {
                 let pieces = bundle::split(&bundle::contents(&batch), &destinations(&batch));
@@ -67,37 +73,42 @@ impl Topology {
     }
 
     /// The relay that one of those bundles goes to.
-    pub fn relay_of(&self, edge: EdgeId, bundle: &Batch) -> Rank {
+    pub fn relay_of(&self, edge: EdgeId, way: Way, bundle: &Batch) -> Rank {
         let first = self.destinations_in(edge, &bundle.slice(0, 1)).expect("a lane has made it")[0];
-        self.grid.expect("only a grid has bundles").relay(self.rank, self.place(edge, first as usize).0)
+        way.relay(self.rank, self.place(edge, first as usize).0)
     }
 
-    /// On a relay: the rows of these bundles, by receiver and part.
-    pub fn unbundle(
+    /// On the first of two relays: the rows of these bundles, in bundles for the relays that come `next`.
+    pub fn rebundle(
         &self,
         edge: EdgeId,
-        bundles: Vec<bytes::Bytes>,
-    ) -> Result<BTreeMap<(Rank, usize), Vec<Batch>>, Fault> {
-        let bundles = bundles.into_iter().map(|it| Rows::Encoded(it).decode()).collect::<Result<Vec<_>, _>>()?;
+        bundles: Vec<Bytes>,
+        next: impl Fn(Rank) -> Rank,
+    ) -> Result<Vec<(Rank, Batch)>, Fault> {
+        let relay = |&destination: &u32| next(self.place(edge, destination as usize).0) as u32;
+        let cut = |(all, to): (Batch, Vec<u32>)| bundle::split(&all, &Vec::from_iter(to.iter().map(relay)));
+        Ok(self.open_bundles(edge, bundles)?.into_iter().flat_map(cut).collect())
+    }
+
+    /// On the last relay: the rows of these bundles, by receiver and part.
+    pub fn unbundle(&self, edge: EdgeId, bundles: Vec<Bytes>) -> Result<BTreeMap<(Rank, usize), Vec<Batch>>, Fault> {
         let mut pieces = BTreeMap::<_, Vec<_>>::new();
-        for alike in bundles.chunk_by(|a, b| types(a).eq(types(b))) {
-            let all = Batch::concat(alike);
-            let destinations = self.destinations_in(edge, &all).ok_or_else(|| Fault::garbled("a bundle is damaged"))?;
+        for (all, destinations) in self.open_bundles(edge, bundles)? {
             for (destination, batch) in bundle::split(&bundle::contents(&all), &destinations) {
-                let slice = |first| batch.slice(first, BATCH_ROWS.min(batch.rows() - first));
-                let slices = (0..batch.rows()).step_by(BATCH_ROWS).map(slice);
-                pieces.entry(self.place(edge, destination)).or_default().extend(slices);
+                pieces.entry(self.place(edge, destination)).or_default().extend(full_batches(batch));
             }
         }
         Ok(pieces)
     }
 
+    /// Joins them, and gives each row's destination.
+    fn open_bundles(&self, edge: EdgeId, bundles: Vec<Bytes>) -> Result<Vec<(Batch, Vec<u32>)>, Fault> {
+        let bundles = bundles.into_iter().map(|it| Rows::Encoded(it).decode()).collect::<Result<Vec<_>, _>>()?;
+        let open = |all: Batch| self.destinations_in(edge, &all).map(|destinations| (all, destinations));
+        concat_alike(&bundles).map(open).collect::<Option<_>>().ok_or_else(|| Fault::garbled("a bundle is damaged"))
+    }
+
     fn destinations_in(&self, edge: EdgeId, bundle: &Batch) -> Option<Vec<u32>> {
         bundle::destinations(bundle, self.destination_count(edge))
     }
-}
-
-/// The state of a partial aggregate need not have the same columns in every batch.
-fn types(batch: &Batch) -> impl Iterator<Item = &arrow::datatypes::DataType> {
-    batch.columns().iter().map(Column::data_type)
 }

@@ -45,6 +45,11 @@ struct Envelope {
     others: Bytes,
 }
 
+/// Whether a frame has its fixed columns apart, so that only its receiver can decode it.
+pub(super) fn is_envelope(frame: &[u8]) -> bool {
+    frame.starts_with(&TAG)
+}
+
 /// What a worker has sent in this epoch.
 pub(super) struct SentColumns {
     /// By edge, whether its rows may have fixed columns.

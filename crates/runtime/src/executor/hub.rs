@@ -111,6 +111,7 @@ impl Executor {
 
     /// From the coordinator: opens a version on every worker, each with its own work besides that in `open`.
     pub fn open_everywhere(self: &Arc<Self>, open: &Open, mut work: Vec<Work>) {
+        let open = &Open { work: Work { columns: self.choose_columns(), ..open.work.clone() }, ..open.clone() };
         let mut take = |rank: Rank| (rank, std::mem::take(&mut work[rank]));
         let direct = match self.topology.grid {
             None => 0..self.start.worker_group.len(),

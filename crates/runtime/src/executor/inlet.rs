@@ -26,7 +26,6 @@ use bytes::Bytes;
 use super::{
     Executor,
     fixed_columns::{FixedRows, ReceivedColumns},
-    relay,
     topology::Topology,
 };
 use crate::{
@@ -172,13 +171,13 @@ impl Inlet {
     fn new(topology: &Topology, target: Target, first: Version) -> Self {
         let edges = (0..topology.plan.edges.len()).filter(|&edge| topology.plan.edges[edge].to == target);
         let channels_of = |edge| topology.senders(edge).into_iter().map(move |from| (edge, from));
-        let relays: usize = edges.clone().map(|edge| relay::bundling_relays(topology, edge)).sum();
         let channels: Vec<_> = edges.flat_map(channels_of).collect();
+        let bundling = channels.iter().filter(|(edge, _)| topology.has_bundles(*edge)).count();
         let queues = if matches!(target, Target::Stage(_)) { topology.parts(target) } else { 1 };
         let smallest_window = channels.iter().map(|&(edge, from)| topology.window_bytes(edge, from)).min().unwrap_or(0);
         let aligner = if topology.grid.is_some() { Aligner::with_relays } else { Aligner::new };
         let state = State {
-            aligner: aligner(channels.len() + relays, first),
+            aligner: aligner(channels.len() + bundling, first),
             receivers: channels.iter().map(|&(edge, from)| Receiver::new(topology.window_bytes(edge, from))).collect(),
             slots: BTreeMap::new(),
             ended_waves: vec![0; channels.len()],
@@ -228,7 +227,8 @@ impl Executor {
     pub(super) fn deliver_merged(&self, edge: EdgeId, relay: Rank, merged: Merged<Bytes>) -> Result<(), Fault> {
         let unknown = || Fault::garbled("markers came on an edge that does not exist");
         let inlet = self.inlets.of(self.plan.edges.get(edge).ok_or_else(unknown)?.to);
-        let Merged { version, state: digest, channels, rows } = merged;
+        let Merged { version, state: digest, channels, sent_bytes, rows } = merged;
+        self.relayed[edge].iter().for_each(|relayed| relayed.note_sent(version, sent_bytes));
         let (run, epoch, from) = (&self.start.run.id, self.start.epoch, &self.start.worker_group[relay].name);
         trace!(self, event = "marker_received", run, epoch, version, marker = "merged", edge, from, channels);
         inlet.state.update(|state| {

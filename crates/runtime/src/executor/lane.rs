@@ -31,7 +31,7 @@ use crate::{
     message::Fault,
 };
 
-/// A step ends after this many rows, so that an older version or another run can have the thread.
+/// A step ends after this many rows, so that what it has to send can leave, and another job can have the thread.
 const STEP_ROWS: usize = 256 << 10;
 /// If none wants it and there is nothing to send, the step goes on for this many: between steps its thread is idle.
 const LONG_STEP_ROWS: usize = 16 * STEP_ROWS;
@@ -134,7 +134,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
             if parcel.to != executor.topology.rank {
                 check_savable("a row for another worker", parcel.data.bytes)?;
             }
-            executor.meter.send(slot.stage, edge, version, executor.emit(version, opened.digest, parcel)).await;
+            executor.meter.send(slot.stage, edge, version, executor.emit(opened, parcel)).await;
         }
         running = match step {
             Step::Paused(running) => running,
@@ -317,8 +317,10 @@ impl Running {
         let mut lane = self.lane.take().map_or_else(|| slot.lane(part, &mut outputs), Ok)?;
         let mut rows = 0;
         let step = loop {
-            let is_alone = outputs.is_empty && !slot.opened.executor.host.runtime.has_waiting_jobs();
-            if rows >= if is_alone { LONG_STEP_ROWS } else { STEP_ROWS }
+            // In the loop, a newer version that took turns with this one would only hold up the next state.
+            let is_unrivalled = slot.opened.version != BEFORE_LOOP || !executor.host.runtime.has_waiting_jobs();
+            if rows >= if outputs.is_empty && is_unrivalled { LONG_STEP_ROWS } else { STEP_ROWS }
+                || (rows > 0 && executor.is_outranked(slot.opened.version, slot.stage))
                 || outputs.bytes >= STEP_BYTES
                 || (rows > 0 && executor.fetches.is_asked() && executor.host.runtime.has_waiting_jobs())
             {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::time::sleep;
 
 use super::Executor;
-use crate::message::{Body, Fault, Forward, Message, RetryableFailure};
+use crate::message::{Body, Fault, Forward, Message, RetryableFailure, SinkStep};
 
 const ROOM_CHECK: Duration = Duration::from_millis(20);
 
@@ -17,12 +17,7 @@ impl Executor {
     /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
     pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
         let from = self.topology.rank;
-        // These must get through when a gateway has failed, or has left the epoch.
-        let gateways = self
-            .topology
-            .gateways
-            .as_ref()
-            .filter(|_| !matches!(body, Body::Stop | Body::Fault(..) | Body::Hindrance(_)));
+        let gateways = self.topology.gateways.as_ref().filter(|_| is_between_any_two(&body));
         let hop = gateways.and_then(|gateways| gateways.next_hop(from, from, to)).unwrap_or(to);
         let message = Message { fence: self.start.fence, from, body };
         let (stream, huge_rows) = (message.stream(to), huge_rows(&message.body));
@@ -80,6 +75,15 @@ impl Executor {
             });
             link
         })
+    }
+}
+
+/// Whether any two workers may exchange such messages. The others keep to a worker's row and column of the grid, where
+/// gateways would save few links and add two hops; or they must get through when a gateway has failed.
+fn is_between_any_two(body: &Body) -> bool {
+    match body {
+        Body::Sink(.., step) => !matches!(step, SinkStep::Offers(_) | SinkStep::Splitters(..)),
+        _ => matches!(body, Body::Frames(..) | Body::Credit(..) | Body::Fetch(_)),
     }
 }
 

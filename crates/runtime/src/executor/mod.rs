@@ -9,11 +9,12 @@
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
 //!   A stream's rows may begin it early, in `ahead`. `fixed_columns` sends only once what is the same in every version.
+//!   `urgency` has a long step end for a job of an older version.
 //! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
-//! - To other workers: `links`; and in a grid, `relay`, `bundles` and `hub`.
+//! - To other workers: `links`; and in a grid, `relay`, `bundles`, `condense` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
@@ -23,6 +24,7 @@ mod allowance;
 mod arrange;
 mod bundles;
 mod carried;
+mod condense;
 mod effort;
 mod feedback;
 mod fetch;
@@ -50,6 +52,7 @@ mod succession;
 mod tables;
 mod topology;
 mod until;
+mod urgency;
 mod version;
 mod waves;
 
@@ -149,6 +152,7 @@ pub struct Executor {
     busy_time: BusyTime,
     /// See [`Start::backlog`]. The links go by it too.
     backlog: Arc<Mutex<Duration>>,
+    waiting_jobs: urgency::WaitingJobs,
     statistics: Statistics,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
@@ -210,7 +214,7 @@ impl Executor {
         let saved_copy = |name| SavedCopy::new(host.clone(), executors.store.clone(), start.copies_of.clone(), name);
         let executor = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
-            relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
+            relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, edge)).collect(),
             hub: Hub::default(),
             fetches: Fetches::default(),
             inlets: Inlets::new(&topology, memory.clone(), start.first),
@@ -229,6 +233,7 @@ impl Executor {
             needs_relay: AtomicBool::new(false),
             rules: memory.rules_for(&start, &plan.graph),
             busy_time: BusyTime::new(host.runtime.threads()),
+            waiting_jobs: urgency::WaitingJobs::default(),
             statistics: Statistics::default(),
             backlog: Arc::new(Mutex::new(start.backlog)),
             silent_checks: Mutex::new(0),
@@ -392,8 +397,7 @@ impl Executor {
         self.compute(version, None, work).await
     }
 
-    /// Runs `work` on a compute thread. The oldest version goes first, as Loop End is waiting for it; and within a
-    /// version the last stage, which frees memory. A panic becomes an error.
+    /// Runs `work` on a compute thread, in the order of [`Self::rank_of_job`]. A panic becomes an error.
     async fn compute<T: Send + 'static, E: From<EvalError> + Send + 'static>(
         &self,
         version: Version,
@@ -413,15 +417,15 @@ impl Executor {
     ) -> Result<T, E> {
         let (sandboxes, account) = (self.sandboxes.clone(), self.account.clone());
         let work = move || sandboxes.run(|| account.run(|| allowance::contain(work)).map_err(EvalError::from)?);
-        let stages = self.plan.stages.len();
-        let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
+        let rank = if matches!(purpose, Purpose::Binding) { 0 } else { self.rank_of_job(version, stage) };
         let (meter, runtime) = (self.meter.clone(), self.host.runtime.clone());
         let permit = self.executors.isolate(&self.start.crash_scope).await;
+        let waiting = self.waiting_jobs.add(rank);
         let job = move || {
+            drop(waiting);
             let _permit = permit;
             (meter.time(version, stage, work), runtime.job_time())
         };
-        let rank = if matches!(purpose, Purpose::Binding) { 0 } else { rank };
         let turn = Turn { backlog: Some(self.backlog()), ..self.start.turn(rank) };
         let (result, on_a_thread) = self.host.compute(turn, job).await;
         self.busy_time.add_job(purpose, on_a_thread);

@@ -67,10 +67,11 @@ impl<'a> StepOutbox<'a> {
             return;
         }
         let (topology, first, parcels) = (&executor.topology, self.parcels.len(), &mut self.parcels);
-        for output in topology.split_bundle(output) {
-            let (edge, rows, routed) = (output.edge, output.batch.rows(), parcels.len());
+        let (edge, opened) = (output.edge, &self.slot.opened);
+        for output in topology.split_bundle(output, || opened.way(edge)) {
+            let (rows, routed) = (output.batch.rows(), parcels.len());
             self.tally.send(edge, rows, output.batch.bytes(), || {
-                topology.route(output, (version, part), &executor.sent_columns, parcels);
+                topology.route(output, opened, part, parcels);
                 let leaving = parcels[routed..].iter().filter(|parcel| parcel.to != topology.rank);
                 let network_bytes = leaving.map(|parcel| parcel.data.bytes).sum();
                 executor.count_sent(edge, version, rows, network_bytes);

@@ -12,12 +12,13 @@ use baton_protocol::{
     credit::Sender,
     frame::{Data, Frame},
 };
-use bytes::Bytes;
 
 use super::{
     Executor,
     inlet::Rows,
+    relay::Unsent,
     topology::{Parcel, Topology},
+    version::Opened,
 };
 use crate::message::{Body, Fault};
 
@@ -34,8 +35,8 @@ struct Channels {
     channels: Vec<Channel>,
     /// Which of them have had rows in this version, if the edge goes through the grid.
     used: Vec<usize>,
-    /// This version's, each with its relay.
-    bundles: Vec<(Rank, Bytes)>,
+    /// What the relays will get of this version.
+    unsent: Unsent,
 }
 
 struct Channel {
@@ -58,7 +59,7 @@ impl Outlet {
         };
         let channels = topology.receivers(edge).into_iter().map(channel).collect();
         let version = if topology.scope(edge) == Scope::Once { BEFORE_LOOP } else { first };
-        Self(Shared::new(Channels { version, queued_bytes: 0, channels, used: Vec::new(), bundles: Vec::new() }))
+        Self(Shared::new(Channels { version, queued_bytes: 0, channels, used: Vec::new(), unsent: Unsent::default() }))
     }
 }
 
@@ -100,9 +101,9 @@ impl Channels {
 }
 
 impl Executor {
-    /// Sends rows of `version`, once the edge has closed the version before and has room.
-    pub(super) async fn emit(self: &Arc<Self>, version: Version, state: Digest, parcel: Parcel) {
-        let Parcel { edge, to, data } = parcel;
+    /// Sends rows of a version, once the edge has closed the version before and has room.
+    pub(super) async fn emit(self: &Arc<Self>, opened: &Opened, Parcel { edge, to, data }: Parcel) {
+        let (version, state) = (opened.version, opened.digest);
         if to != self.topology.rank {
             self.await_room(to, data.bytes).await;
         }
@@ -110,14 +111,20 @@ impl Executor {
         let attempt = |channels: &mut Channels| {
             (channels.version == version && channels.queued_bytes < MAX_QUEUED_BYTES).then(|| {
                 let data = data.take().expect("an attempt succeeds once");
+                if self.relayed[edge].is_some() {
+                    channels.unsent.sent_bytes += data.bytes;
+                }
                 if let Rows::Bundle(bundle) = data.rows {
-                    return channels.bundles.push((to, bundle));
+                    return channels.unsent.bundles.push((to, bundle));
                 }
                 let position = channels.position(to).expect("rows are routed only down channels that exist");
                 match &self.relayed[edge] {
                     None => channels.push(position, state, Frame::Data(data)),
-                    Some(relayed) => {
-                        if channels.keep_back(position, data) <= relayed.quiet_bytes && to != self.topology.rank {
+                    Some(_) => {
+                        let receivers_each = opened.way(edge).columns_each().min(channels.channels.len());
+                        let quiet_bytes = self.topology.quiet_limits[edge].bytes(receivers_each);
+                        let may_be_quiet = to != self.topology.rank || self.topology.is_relayed_broadcast(edge);
+                        if channels.keep_back(position, data) <= quiet_bytes && may_be_quiet {
                             return;
                         }
                         channels.push_kept_back(position, state);
@@ -144,22 +151,23 @@ impl Executor {
         });
     }
 
-    /// Ends `version` on all channels of the edge.
-    pub(super) async fn close(self: &Arc<Self>, edge: EdgeId, version: Version, state: Digest) {
-        let outlet = &self.outlets[edge].0;
+    /// Ends a version on all channels of the edge.
+    pub(super) async fn close(self: &Arc<Self>, opened: &Opened, edge: EdgeId) {
+        let (outlet, version, state) = (&self.outlets[edge].0, opened.version, opened.digest);
         outlet.until(|channels| channels.version == version).await;
         outlet.update(|channels| {
             if let Some(relayed) = &self.relayed[edge] {
-                let mut used = Vec::new();
+                let mut unsent = std::mem::take(&mut channels.unsent);
                 for position in std::mem::take(&mut channels.used) {
                     let Channel { to, has_opened: is_direct, .. } = channels.channels[position];
                     if is_direct {
                         channels.push_kept_back(position, state);
                         self.close_channel(edge, channels, position, state);
+                        unsent.direct.push(to);
                     }
-                    used.push((to, (!is_direct).then(|| channels.take_kept_back(position))));
+                    unsent.rows.extend(channels.take_kept_back(position).into_iter().map(|data| (to, data)));
                 }
-                self.send_closings(edge, relayed.closings(version, state, used, std::mem::take(&mut channels.bundles)));
+                self.send_closings(opened, edge, relayed, unsent);
             } else {
                 (0..channels.channels.len()).for_each(|position| self.close_channel(edge, channels, position, state));
             }

@@ -101,7 +101,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     }
 
     for &edge in &slot.edges {
-        executor.close(edge, version, opened.digest).await;
+        executor.close(opened, edge).await;
     }
     if version != BEFORE_LOOP {
         executor.finished[id].update(|finished| *finished = version.max(*finished));

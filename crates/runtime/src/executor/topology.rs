@@ -5,10 +5,15 @@ use std::sync::Arc;
 use baton_columns::{Batch, Column};
 use baton_operators::{Destinations, Output};
 use baton_plan::{EdgeId, EvalError, Placement, Plan, Role, Route, Scope, Target};
-use baton_protocol::{Rank, Version, frame::Data, gateways::Gateways, grid::Grid};
+use baton_protocol::{
+    Rank,
+    frame::Data,
+    gateways::Gateways,
+    grid::{Grid, Way},
+};
 use baton_submission::Tuning;
 
-use super::{fixed_columns::SentColumns, inlet::Rows, relay};
+use super::{inlet::Rows, relay::QuietLimit, version::Opened};
 use crate::message::Start;
 
 /// A longer frame would keep the markers of other channels waiting.
@@ -62,8 +67,8 @@ pub(super) struct Topology {
     pub loop_parts: usize,
     /// By edge.
     windows: Vec<usize>,
-    /// By edge: see [`relay::quiet_bytes`].
-    quiet_bytes: Vec<usize>,
+    /// By edge.
+    pub quiet_limits: Vec<QuietLimit>,
 }
 
 impl Topology {
@@ -91,7 +96,7 @@ impl Topology {
             rank,
             grid,
             gateways: grid.map(|_| Gateways::new(start.worker_group.iter().map(|it| &*it.machine), coordinator)),
-            quiet_bytes: Vec::new(),
+            quiet_limits: Vec::new(),
             coordinator,
             workers,
             lanes: loop_parts.max(start.worker_group[rank].threads).max(1),
@@ -102,9 +107,9 @@ impl Topology {
             shards: shards.swap_remove(rank),
             windows: Vec::new(),
         };
-        let of_edge = |edge| relay::quiet_bytes(&topology, &start.tuning, edge);
-        let quiet_bytes = (0..topology.plan.edges.len()).map(of_edge).collect();
-        Self { windows: topology.share_out_credit(&start.tuning), quiet_bytes, ..topology }
+        let of_edge = |edge| QuietLimit::new(&topology, &start.tuning, edge);
+        let quiet_limits = (0..topology.plan.edges.len()).map(of_edge).collect();
+        Self { windows: topology.share_out_credit(&start.tuning), quiet_limits, ..topology }
     }
 
     /// Whether this worker has a part of what is placed so.
@@ -155,12 +160,26 @@ impl Topology {
     /// The window of this worker's channel to or from `peer`. Its channel to itself is never quiet, so in a grid that
     /// has room for as much as a quiet one. Otherwise its own rows would wait for credit where no one else's do.
     pub fn window_bytes(&self, edge: EdgeId, peer: Rank) -> usize {
-        self.windows[edge].max(if peer == self.rank { self.quiet_bytes[edge] } else { 0 })
+        self.windows[edge].max(if peer == self.rank { self.quiet_limits[edge].bytes(1) } else { 0 })
     }
 
-    /// One lane's part of what a quiet channel may carry.
-    pub fn lane_quiet_bytes(&self, edge: EdgeId) -> usize {
-        self.quiet_bytes[edge] / self.lanes
+    /// One lane's part of [`QuietLimit::bytes`].
+    pub fn lane_quiet_bytes(&self, edge: EdgeId, receivers_each: usize) -> usize {
+        self.quiet_limits[edge].bytes(receivers_each) / self.lanes
+    }
+
+    /// The edge's way through so many columns of the grid. One column does for an edge with one receiver.
+    pub fn way(&self, edge: EdgeId, columns: usize) -> Way {
+        let is_funnel = self.placement(self.plan.edges[edge].to) == Placement::Coordinator;
+        let number = self.plan.edges[..edge].iter().filter(|earlier| earlier.route != Route::Local).count();
+        self.grid.expect("only a grid has relays").way(if is_funnel { 1 } else { columns }, number)
+    }
+
+    /// Whether relays may copy the edge's rows. They give them to all receivers, so a sender's channel to itself is then
+    /// like its others: all are quiet, or none.
+    pub fn is_relayed_broadcast(&self, edge: EdgeId) -> bool {
+        let edge = &self.plan.edges[edge];
+        self.grid.is_some() && edge.route == Route::Broadcast && self.placement(edge.to) != Placement::Coordinator
     }
 
     /// The worker and the part that one of a hashed edge's destinations stands for.
@@ -181,10 +200,11 @@ impl Topology {
     pub fn route(
         &self,
         Output { edge, shard, batch }: Output,
-        (version, part): (Version, usize),
-        sent: &SentColumns,
+        opened: &Opened,
+        part: usize,
         parcels: &mut Vec<Parcel>,
     ) {
+        let (version, sent) = (opened.version, &opened.executor.sent_columns);
         let batch =
             if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
@@ -196,7 +216,7 @@ impl Topology {
             (Route::Coordinator, _) => (self.coordinator..self.coordinator + 1, 0),
             (Route::Broadcast, _) => (0..self.workers, 0),
             (Route::Hash(_) | Route::Ask(_) | Route::Answer, None) => {
-                let (to, rows) = (self.relay_of(edge, &batch), self.encode(&batch));
+                let (to, rows) = (self.relay_of(edge, opened.way(edge), &batch), self.encode(&batch));
                 return parcels.push(Parcel {
                     edge,
                     to,
@@ -224,7 +244,7 @@ impl Topology {
         for batch in slices(batch, if is_whole { usize::MAX } else { MAX_FRAME_BYTES.min(self.windows[edge] / 2) }) {
             let mut encoded = envelope.take();
             for to in receivers.clone() {
-                let (bytes, rows) = if to == self.rank {
+                let (bytes, rows) = if to == self.rank && !self.is_relayed_broadcast(edge) {
                     ((whole_bytes * batch.rows()).div_ceil(whole_rows), Rows::Batch(batch.clone()))
                 } else {
                     let encoded = encoded.get_or_insert_with(|| self.encode(&batch));

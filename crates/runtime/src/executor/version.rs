@@ -10,7 +10,7 @@ use baton_columns::{Batch, Iteration, ipc};
 use baton_host::in_place;
 use baton_operators::Part;
 use baton_plan::{EdgeId, Role, Scope, Source, StageId, TableId, Target};
-use baton_protocol::{BEFORE_LOOP, Digest, Version};
+use baton_protocol::{BEFORE_LOOP, Digest, Version, grid::Way};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
@@ -161,6 +161,11 @@ impl Opened {
     /// Whether a shard of a stage or a table wants rows. After a failure, only those that were lost do.
     pub fn wants(&self, target: Target, shard: usize) -> bool {
         self.work.shards.get(&target).is_none_or(|shards| shards.contains(&shard))
+    }
+
+    /// The way that an edge's quiet channels take through the grid.
+    pub fn way(&self, edge: EdgeId) -> Way {
+        self.executor.topology.way(edge, self.work.columns[edge])
     }
 
     /// The stages that run on this worker.

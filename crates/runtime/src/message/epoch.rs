@@ -36,7 +36,7 @@ impl Message {
             Body::Credit(..) | Body::Sink(.., SinkStep::Credit(_)) => 1,
             Body::Fetch(_) => 2,
             Body::Sink(.., SinkStep::Shipment(_) | SinkStep::Offers(_)) => 3,
-            Body::Frames(edge, _) => 4 + edge as u64,
+            Body::Frames(edge, _) | Body::Closing(edge, _) | Body::Merged(edge, _) => 4 + edge as u64,
             _ => 0,
         };
         // The streams of many pairs share a gateway's link. If two got one number, they would only wait for each other.
@@ -70,9 +70,9 @@ pub enum Body {
     Credit(EdgeId, usize),
     /// Before the loop: between the askers and the holders of a join that fetches by key.
     Fetch(Fetching),
-    /// To a relay: the sender's quiet channels of that edge have ended a version.
+    /// To a relay: some senders' quiet channels of that edge have ended a version.
     Closing(EdgeId, Closing<Bytes>),
-    /// From a relay: so have those of its whole row.
+    /// From a relay to a receiver: so have those of a whole row, or all.
     Merged(EdgeId, Merged<Bytes>),
     /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of some workers.
     Checkpoint(Version, Checkpoints),
@@ -138,6 +138,8 @@ pub struct Work {
     pub shards: BTreeMap<Target, BTreeSet<usize>>,
     /// Before the loop: the stages and tables whose rows come in waves.
     pub waves: BTreeMap<Target, Waves>,
+    /// In a grid: for each edge, how many columns relay it.
+    pub columns: Vec<usize>,
 }
 
 /// How far a shuffle that can be resumed has come in earlier epochs.
