@@ -143,8 +143,10 @@ impl Answered {
 impl Executor {
     /// Waits until every worker is ready to answer a stage's fetches. At most so many `lanes` of it will run at once.
     pub(super) async fn directories(&self, stage: StageId, lanes: usize) -> Vec<Arc<Directory>> {
-        let count = self.plan.stages[stage].fetches().len();
-        let mut directories = Vec::new();
+        let (count, mut directories) = (self.outlines[stage].fetches, Vec::new());
+        if count == 0 {
+            return directories;
+        }
         for (number, fingerprint) in fingerprint_fetches(&self.plan, stage).into_iter().enumerate() {
             let fetch = (stage, number);
             let complete = |all: &mut BTreeMap<FetchId, BTreeMap<Rank, Summary>>| {
@@ -186,7 +188,7 @@ impl Executor {
 
     /// The stage's lanes have all finished.
     pub(super) fn end_fetches(self: &Arc<Self>, stage: StageId) {
-        (0..self.plan.stages[stage].fetches().len()).for_each(|number| self.tell_all(&Fetching::Done((stage, number))));
+        (0..self.outlines[stage].fetches).for_each(|number| self.tell_all(&Fetching::Done((stage, number))));
     }
 
     fn tell_all(self: &Arc<Self>, message: &Fetching) {

@@ -107,7 +107,12 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
     }
     let (feed, is_last_feed) = intake.next(slot).await?;
     let is_spare = executor.plan.stages[slot.stage].placement == Placement::Scattered && part > 0;
-    if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
+    let (has_no_rows, outline) = (is_last_feed && feed.size_hint().1 == Some(0), &executor.outlines[slot.stage]);
+    if is_spare && has_no_rows {
+        return Ok(());
+    }
+    if has_no_rows && outline.is_idle_without_rows && opened.version != BEFORE_LOOP && slot.remainders.is_empty() {
+        slot.count_lane(&vec![OperatorStats::default(); outline.operators]);
         return Ok(());
     }
     let mut running =
@@ -149,9 +154,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
             }
             Step::Finished(_) if slot.piecemeal.only_counts() => return Ok(()),
             Step::Finished(stats) => {
-                executor.meter.add_lane(slot.stage, &stats);
-                executor.count_lane(slot.stage, opened.version, &stats);
-                audit(slot, &stats);
+                slot.count_lane(&stats);
                 // The waves that a shard was made from are of no more use once all of its result is kept.
                 let needs_waves = own_parts.len() < slot.edges.len() && !executor.start.is_tight;
                 if let Some(shard) = slot.shard(part).filter(|_| !needs_waves) {
@@ -179,6 +182,12 @@ impl Slot {
     pub fn unwanted_edges(&self) -> Vec<EdgeId> {
         let edges = &self.opened.executor.plan.edges;
         (0..edges.len()).filter(|edge| edges[*edge].from == self.stage && !self.edges.contains(edge)).collect()
+    }
+
+    fn count_lane(&self, stats: &[OperatorStats]) {
+        self.opened.executor.meter.add_lane(self.stage, stats);
+        self.opened.executor.count_lane(self.stage, self.opened.version, stats);
+        audit(self, stats);
     }
 
     /// By edge, for the lane of `part`.

@@ -9,7 +9,7 @@
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
 //!   A stream's rows may begin it early, in `ahead`. `fixed_columns` sends only once what is the same in every version.
-//!   `urgency` has a long step end for a job of an older version.
+//!   `urgency` has a long step end for a job of an older version. `outline` has what all versions know of a stage.
 //! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
@@ -39,6 +39,7 @@ mod lane;
 mod links;
 mod outbox;
 mod outlet;
+mod outline;
 mod piecemeal;
 mod relay;
 mod restore;
@@ -114,6 +115,8 @@ pub struct Executor {
     /// The plan that this worker has made from that.
     pub plan: Arc<Plan>,
     program: Arc<Program>,
+    /// By stage.
+    outlines: Vec<outline::Outline>,
     /// By input.
     copies: Vec<Option<Arc<SavedCopy>>>,
     rules: Arc<baton_columns::RuleCache>,
@@ -215,6 +218,7 @@ impl Executor {
         let executor = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, edge)).collect(),
+            outlines: plan.stages.iter().map(outline::Outline::of).collect(),
             hub: Hub::default(),
             fetches: Fetches::default(),
             inlets: Inlets::new(&topology, memory.clone(), start.first),

@@ -97,9 +97,15 @@ async fn remainder(slot: &Slot, part: usize, place: &mut Option<Box<SkipperLoan>
     let lookups: Vec<Arc<Part>> = lookups.collect::<Result<_, _>>().ok()?;
     place.as_mut()?.count_retired();
     let mut loan = place.take_if(|loan| !loan.skipper().is_resting(slot.opened.version))?;
-    let iteration = slot.opened.iteration.clone();
-    let (mut decision, mut loan) =
-        compute(slot, move || Ok((loan.skipper().begin(&iteration, &lookups), loan))).await?;
+    let (opened, stage) = (slot.opened.clone(), slot.stage);
+    let begin = move || {
+        // The run needs the rules anyway, so they are not skipping's to pay for.
+        opened.bind_rules(stage);
+        opened.executor.skippers.account.run(|| (loan.skipper().begin(&opened.iteration, &lookups), loan))
+    };
+    let begin = || begin().map_err(EvalError::from);
+    let (executor, version) = (&slot.opened.executor, slot.opened.version);
+    let (mut decision, mut loan) = executor.compute_for(Purpose::Settling, version, Some(stage), begin).await.ok()?;
     loop {
         match decision {
             Decision::Run(remainder) => {

@@ -46,16 +46,24 @@ const MIN_REDUCING_LANE_ROWS: usize = 128 << 10;
 
 pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
-    let stage = &executor.plan.stages[id];
+    let (stage, outline) = (&executor.plan.stages[id], &executor.outlines[id]);
     let slots = if executor.start.is_tight { 1 } else { MAX_SLOTS };
     executor.finished[id].until(|finished| version <= finished + slots).await;
-    if stage.needs_newest_rules() {
+    if outline.needs_newest_rules {
         // All tables of the newest state come at once.
         executor.tables.get_role(Role::NewestState(0), version).await;
     }
 
-    bind_rules(opened, id).await?;
-    let lookups = join_all(stage.lookups().into_iter().map(|table| executor.tables.get(table, version))).await;
+    // A single lane, or its skipper, compiles the rules on its way.
+    let lanes = match stage.placement {
+        Placement::Scattered => lanes_at_once(executor, id),
+        _ => executor.topology.parts(Target::Stage(id)),
+    };
+    if outline.applies_rules && lanes > 1 {
+        bind_rules(opened, id).await?;
+    }
+    let lookups =
+        join_all(Vec::from_iter(outline.lookups.iter().map(|&table| executor.tables.get(table, version)))).await;
     let has_lasting_source = match stage.source {
         Source::Table(table) if !executor.start.is_tight => {
             executor.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
@@ -118,7 +126,7 @@ async fn bind_rules(opened: &Arc<Opened>, id: StageId) -> Result<(), EvalError> 
     }
     let (_turn, opened) = (opened.binding.lock().await, opened.clone());
     let bind = move || {
-        opened.executor.plan.stages[id].rule_calls().into_iter().for_each(|call| opened.iteration.bind_ahead(call));
+        opened.bind_rules(id);
         Ok(())
     };
     executor.compute_for(Purpose::Binding, version, Some(id), bind).await
@@ -171,6 +179,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             let in_doubt = |part: usize| slot.remainders.get(part).cloned().flatten();
             let one_lane = |(part, rows): (usize, &[Arc<Stored>])| match in_doubt(part) {
                 Some(remainder) => Intake::Feed(Box::new(remainder.batches().map(Ok))),
+                None if rows.iter().all(|part| part.rows() == 0) => Intake::Feed(Box::new(std::iter::empty())),
                 None => Intake::Feed(Box::new(morsels(rows).flat_map(load))),
             };
             match (placement, in_doubt(0)) {
@@ -179,7 +188,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                     let lanes = (remainder.rows() / MIN_REDUCING_LANE_ROWS).clamp(1, threads);
                     shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch)))
                 }
-                (Placement::Scattered, None) => {
+                (Placement::Scattered, None) if rows > 0 => {
                     let ranks = stage.operators().iter().any(|it| matches!(it.operator, Operator::PartialTopK { .. }));
                     let lane_rows = if ranks { MIN_REDUCING_LANE_ROWS } else { MIN_LANE_ROWS };
                     let lanes = (rows / lane_rows).clamp(1, threads);
@@ -190,7 +199,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                         shared_by(lanes, morsels(&parts), load)
                     }
                 }
-                (Placement::Replicated | Placement::Coordinator, _) => vec![one_lane((0, &parts))],
+                _ => vec![one_lane((0, &parts))],
             }
         }
         (Source::Values(schema, rows), _) => {

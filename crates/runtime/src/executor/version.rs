@@ -87,7 +87,7 @@ impl Opened {
         let dataflow = FuturesUnordered::new();
         for stage in self.stages() {
             dataflow.push(executor.meter.follow(Target::Stage(stage), version, stage::run(self, stage)).boxed());
-            for number in 0..executor.plan.stages[stage].fetches().len() {
+            for number in 0..executor.outlines[stage].fetches {
                 dataflow.push(fetch::serve(self, (stage, number)).boxed());
             }
         }
@@ -161,6 +161,11 @@ impl Opened {
     /// Whether a shard of a stage or a table wants rows. After a failure, only those that were lost do.
     pub fn wants(&self, target: Target, shard: usize) -> bool {
         self.work.shards.get(&target).is_none_or(|shards| shards.contains(&shard))
+    }
+
+    /// Compiles the rule sets that a stage applies, unless that is done. This is for a compute thread.
+    pub fn bind_rules(&self, stage: StageId) {
+        self.executor.plan.stages[stage].rule_calls().into_iter().for_each(|call| self.iteration.bind_ahead(call));
     }
 
     /// The way that an edge's quiet channels take through the grid.
