@@ -66,6 +66,12 @@ impl Grid {
     }
 }
 
+/// How many columns are worth their messages, if each worker sends so much. A column takes two, which cost about as much
+/// as half of what a channel may carry and stay quiet.
+pub fn columns_for(sent_bytes: usize, quiet_bytes: usize) -> usize {
+    sent_bytes.div_ceil((quiet_bytes / 2).max(1)).max(1)
+}
+
 /// The columns whose workers relay one edge in one version.
 #[derive(Clone, Copy, Debug)]
 pub struct Way {

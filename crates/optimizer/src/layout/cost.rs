@@ -4,7 +4,7 @@
 //! bits from one processor to another.
 
 use baton_plan::{Expr, FUNNEL_FACTOR, Relation, Scope, Sizing};
-use baton_protocol::ledger::SPARE_UNFINISHED_VERSIONS;
+use baton_protocol::{grid::columns_for, ledger::SPARE_UNFINISHED_VERSIONS};
 
 use super::spread::{Move, Spread};
 use crate::{
@@ -146,7 +146,8 @@ impl Prices {
         }
         let bytes = load.rows * load.row_bytes.max(1.0);
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
-        let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
+        let time =
+            STAGE + (self.markers(bytes, from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
     }
 
@@ -182,14 +183,16 @@ impl Prices {
     }
 
     /// In a grid every version's markers go along a row and down a column, with rows or without.
-    fn markers(&self, from: &Spread, how: &Move) -> f64 {
+    fn markers(&self, bytes: f64, from: &Spread, how: &Move) -> f64 {
         let side = self.workers.sqrt();
+        let Some(quiet_bytes) = self.quiet_bytes else { return 0.0 };
+        let columns = columns_for((bytes / self.workers) as usize, quiet_bytes as usize) as f64;
         let messages = match how {
-            _ if self.quiet_bytes.is_none() => 0.0,
             Move::Coordinator => side,
             // One worker sends to its row, and each of that to its column.
             _ if from.is_one_lane() => side,
-            _ => 4.0 * side,
+            // Workers take turns as the relays of narrow ways, but a version waits while one of those serves its row.
+            _ => (side + 4.0 * columns).min(4.0 * side),
         };
         messages * MESSAGE
     }

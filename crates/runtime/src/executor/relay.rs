@@ -8,6 +8,7 @@ use baton_plan::{EdgeId, FUNNEL_FACTOR, Route, Scope};
 use baton_protocol::{
     Rank, Version,
     frame::Data,
+    grid::columns_for,
     ledger::SPARE_UNFINISHED_VERSIONS,
     relay::{Closing, Relay},
 };
@@ -20,9 +21,6 @@ use crate::message::{Body, Fault};
 
 /// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
 const ONCE_FACTOR: usize = 2;
-/// An edge gets a column of relays for each such part of [`Tuning::quiet_bytes`] that a worker sends down it. That many
-/// bytes cost about as much as the two messages which the column takes.
-const COLUMN_DIVISOR: usize = 2;
 /// Fewer rows are passed on on the spot, which is quicker than the way to a compute thread and back.
 const INLINE_BYTES: usize = 64 << 10;
 
@@ -109,10 +107,10 @@ impl Executor {
     /// On the coordinator, which is a receiver of every edge: how many columns are to relay each in the next version.
     pub(super) fn choose_columns(&self) -> Vec<usize> {
         let Some(grid) = self.topology.grid else { return Vec::new() };
-        let column_bytes = (self.start.tuning.quiet_bytes / COLUMN_DIVISOR).max(1);
         let columns = |relayed: &Relayed| {
             let (_, sent_bytes) = (*relayed.usual_bytes.lock())?;
-            let columns = (sent_bytes * relayed.senders / self.topology.workers).div_ceil(column_bytes).max(1);
+            let columns =
+                columns_for(sent_bytes * relayed.senders / self.topology.workers, self.start.tuning.quiet_bytes);
             // All columns together save a hop.
             Some(columns).filter(|columns| 2 * columns <= grid.width())
         };

@@ -25,7 +25,7 @@ use crate::analysis::Facts;
 /// lost or added, so this rewrite may go by the size of the worker group.
 pub(crate) fn push_down_top_k(facts: Facts, sizing: Sizing) -> Facts {
     let is_forced = matches!(sizing.strategy, Strategy::Random(seed) if seed % 4 >= 2);
-    let paths = Path::all(&facts, (sizing.workers * sizing.threads) as f64, is_forced);
+    let paths = Path::all(&facts, sizing, is_forced);
     if paths.iter().all(Option::is_none) {
         return facts;
     }

@@ -1,6 +1,6 @@
 //! Finds the way down from a ranking to the rows that already say in what order it will put them.
 
-use baton_plan::{Expr, JoinKind, Limit, NodeId, Relation, Scope, SortKey, columns_of, try_inline};
+use baton_plan::{Expr, JoinKind, Limit, NodeId, Relation, Scope, Sizing, SortKey, columns_of, try_inline};
 
 use super::totals::Totals;
 use crate::analysis::Facts;
@@ -9,6 +9,9 @@ use crate::analysis::Facts;
 const LEAST_JOINED_ROWS: f64 = 100_000.0;
 /// Every lane sends its own top-k candidates, so they must be a very small part of its rows.
 const LEAST_ROWS_PER_TOP_K_CANDIDATE: f64 = 100.0;
+/// In a grid the whole join costs more, as nearly every row has a key of its own on its worker and crosses the network
+/// twice. The candidates cost less, as relays drop most.
+const LEAST_ROWS_PER_RELAYED_CANDIDATE: f64 = 5.0;
 /// Besides twice the limit, as chance alone would often leave a very short queue short.
 const SPARE_TOP_K_CANDIDATES: usize = 10;
 
@@ -41,12 +44,12 @@ pub(super) struct Step {
 
 impl Path {
     /// For each ranking, the longest path that begins with a join which is worth avoiding.
-    pub fn all(facts: &Facts, lanes: f64, is_forced: bool) -> Vec<Option<Self>> {
+    pub fn all(facts: &Facts, sizing: Sizing, is_forced: bool) -> Vec<Option<Self>> {
         let readers = facts.graph().reader_counts();
-        (0..readers.len()).map(|ranking| Self::to(ranking, facts, &readers, lanes, is_forced)).collect()
+        (0..readers.len()).map(|ranking| Self::to(ranking, facts, &readers, sizing, is_forced)).collect()
     }
 
-    fn to(ranking: NodeId, facts: &Facts, readers: &[usize], lanes: f64, is_forced: bool) -> Option<Self> {
+    fn to(ranking: NodeId, facts: &Facts, readers: &[usize], sizing: Sizing, is_forced: bool) -> Option<Self> {
         let graph = facts.graph();
         let relation = &graph.nodes[ranking].relation;
         let (Limit::Rows(limit), Scope::EachVersion) = (facts.limits[ranking]?, facts.scoped.scopes[ranking]) else {
@@ -71,7 +74,7 @@ impl Path {
             let Some(side) = path.descend(facts, node) else { break };
             path.steps.push(Step { side, totals: Totals::joined_by(node, side, facts, readers) });
             let inputs = graph.nodes[node].relation.inputs();
-            if inputs.len() == 2 && (is_forced || path.pays(facts, lanes, inputs[side], inputs[1 - side])) {
+            if inputs.len() == 2 && (is_forced || path.pays(facts, sizing, inputs[side], inputs[1 - side])) {
                 best = Some(path.clone());
             }
             node = inputs[side];
@@ -114,12 +117,15 @@ impl Path {
         self.partition_by.iter_mut().chain(self.order_by.iter_mut().map(|key| &mut key.value))
     }
 
-    fn pays(&self, facts: &Facts, lanes: f64, base: NodeId, joined: NodeId) -> bool {
+    fn pays(&self, facts: &Facts, sizing: Sizing, base: NodeId, joined: NodeId) -> bool {
         let (base, top_k_candidates) = (&facts.estimates[base], self.top_k_candidates as f64);
         // Peers are top-k candidates together, so there must not be crowds of them.
         let places = base.groups(self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.value)));
+        let lanes = (sizing.workers * sizing.threads) as f64;
+        let least_rows =
+            sizing.quiet_bytes.map_or(LEAST_ROWS_PER_TOP_K_CANDIDATE, |_| LEAST_ROWS_PER_RELAYED_CANDIDATE);
         facts.estimates[joined].rows >= LEAST_JOINED_ROWS
-            && base.rows / lanes >= base.groups(&self.partition_by) * top_k_candidates * LEAST_ROWS_PER_TOP_K_CANDIDATE
+            && base.rows / lanes >= base.groups(&self.partition_by) * top_k_candidates * least_rows
             && base.rows <= places * top_k_candidates
     }
 }
