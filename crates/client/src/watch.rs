@@ -1,14 +1,18 @@
 //! A run's status, as it changes.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use baton_protocol::view::{Refusal, RunStatus};
+use baton_protocol::{
+    Version,
+    view::{Refusal, RunStatus},
+};
+use futures::FutureExt;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
 
-use crate::{Client, Error};
+use crate::{Client, Error, Until};
 
 /// Between two looks lies a tenth of the time spent so far, within these bounds.
 const LEAST_GAP: Duration = Duration::from_millis(50);
@@ -19,11 +23,15 @@ impl Client {
     /// rows. It waits through an outage of any length, which shows as the last status, unconfirmed and with a reason.
     pub async fn watch(&self, mut status: RunStatus, mut each: impl FnMut(&RunStatus)) -> Result<RunStatus, Error> {
         let (began, mut learner) = (Instant::now(), JoinSet::new());
+        let mut end = pin!(self.await_end(status.id.clone()).fuse());
         while !status.is_settled() {
             if learner.is_empty() {
                 learner.spawn(self.clone().learn_addresses());
             }
-            sleep((began.elapsed() / 10).clamp(LEAST_GAP, MOST_GAP)).await;
+            tokio::select! {
+                () = sleep((began.elapsed() / 10).clamp(LEAST_GAP, MOST_GAP)) => {}
+                () = &mut end => {}
+            }
             let next = match self.status(&status.id).await {
                 Ok(next) if next.uid != status.uid => {
                     return Err(
@@ -42,5 +50,11 @@ impl Client {
             }
         }
         Ok(status)
+    }
+
+    /// Waits for a version that never comes, which a node answers as soon as the run has ended.
+    async fn await_end(&self, id: String) {
+        let mut versions = self.versions(&id, Version::MAX / 2, false, Until::End);
+        while let Ok(Some(_)) = versions.next().await {}
     }
 }

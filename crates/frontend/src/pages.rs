@@ -29,6 +29,9 @@ pub(crate) const PAGE_BYTES: usize = 8 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the coordinator cannot say when something has changed.
 const POLL: Duration = Duration::from_millis(100);
+/// A run that has just been submitted is about to get a coordinator, so at first the gap is only this part of its age.
+const POLL_AGE_DIVISOR: u32 = 3;
+const LEAST_POLL: Duration = Duration::from_millis(2);
 /// A search that has failed for so long is not made again. Workers are silent, and the client had better ask another.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
 const REMEMBERED_MISSES: usize = 256;
@@ -181,7 +184,8 @@ impl Worker {
                 // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for
                 // it.
                 parts.coordinator.tasks.until_ended(id).await;
-                return sleep(POLL).await;
+                let age = Duration::from_millis(parts.fleet.host.now_ms().abs_diff(record.facts.submitted_at_ms));
+                return sleep((age / POLL_AGE_DIVISOR).clamp(LEAST_POLL, POLL)).await;
             };
             if !matches!(
                 parts.fleet.call_at(&coordinator.name, &coordinator.address, &watch).await,
