@@ -1,8 +1,8 @@
 //! How a worker group notices that its coordinator is lost, and who of it takes over.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_protocol::Fence;
+use baton_protocol::{Fence, Rank};
 use tokio::time::sleep;
 
 use super::Executor;
@@ -64,6 +64,16 @@ pub(super) async fn while_epoch_lasts<T>(
     }
 }
 
+/// The coordinator's successors, from the machine of each worker. Those of a machine tend to die together, so machines
+/// take turns, and the coordinator's own comes last.
+fn line(machines: &[&str], coordinator: Rank) -> impl Iterator<Item = Rank> + use<> {
+    let mut turns = BTreeMap::from([(machines[coordinator], machines.len())]);
+    let turn = |rank: Rank| (*turns.entry(machines[rank]).and_modify(|turn| *turn += 1).or_default(), rank);
+    let mut line = Vec::from_iter((coordinator + 1..machines.len()).chain(0..coordinator).map(turn));
+    line.sort_by_key(|&(turn, _)| turn);
+    line.into_iter().map(|(_, rank)| rank)
+}
+
 impl Executor {
     pub(crate) fn hear_coordinator(&self) {
         *self.silent_checks.lock() = 0;
@@ -103,8 +113,8 @@ impl Executor {
 
     /// How many workers are to replace a lost coordinator rather than this one.
     fn ahead_in_line(&self) -> usize {
-        let workers = self.start.worker_group.len();
-        (self.topology.rank + 2 * workers - self.start.coordinator - 1) % workers
+        let machines = Vec::from_iter(self.start.worker_group.iter().map(|member| member.machine.as_str()));
+        line(&machines, self.start.coordinator).take_while(|&rank| rank != self.topology.rank).count()
     }
 
     /// Does nothing if a heartbeat comes before it is this worker's turn.
@@ -118,4 +128,10 @@ impl Executor {
             }
         });
     }
+}
+
+#[test]
+fn no_machine_has_the_head_of_the_line_to_itself() {
+    assert_eq!(Vec::from_iter(line(&["a", "a", "b", "b", "c", "c"], 2)), [4, 0, 5, 1, 3]);
+    assert_eq!(Vec::from_iter(line(&["a", "b", "c", "d"], 2)), [3, 0, 1]);
 }
