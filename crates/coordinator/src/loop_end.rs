@@ -98,7 +98,7 @@ impl LoopEnd {
     ) {
         let graph = &executor.plan.graph;
         self.ledger.update(|ledger| {
-            *ledger = Ledger::new(self.workers, graph.in_flight, head.version).with_relays(executor.has_grid());
+            *ledger = Ledger::new(self.workers, graph.in_flight, head.version);
         });
         let blank = || vec![vec![Bytes::new(); graph.state.len()]; graph.in_flight as usize];
         let states = if head.version == 0 { blank() } else { head.pending.clone() };

@@ -57,9 +57,9 @@ pub struct Sizing {
 impl Sizing {
     /// How much the quiet channels of one edge may bring one worker in one version, where so many `edges` cross the
     /// network in each of so many unfinished `versions`. Their rows need no credit, so all that can be on their way to a
-    /// worker must fit in an eighth of its memory for tables. As much again can wait in it as a relay.
+    /// worker must fit in a quarter of its memory for tables. As much again can wait in it as a relay.
     pub fn quiet_room_bytes(&self, edges: usize, versions: u64) -> usize {
-        self.table_bytes as usize / 8 / edges / versions as usize
+        self.table_bytes as usize / 4 / edges / versions as usize
     }
 }
 

@@ -10,15 +10,13 @@ use crate::{Version, checkpoint::Checkpoints, failure::Failure};
 const MAX_UNSAVED_VERSIONS: u64 = 256;
 /// It also waits once their states and their output take this much. That also bounds the `Open`s that wait on a link.
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
-/// On a worker group with relays it also waits while this many more than `in_flight` are open on some worker. Relayed
-/// rows take no credit, so this is what bounds them.
-pub const SPARE_UNFINISHED_VERSIONS: u64 = 2;
-/// Without relays it is this many. That bounds the rows of sinks that wait to be sorted and stored.
-const SPARE_VERSIONS_WITHOUT_RELAYS: u64 = 8;
+/// It also waits while this many more than `in_flight` are open on some worker. That bounds relayed rows, which take no
+/// credit, and the rows of sinks that wait to be sorted and stored.
+const SPARE_UNFINISHED_VERSIONS: u64 = 8;
 
 /// The most versions that are open and not complete.
-pub fn most_unfinished(in_flight: u64, has_relays: bool) -> u64 {
-    in_flight + if has_relays { SPARE_UNFINISHED_VERSIONS } else { SPARE_VERSIONS_WITHOUT_RELAYS }
+pub fn most_unfinished(in_flight: u64) -> u64 {
+    in_flight + SPARE_UNFINISHED_VERSIONS
 }
 
 /// How a run ends.
@@ -63,7 +61,6 @@ struct Underway<O> {
 pub struct Ledger<S, O> {
     workers: usize,
     in_flight: u64,
-    has_relays: bool,
     is_winding_down: bool,
     states: BTreeMap<Version, S>,
     underway: BTreeMap<Version, Underway<O>>,
@@ -79,11 +76,10 @@ impl<S: Clone, O> Ledger<S, O> {
     /// Begins after `saved`. Nothing opens until [`Ledger::set_state`] has given the first states.
     pub fn new(workers: usize, in_flight: u64, saved: Version) -> Self {
         let (states, underway, unsaved_bytes) = Default::default();
-        let (opened, cut, has_relays, last, failure) = (saved, saved, false, None, None);
+        let (opened, cut, last, failure) = (saved, saved, None, None);
         Self {
             workers,
             in_flight,
-            has_relays,
             is_winding_down: false,
             states,
             underway,
@@ -94,11 +90,6 @@ impl<S: Clone, O> Ledger<S, O> {
             last,
             failure,
         }
-    }
-
-    /// Says whether [`SPARE_UNFINISHED_VERSIONS`] applies.
-    pub fn with_relays(self, has_relays: bool) -> Self {
-        Self { has_relays, ..self }
     }
 
     /// Notes a version of the state: from `start`, a checkpoint, or the iteration `in_flight` before it.
@@ -117,7 +108,7 @@ impl<S: Clone, O> Ledger<S, O> {
         let version = self.opened + 1;
         let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS
             && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES
-            && version - self.complete_through() <= most_unfinished(self.in_flight, self.has_relays);
+            && version - self.complete_through() <= most_unfinished(self.in_flight);
         let state = self.states.get(&version)?;
         (has_room && !self.is_winding_down && self.last.is_none() && self.failure.is_none())
             .then(|| (version, state.clone()))
@@ -222,9 +213,9 @@ mod tests {
     }
 
     #[test]
-    fn with_relays_the_loop_waits_for_a_worker_that_is_far_behind() {
-        let mut ledger = Ledger::<_, ()>::new(2, 1, 0).with_relays(true);
-        (1..=9).for_each(|version| ledger.set_state(version, version));
+    fn the_loop_waits_for_a_worker_that_is_far_behind() {
+        let mut ledger = Ledger::<_, ()>::new(2, 1, 0);
+        (1..=99).for_each(|version| ledger.set_state(version, version));
         while let Some((version, _)) = ledger.openable() {
             ledger.open(version, false);
             ledger.set_output(version, (), 0);

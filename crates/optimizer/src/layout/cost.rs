@@ -4,7 +4,7 @@
 //! bits from one processor to another.
 
 use baton_plan::{Expr, FUNNEL_FACTOR, Relation, Scope, Sizing};
-use baton_protocol::{grid::columns_for, ledger::SPARE_UNFINISHED_VERSIONS};
+use baton_protocol::{grid::columns_for, ledger::most_unfinished};
 
 use super::spread::{Move, Spread};
 use crate::{
@@ -108,8 +108,7 @@ impl Prices {
         let most_gathered_bytes = MOST_GATHERED_BYTES.min(sizing.table_bytes as f64 / 4.0);
         let byte = if sizing.is_loopback && sizing.workers <= MOST_LOOPBACK_WORKERS { LOOPBACK_BYTE } else { BYTE };
         let quiet_bytes = sizing.quiet_bytes.map(|bytes| bytes as f64);
-        let room_bytes =
-            sizing.quiet_room_bytes(exchanges(facts), facts.graph().in_flight + SPARE_UNFINISHED_VERSIONS) as f64;
+        let room_bytes = sizing.quiet_room_bytes(exchanges(facts), most_unfinished(facts.graph().in_flight)) as f64;
         let may_fetch = rules::is_enabled(rules::FETCH_BY_KEY, facts.graph(), sizing);
         Self {
             table_bytes: sizing.table_bytes as f64,

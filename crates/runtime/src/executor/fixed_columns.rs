@@ -12,12 +12,12 @@ use std::{
 
 use baton_columns::{Batch, Column, Lineage};
 use baton_plan::{EdgeId, Operator};
-use baton_protocol::{Rank, Version, codec, ledger::SPARE_UNFINISHED_VERSIONS};
+use baton_protocol::{Rank, Version, codec};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::topology::Topology;
+use super::{topology::Topology, version::Opened};
 use crate::{
     memory::{Counted, Memory},
     message::Fault,
@@ -54,8 +54,6 @@ pub(super) fn is_envelope(frame: &[u8]) -> bool {
 pub(super) struct SentColumns {
     /// By edge, whether its rows may have fixed columns.
     has_fixed: Vec<bool>,
-    /// Columns that were sent in one version are sure to have arrived before the rows of so many versions later.
-    lag: u64,
     most_bytes_each: usize,
     sent: Mutex<Sent>,
 }
@@ -76,11 +74,8 @@ impl SentColumns {
                 has_fixed[edge] = pipe.reuse.has_fixed_keys;
             }
         }
-        // A channel keeps its order. But in a grid one version may go through a relay and the next one directly, and
-        // only the ledger's limit on unfinished versions says what has arrived.
-        let lag = if topology.grid.is_some() { plan.graph.in_flight + SPARE_UNFINISHED_VERSIONS } else { 1 };
         let most_bytes_each = plan.sizing.table_bytes as usize / BUDGET_DIVISOR / workers;
-        Self { has_fixed, lag, most_bytes_each, sent: Mutex::default() }
+        Self { has_fixed, most_bytes_each, sent: Mutex::default() }
     }
 
     /// The positions of the fixed columns of a batch on `edge`, and their lineage.
@@ -92,11 +87,15 @@ impl SentColumns {
     /// A frame with a batch that has these fixed columns, unless its receivers have no room for them.
     pub fn encode(
         &self,
-        (edge, receivers, version): (EdgeId, Range<Rank>, Version),
+        (edge, receivers, opened): (EdgeId, Range<Rank>, &Opened),
         batch: &Batch,
         (positions, lineage): &(Vec<usize>, Lineage),
         encode: impl Fn(&Batch) -> Bytes,
     ) -> Option<Bytes> {
+        // A channel keeps its order. But in a grid one version may go through a relay and the next one directly.
+        let version = opened.version;
+        let arrived_through =
+            if opened.executor.has_grid() { opened.work.complete_through } else { version.saturating_sub(1) };
         let (digest, fixed) = (lineage.digest(), Batch::new(lineage.bases().to_vec(), lineage.base_rows()));
         let (name, fixed_bytes) = ((edge, receivers.start, digest), fixed.bytes() + ENTRY_BYTES);
         let mut sent = self.sent.lock();
@@ -113,7 +112,7 @@ impl SentColumns {
             digest,
             positions: positions.clone(),
             fixed_bytes,
-            fixed: (version < first + self.lag).then(|| encode(&fixed)),
+            fixed: (first == version || first > arrived_through).then(|| encode(&fixed)),
             mask: lineage.mask().map(|mask| encode(&Batch::new(vec![Column::from_bools(mask, None)], fixed.rows()))),
             others: encode(&batch.project(&others)),
         };

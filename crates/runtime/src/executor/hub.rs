@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_host::{MANY_BYTES, Shared};
 use baton_plan::Count;
-use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::Checkpoints};
+use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::Checkpoints, ledger::Ledger};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -111,7 +111,10 @@ impl Executor {
 
     /// From the coordinator: opens a version on every worker, each with its own work besides that in `open`.
     pub fn open_everywhere(self: &Arc<Self>, open: &Open, mut work: Vec<Work>) {
-        let open = &Open { work: Work { columns: self.choose_columns(), ..open.work.clone() }, ..open.clone() };
+        let complete_through =
+            self.loop_end.as_ref().map_or(BEFORE_LOOP, |it| it.ledger().peek(Ledger::complete_through));
+        let common = Work { columns: self.choose_columns(), complete_through, ..open.work.clone() };
+        let open = &Open { work: common, ..open.clone() };
         let mut take = |rank: Rank| (rank, std::mem::take(&mut work[rank]));
         let direct = match self.topology.grid {
             None => 0..self.start.worker_group.len(),

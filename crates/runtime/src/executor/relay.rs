@@ -9,7 +9,7 @@ use baton_protocol::{
     Rank, Version,
     frame::Data,
     grid::columns_for,
-    ledger::SPARE_UNFINISHED_VERSIONS,
+    ledger::most_unfinished,
     relay::{Closing, Relay},
 };
 use baton_submission::Tuning;
@@ -69,7 +69,7 @@ impl QuietLimit {
         };
         let is_rival = |&other: &EdgeId| topology.scope(other) == scope && plan.edges[other].route != Route::Local;
         let rivals = (0..plan.edges.len()).filter(is_rival).count();
-        let versions = if scope == Scope::Once { 1 } else { plan.graph.in_flight + SPARE_UNFINISHED_VERSIONS };
+        let versions = if scope == Scope::Once { 1 } else { most_unfinished(plan.graph.in_flight) };
         let room_bytes = plan.sizing.quiet_room_bytes(rivals, versions) / senders.len();
         Self { worthwhile_bytes: tuning.quiet_bytes.saturating_mul(factor), room_bytes, rivals }
     }

@@ -204,7 +204,7 @@ impl Topology {
         part: usize,
         parcels: &mut Vec<Parcel>,
     ) {
-        let (version, sent) = (opened.version, &opened.executor.sent_columns);
+        let sent = &opened.executor.sent_columns;
         let batch =
             if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
@@ -238,7 +238,7 @@ impl Topology {
             other_bytes <= MAX_FRAME_BYTES.min(FIXED_WINDOWS * self.windows[edge])
         });
         let leaves = receivers.clone().any(|to| to != self.rank);
-        let envelope = |fixed| sent.encode((edge, receivers.clone(), version), &batch, fixed, |rows| self.encode(rows));
+        let envelope = |fixed| sent.encode((edge, receivers.clone(), opened), &batch, fixed, |rows| self.encode(rows));
         let mut envelope = fixed.as_ref().filter(|_| leaves).and_then(envelope);
         let is_whole = envelope.is_some() || (fixed.is_some() && !leaves);
         for batch in slices(batch, if is_whole { usize::MAX } else { MAX_FRAME_BYTES.min(self.windows[edge] / 2) }) {

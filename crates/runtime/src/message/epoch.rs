@@ -140,6 +140,8 @@ pub struct Work {
     pub waves: BTreeMap<Target, Waves>,
     /// In a grid: for each edge, how many columns relay it.
     pub columns: Vec<usize>,
+    /// The newest version that every worker had finished when this one was opened.
+    pub complete_through: Version,
 }
 
 /// How far a shuffle that can be resumed has come in earlier epochs.

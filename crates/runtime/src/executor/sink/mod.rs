@@ -106,7 +106,7 @@ impl Sinks {
         let range_bytes = room.clamp(owner_bytes, owner_bytes.saturating_mul(RANGE_FACTOR));
         let inline_bytes =
             owner_bytes.min(owner_bytes.saturating_mul(INLINE_FACTOR) / plan.graph.sinks.len().max(1) as u64);
-        let versions = most_unfinished(plan.graph.in_flight, topology.grid.is_some());
+        let versions = most_unfinished(plan.graph.in_flight);
         let quiet_room = plan.sizing.quiet_room_bytes(plan.graph.sinks.len().max(1), versions) / workers;
         Self {
             orders: plan.graph.sinks.iter().map(|sink| SinkOrder::new(sink, Kernels::configured())).collect(),
