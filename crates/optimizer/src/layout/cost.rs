@@ -21,6 +21,8 @@ const MOST_LOOPBACK_WORKERS: usize = 32;
 const MESSAGE: f64 = 100_000.0;
 /// Cutting, encoding and decoding a piece of a hashed batch that shares its packet with others.
 const RELAYED_PIECE: f64 = 3_000.0;
+/// What an exchange in a grid takes however little it carries, as each hop waits for the slowest of many machines.
+const SLOWEST_RELAY: f64 = 15_000_000.0;
 /// Picking, encoding and decoding a row that is sent.
 pub(crate) const SENT_ROW: f64 = 15.0;
 /// Opening and closing a stage.
@@ -145,8 +147,11 @@ impl Prices {
         }
         let bytes = load.rows * load.row_bytes.max(1.0);
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
-        let time =
-            STAGE + (self.markers(bytes, from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
+        let waiting = if self.quiet_bytes.is_some() { SLOWEST_RELAY } else { 0.0 };
+        let time = STAGE
+            + waiting
+            + (self.markers(bytes, from, how) + network) / self.threads
+            + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
     }
 

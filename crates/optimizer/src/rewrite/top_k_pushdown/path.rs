@@ -11,7 +11,9 @@ const LEAST_JOINED_ROWS: f64 = 100_000.0;
 const LEAST_ROWS_PER_TOP_K_CANDIDATE: f64 = 100.0;
 /// In a grid the whole join costs more, as nearly every row has a key of its own on its worker and crosses the network
 /// twice. The candidates cost less, as relays drop most.
-const LEAST_ROWS_PER_RELAYED_CANDIDATE: f64 = 5.0;
+const LEAST_ROWS_PER_RELAYED_CANDIDATE: f64 = 4.0;
+/// The rows that pass a filter may be so many times fewer than is guessed.
+const GUESS_MARGIN: f64 = 5.0;
 /// Besides twice the limit, as chance alone would often leave a very short queue short.
 const SPARE_TOP_K_CANDIDATES: usize = 10;
 
@@ -122,8 +124,11 @@ impl Path {
         // Peers are top-k candidates together, so there must not be crowds of them.
         let places = base.groups(self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.value)));
         let lanes = (sizing.workers * sizing.threads) as f64;
-        let least_rows =
-            sizing.quiet_bytes.map_or(LEAST_ROWS_PER_TOP_K_CANDIDATE, |_| LEAST_ROWS_PER_RELAYED_CANDIDATE);
+        let least_rows = match sizing.quiet_bytes {
+            None => LEAST_ROWS_PER_TOP_K_CANDIDATE,
+            Some(_) if facts.is_counted => LEAST_ROWS_PER_RELAYED_CANDIDATE,
+            Some(_) => LEAST_ROWS_PER_RELAYED_CANDIDATE * GUESS_MARGIN,
+        };
         facts.estimates[joined].rows >= LEAST_JOINED_ROWS
             && base.rows / lanes >= base.groups(&self.partition_by) * top_k_candidates * least_rows
             && base.rows <= places * top_k_candidates
