@@ -103,6 +103,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
 - [small-exchanges](small-exchanges.md): A few rows for each of hundreds of workers are cut into batches in two steps, by the grid's relays.
+- [narrow-ways](narrow-ways.md): An exchange with few rows takes few columns of the grid, and the oldest version gets the thread.
 - [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide worker group is wary of broadcasts.
 - [fetching-by-key](fetching-by-key.md): Claims stay where they are read, and fetch the columns of their policies.
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
