@@ -53,6 +53,8 @@ const ROUND_TRIP: f64 = 2_000_000.0;
 const PACKED_BYTE: f64 = 2.0;
 /// What is left of an answer's estimated size once it is packed. Of the four columns of a policy, it is 0.4.
 const PACKED_SHARE: f64 = 0.5;
+/// The same for the partial groups that a relay has joined. Of calibrate's counts by region, it is 0.2.
+const JOINED_SHARE: f64 = 0.3;
 /// What the time of a choice is multiplied by, if a worker may not have the memory for it.
 pub(super) const OUT_OF_MEMORY: f64 = 1e6;
 /// A row that is sorted.
@@ -130,6 +132,11 @@ impl Prices {
         (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)
     }
 
+    /// The part of an exchange's price that does not depend on its rows.
+    pub fn waiting(&self) -> f64 {
+        if self.quiet_bytes.is_some() { SLOWEST_RELAY } else { 0.0 }
+    }
+
     /// How many lanes have some of the rows.
     pub fn lanes(&self, spread: &Spread) -> f64 {
         if spread.is_one_lane() { 1.0 } else { self.workers * self.threads }
@@ -147,9 +154,8 @@ impl Prices {
         }
         let bytes = load.rows * load.row_bytes.max(1.0);
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
-        let waiting = if self.quiet_bytes.is_some() { SLOWEST_RELAY } else { 0.0 };
         let time = STAGE
-            + waiting
+            + self.waiting()
             + (self.markers(bytes, from, how) + network) / self.threads
             + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
@@ -214,7 +220,8 @@ impl Prices {
                 .then(|| (3.0 * sent + bytes * share(to, self.workers)) * self.byte + pieces * RELAYED_PIECE),
             // A relay gets what its row sends, and gives it to its column.
             Move::Broadcast => is_funnel_quiet.then(|| (2.0 * sent * self.workers.sqrt() + 2.0 * bytes) * self.byte),
-            Move::Stay | Move::Coordinator => is_funnel_quiet.then_some(bytes * self.byte),
+            // Relays join the batches of their row, which then pack well.
+            Move::Stay | Move::Coordinator => is_funnel_quiet.then_some(bytes * JOINED_SHARE * self.byte),
         }
     }
 
