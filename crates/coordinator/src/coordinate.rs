@@ -97,7 +97,11 @@ pub(crate) async fn coordinate(
         let demand = record.demand(&submission.demand);
         if reservation.is_none() && placement.is_none() && record.needs_admission() {
             let offered = service.tasks.take_offer(id, epoch);
-            placement = if offered.is_some() { offered } else { offer::await_turn(service, &record, &demand).await? };
+            placement = if offered.is_some() {
+                offered
+            } else {
+                offer::await_turn(service, &record, &submission, &demand).await?
+            };
             let Some(placement) = &placement else { return Ok(()) };
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }

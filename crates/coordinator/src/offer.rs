@@ -11,11 +11,13 @@ use baton_protocol::{
     view::Phase,
 };
 use baton_scheduler::queue_up;
+use baton_submission::Submission;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    CoordinatorService, Request, coordinate::step_down_alone, takeover::accept, worker_group::reaches_second_machine,
+    CoordinatorService, Request, coordinate::step_down_alone, forecast, takeover::accept,
+    worker_group::reaches_second_machine,
 };
 
 /// A worker that has agreed to coordinate may be unable to, for want of the catalog. It gets this long.
@@ -34,9 +36,11 @@ pub struct Offer {
 pub(crate) async fn await_turn(
     service: &Arc<CoordinatorService>,
     record: &RunRecord,
+    submission: &Submission,
     demand: &Demand,
 ) -> Result<Option<Placement>, Unavailable> {
     let Some((placement, coordinator)) = queue_unless_alone(service, record, demand).await? else { return Ok(None) };
+    forecast::plan_on(service, record, submission, &placement);
     let (id, offer) = (record.run.id.clone(), Offer { epoch: record.epoch, placement });
     let members = service.fleet.known();
     let Some(coordinator) =

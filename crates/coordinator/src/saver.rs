@@ -30,6 +30,8 @@ use crate::{
 const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
 /// With many runs at once it is this much for each, so that all together save no more than 200 times a second.
 const CHECKPOINT_GAP_PER_RUN: Duration = Duration::from_millis(5);
+/// Likewise from the start of an epoch. A run that ends sooner has one checkpoint, which waits for no other.
+const FIRST_CHECKPOINT_GAP: Duration = Duration::from_millis(25);
 const RETRY: Duration = Duration::from_millis(500);
 /// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
 const SMALL_SEGMENT_DIVISOR: usize = 64;
@@ -82,6 +84,7 @@ impl<'a> Saver<'a> {
     /// Returns when the run has ended, what was lost has been saved again, or a file of the checkpoint is out of reach.
     pub async fn run(mut self) -> Result<(), Deposed> {
         let ledger = &self.loop_end.ledger;
+        let _ = timeout(FIRST_CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
         loop {
             let cut = ledger.wait(Ledger::cut).await;
             if !cut.versions.is_empty() {
