@@ -4,7 +4,7 @@
 //! bits from one processor to another.
 
 use baton_plan::{Expr, FUNNEL_FACTOR, Relation, Scope, Sizing};
-use baton_protocol::{grid::columns_for, ledger::most_unfinished};
+use baton_protocol::ledger::most_unfinished;
 
 use super::spread::{Move, Spread};
 use crate::{
@@ -21,8 +21,6 @@ const MOST_LOOPBACK_WORKERS: usize = 32;
 const MESSAGE: f64 = 100_000.0;
 /// Cutting, encoding and decoding a piece of a hashed batch that shares its packet with others.
 const RELAYED_PIECE: f64 = 3_000.0;
-/// What an exchange in a grid takes however little it carries, as each hop waits for the slowest of many machines.
-const SLOWEST_RELAY: f64 = 15_000_000.0;
 /// Picking, encoding and decoding a row that is sent.
 pub(crate) const SENT_ROW: f64 = 15.0;
 /// Opening and closing a stage.
@@ -132,11 +130,6 @@ impl Prices {
         (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)
     }
 
-    /// The part of an exchange's price that does not depend on its rows.
-    pub fn waiting(&self) -> f64 {
-        if self.quiet_bytes.is_some() { SLOWEST_RELAY } else { 0.0 }
-    }
-
     /// How many lanes have some of the rows.
     pub fn lanes(&self, spread: &Spread) -> f64 {
         if spread.is_one_lane() { 1.0 } else { self.workers * self.threads }
@@ -154,10 +147,7 @@ impl Prices {
         }
         let bytes = load.rows * load.row_bytes.max(1.0);
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
-        let time = STAGE
-            + self.waiting()
-            + (self.markers(bytes, from, how) + network) / self.threads
-            + self.work(from, load.rows * SENT_ROW);
+        let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
     }
 
@@ -193,16 +183,14 @@ impl Prices {
     }
 
     /// In a grid every version's markers go along a row and down a column, with rows or without.
-    fn markers(&self, bytes: f64, from: &Spread, how: &Move) -> f64 {
+    fn markers(&self, from: &Spread, how: &Move) -> f64 {
         let side = self.workers.sqrt();
-        let Some(quiet_bytes) = self.quiet_bytes else { return 0.0 };
-        let columns = columns_for((bytes / self.workers) as usize, quiet_bytes as usize) as f64;
         let messages = match how {
+            _ if self.quiet_bytes.is_none() => 0.0,
             Move::Coordinator => side,
             // One worker sends to its row, and each of that to its column.
             _ if from.is_one_lane() => side,
-            // Workers take turns as the relays of narrow ways, but a version waits while one of those serves its row.
-            _ => (side + 4.0 * columns).min(4.0 * side),
+            _ => 4.0 * side,
         };
         messages * MESSAGE
     }

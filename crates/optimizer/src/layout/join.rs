@@ -147,7 +147,7 @@ impl Chooser<'_> {
             }
             let is_guessed = !is_prepared && !self.facts.is_counted;
             if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_guessed {
-                effort += (effort - self.prices.waiting()) * (self.prices.broadcast_risk() - 1.0);
+                effort *= self.prices.broadcast_risk();
             }
             // A prepared side is moved before the loop, and keeps its index.
             if is_prepared {
