@@ -33,6 +33,8 @@ const FAILURES_TO_RESIGN: u32 = 4;
 const BLAME_TIME: Duration = Duration::from_secs(30);
 /// If no other machine has answered after this long, all members are called at once.
 const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
+/// A worker gets only this long to answer if another of its machine has just been lost.
+const NEIGHBOUR_TIMEOUT: Duration = Duration::from_millis(300);
 /// A worker may say this only if [`Fleet::is_outage`].
 pub(crate) const ONE_MACHINE: &str = "too few workers: a run needs two machines to be saved, and only one is in reach";
 
@@ -210,8 +212,12 @@ async fn ask_in_turn(
     has_second_machine: &AtomicBool,
 ) -> Result<Gathered, Alone> {
     let fleet = &service.fleet;
+    let placed = members.iter().filter(|member| placement.binary_search(&member.name).is_ok());
+    let doubted = labels(placed.filter(|member| member.machine != fleet.me.machine && fleet.is_suspect(member)));
     let health_check = async |member: &Member| {
-        let answer = fleet.health_check(member).await;
+        let time_limit = if doubted.contains(&*member.machine) { NEIGHBOUR_TIMEOUT } else { Duration::MAX };
+        let answer = timeout(time_limit, fleet.health_check(member)).await;
+        let answer = answer.inspect_err(|_| fleet.suspect(&member.name)).ok().flatten();
         has_second_machine.fetch_or(answer.is_some() && member.machine != fleet.me.machine, Relaxed);
         answer
     };

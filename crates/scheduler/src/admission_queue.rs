@@ -1,6 +1,10 @@
 //! The scheduler's side. Every worker has an admission queue, and the one that is applied to is the scheduler.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_cluster::{Fleet, Registry};
 use baton_host::Shared;
@@ -16,7 +20,11 @@ use baton_store::LocalStores;
 use futures::future::{join_all, join4};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Reply, Request, client::is_passed_over, speed_probe::report_speed_probes};
+use crate::{
+    Reply, Request,
+    client::{is_passed_over, succession},
+    speed_probe::report_speed_probes,
+};
 
 const TICK: Duration = Duration::from_millis(250);
 const DISK_LOOK_GAP: Duration = Duration::from_secs(1);
@@ -78,7 +86,9 @@ impl AdmissionQueue {
         }
         let decided =
             self.scheduler.wait(|scheduler| Some(scheduler.verdict(&application)).filter(|it| *it != Verdict::Wait));
-        timeout(RENEWAL_GAP, decided).await.unwrap_or(Verdict::Wait)
+        // A first application is answered at once, so that silence tells of a fault.
+        let is_first = application.standing == Standing::Waiting(Duration::ZERO);
+        timeout(if is_first { Duration::ZERO } else { RENEWAL_GAP }, decided).await.unwrap_or(Verdict::Wait)
     }
 
     /// Tells the scheduler which runs another may have known of.
@@ -151,9 +161,15 @@ async fn clear_suspects(queue: &AdmissionQueue) {
     loop {
         sleep(RENEWAL_GAP).await;
         let (members, is_scheduler) = (queue.fleet.known(), queue.scheduler.peek(|scheduler| !scheduler.is_idle()));
-        let of_interest = members.iter().take_while(|member| is_scheduler || is_passed_over(&queue.fleet, member));
-        let suspects: Vec<&Member> = of_interest.filter(|member| queue.fleet.is_suspect(member)).collect();
-        join_all(suspects.into_iter().map(|member| queue.fleet.is_available(member))).await;
+        let mut suspects = BTreeMap::new();
+        for member in succession(&queue.fleet, &members) {
+            if !is_scheduler && !is_passed_over(&queue.fleet, member) {
+                break;
+            } else if queue.fleet.is_suspect(member) {
+                suspects.insert(&member.name, queue.fleet.is_available(member));
+            }
+        }
+        join_all(suspects.into_values()).await;
     }
 }
 

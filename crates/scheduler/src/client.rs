@@ -1,6 +1,9 @@
 //! What any worker asks of the scheduler, and how it finds it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_cluster::Fleet;
 use baton_protocol::{
@@ -72,11 +75,22 @@ pub async fn withdraw(fleet: &Fleet, before: &RunRecord) {
 /// `None` if it does not answer, after which the next in line is the scheduler.
 pub(crate) async fn ask_scheduler(fleet: &Fleet, request: &Request) -> Option<Reply> {
     let members = fleet.known();
-    let scheduler = members.iter().find(|member| !is_passed_over(fleet, member)).unwrap_or(&fleet.me);
-    fleet.call(scheduler, request).await.ok()
+    fleet.call(candidates(fleet, &members).next().unwrap_or(&fleet.me), request).await.ok()
 }
 
-/// Whether `member` is not to be the scheduler.
+/// The scheduler, and those who would follow it.
+pub(crate) fn candidates<'a>(fleet: &'a Fleet, members: &'a [Member]) -> impl Iterator<Item = &'a Member> + Send {
+    succession(fleet, members).filter(|member| !is_passed_over(fleet, member))
+}
+
+/// The order in which workers become the scheduler. The first of each machine come before all others, or a machine that
+/// is silent would be waited for once for each of its workers.
+pub(crate) fn succession<'a>(fleet: &'a Fleet, members: &'a [Member]) -> impl Iterator<Item = &'a Member> + Send {
+    let (staying, mut machines) = (members.iter().filter(|member| !fleet.has_left(member)), BTreeSet::new());
+    staying.clone().filter(move |member| machines.insert(&member.machine)).chain(staying)
+}
+
+/// Whether `member` is not to be the scheduler just now.
 pub(crate) fn is_passed_over(fleet: &Fleet, member: &Member) -> bool {
-    fleet.has_left(member) || (member.name != fleet.me.name && fleet.is_suspect(member))
+    member.name != fleet.me.name && fleet.is_suspect(member)
 }

@@ -1,6 +1,6 @@
 //! Admission and placement: when a run may begin, and on which workers.
 //!
-//! The scheduler is the first worker, by name, that has not left and is not suspected of being dead. Each worker finds it
+//! The scheduler is the first worker by name or, while that is suspected of being dead, the next machine's first. Each worker finds it
 //! for itself, so a worker that reaches no other is its own. It keeps nothing durable. The decisions are made by a pure state
 //! machine, [`baton_protocol::admission`], and this crate gives that its messages and its clock. It knows nothing of plans,
 //! rows or markers.

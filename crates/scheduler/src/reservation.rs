@@ -11,24 +11,39 @@ use baton_protocol::{
     record::RunRecord,
     view::Phase,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
 
-use crate::{Reply, Request, client::ask_scheduler};
+use crate::{
+    Reply, Request,
+    client::{ask_scheduler, candidates},
+};
 
 /// A run that is making its tables renews this often, as it takes the rank of any run that comes to wait for them.
 const PREPARING_GAP: Duration = Duration::from_millis(250);
 
+/// A small run that the scheduler leaves unanswered for this long also applies to the next in line.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+
 /// Waits for the run's turn. Gives its placement and who should coordinate; or nothing if the record has moved on.
 pub async fn queue_up(
-    fleet: &Fleet,
+    fleet: &Arc<Fleet>,
     registry: &Registry,
     record: &RunRecord,
     demand: &Demand,
 ) -> Result<Option<(Placement, String)>, Unavailable> {
     let (arrived, epoch) = (Instant::now(), record.epoch + 1);
+    let after = |waited| application(fleet, record, epoch, demand, Standing::Waiting(waited));
+    let mut may_hedge = !demand.is_large(fleet.size(), fleet.me.table_bytes);
     loop {
         let asked = Instant::now();
-        match apply(fleet, application(fleet, record, epoch, demand, Standing::Waiting(arrived.elapsed()))).await {
+        let verdict = match std::mem::take(&mut may_hedge) {
+            true => apply_hedged(fleet, after(Duration::ZERO)).await,
+            false => apply(fleet, after(arrived.elapsed())).await,
+        };
+        match verdict {
             Some(Verdict::Go { placement, coordinator }) => return Ok(Some((placement, coordinator))),
             _ if asked.elapsed() < RENEWAL_GAP => sleep(RETRY_GAP).await,
             _ => {}
@@ -150,7 +165,28 @@ fn application(fleet: &Fleet, record: &RunRecord, epoch: Epoch, demand: &Demand,
 }
 
 async fn apply(fleet: &Fleet, application: Application) -> Option<Verdict> {
-    match ask_scheduler(fleet, &Request::Apply(Box::new(application), fleet.known().len())).await? {
+    apply_to(0, fleet, application).await
+}
+
+/// The first call goes on even if the second is answered, so that a scheduler which has failed is found out.
+async fn apply_hedged(fleet: &Arc<Fleet>, application: Application) -> Option<Verdict> {
+    let ((sender, first), own_fleet, copy) = (oneshot::channel(), fleet.clone(), application.clone());
+    fleet.host.spawn(async move { _ = sender.send(apply(&own_fleet, copy).await) });
+    let second = async {
+        sleep(HEDGE_AFTER).await;
+        apply_to(1, fleet, application).await.filter(|verdict| *verdict != Verdict::Wait)
+    };
+    tokio::select! {
+        biased;
+        verdict = first => verdict.ok().flatten(),
+        Some(verdict) = second => Some(verdict),
+    }
+}
+
+async fn apply_to(place_in_line: usize, fleet: &Fleet, application: Application) -> Option<Verdict> {
+    let members = fleet.known();
+    let scheduler = candidates(fleet, &members).nth(place_in_line).unwrap_or(&fleet.me);
+    match fleet.call(scheduler, &Request::Apply(Box::new(application), members.len())).await.ok()? {
         Reply::Verdict(verdict) => Some(verdict),
         _ => None,
     }

@@ -175,6 +175,14 @@ impl<'a> Occupancy<'a> {
     }
 }
 
+impl Demand {
+    /// Whether it takes more of each worker than other runs must leave free, in a fleet of such workers. A run that does
+    /// not can do little harm, even if it is admitted by a scheduler that knows of no other.
+    pub fn is_large(&self, fleet_size: usize, table_bytes: u64) -> bool {
+        bytes_each(self, self.workers.min(fleet_size), false) > table_bytes / HEADROOM_DIVISOR
+    }
+}
+
 fn bytes_each(demand: &Demand, workers: usize, is_shared: bool) -> u64 {
     let tables = demand.bytes / workers.max(1) as u64;
     LEAST_WORKING_BYTES.max(tables / WORKING_DIVISOR).saturating_add(if is_shared { 0 } else { tables })
