@@ -109,6 +109,7 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_schedul
             office.submit(id, owner, through=other)
             status = cluster.wait_for_status(id, "a place in the queue", lambda status: status["place"])
             assert status["phase"] == "queued" and "memory" in status["reason"]
+            assert status["expected_end_ms"] > status["submitted_at_ms"]
         assert office.queue() == ["ann-1", "bob-1", "ann-2", "ann-3"]
 
         cluster.command("cancel", "ann-2")
@@ -117,6 +118,23 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_schedul
         cluster.command("cancel", "hog")
         for id in ["ann-1", "bob-1", "ann-3"]:
             office.check(id)
+
+
+def test_a_short_run_passes_endless_ones_and_each_says_when_it_will_end(tmp_path):
+    with Cluster(tmp_path / "cluster", 2, "--memory", "2GiB") as cluster:
+        office, endless = Office(cluster, tmp_path, "synthetic:claims=2000000"), ["a", "b", "c", "d"]
+        for id in endless:
+            office.submit(id, id, iterations=ENDLESS)
+        before = {id: cluster.wait_for_version(id, 1)["saved_version"] for id in endless}
+        office.submit("short", "ann", iterations=50)
+        short = cluster.wait_for_phase("short", "finished")
+        assert short["expected_end_ms"] is None
+        for id in endless:
+            status = cluster.wait_for_version(id, before[id] + 10)
+            assert status["expected_end_ms"] > short["ended_at_ms"] + 3_600_000
+            # It takes 30 s until a run is asked to make way.
+            assert short["began_at_ms"] < status["began_at_ms"] + 30_000
+        assert "expected to end at" in cluster.command("status", "a").stdout
 
 
 def peak_bytes(node):

@@ -18,9 +18,11 @@ const PACE_LOOKS: usize = 12;
 /// A loop that stands still is taken to have used this part of its threads' time, and to need as much again. A job is
 /// measured only when it ends, and some never do.
 const STANDSTILL_DIVISOR: u32 = 8;
+/// About what an iteration takes beside its work.
+const ROUND_OF_MARKERS: Duration = Duration::from_millis(1);
 
 pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executor) -> Infallible {
-    let (start, iterations, began) = (&executor.start, lease.record().facts.iterations, Instant::now());
+    let (start, iterations, began) = (&executor.start, lease.record().last_version(), Instant::now());
     let threads: usize = start.worker_group.iter().map(|member| member.threads).sum();
     let guess = start.demand.work;
     // When the loop was seen to have moved, and the version that was then complete.
@@ -47,15 +49,13 @@ pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executo
         executor.set_backlog(outlook.backlog);
 
         // The pace includes the waits for markers. But while other runs have the threads, it says little of what is to come.
-        let own_time = work.time_on(threads);
-        let time_left = match moves.back().filter(|oldest| oldest.1 < newest.1 && outlook.delay < own_time / 4) {
-            Some((then, version)) => Work {
-                iteration: then.elapsed().div_f64((newest.1 - version) as f64),
-                preparing: Duration::ZERO,
-                ..work
-            }
-            .total(),
-            None => outlook.delay + own_time,
+        let at_pace = |iteration| Work { iteration, preparing: Duration::ZERO, ..work }.total();
+        let alone = work.time_on(threads) + at_pace(ROUND_OF_MARKERS);
+        let oldest = moves.back().filter(|(_, version)| *version < newest.1);
+        let time_left = match oldest.map(|(then, version)| at_pace(then.elapsed().div_f64((newest.1 - version) as f64)))
+        {
+            Some(paced) if outlook.delay < alone / 4 => paced,
+            paced => paced.unwrap_or(Duration::MAX).min(outlook.delay + alone),
         };
         *lease.expected_end_ms.lock() = work.end_ms(lease.service.fleet.host.now_ms(), time_left);
     }

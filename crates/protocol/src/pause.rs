@@ -145,7 +145,7 @@ impl RunRecord {
     /// `estimate` is known to be too low, and it asks for its workers' whole memory.
     pub fn demand(&self, estimate: &Demand) -> Demand {
         let done = if estimate.work.horizon == Horizon::Batch { 0 } else { self.reached_version() };
-        let work = estimate.work.after(done, self.facts.iterations.saturating_sub(self.reached_version()));
+        let work = estimate.work.after(done, self.last_version().saturating_sub(self.reached_version()));
         let demand = Demand { work, ..estimate.clone() };
         let Some(bytes) = self.needed_bytes else { return demand };
         // Runs with the same tables would be taken to share that memory.

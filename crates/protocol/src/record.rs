@@ -276,6 +276,11 @@ impl RunRecord {
         self.saved_version().max(self.base_version())
     }
 
+    /// The last version that it may come to.
+    pub fn last_version(&self) -> Version {
+        self.facts.stops_after.unwrap_or(self.facts.iterations)
+    }
+
     /// How many epochs it has begun. That is the `epoch` that clients see.
     pub fn attempts(&self) -> u64 {
         self.epoch.saturating_sub(self.skipped_epochs)
