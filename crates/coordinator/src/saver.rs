@@ -17,7 +17,7 @@ use baton_protocol::{
 use baton_store::NotDurable;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     durability::Durability,
@@ -32,6 +32,10 @@ const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
 const CHECKPOINT_GAP_PER_RUN: Duration = Duration::from_millis(5);
 /// Likewise from the start of an epoch. A run that ends sooner has one checkpoint, which waits for no other.
 const FIRST_CHECKPOINT_GAP: Duration = Duration::from_millis(25);
+/// A checkpoint costs the fleet as much as a tiny run does, and outranks every run. So as an epoch ages, the gap grows to
+/// this part of its age, up to nearly that between the lease's own writes. A stream's rows are wanted at once.
+const AGE_DIVISOR: u32 = 8;
+const LONGEST_GAP: Duration = Duration::from_millis(300);
 const RETRY: Duration = Duration::from_millis(500);
 /// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
 const SMALL_SEGMENT_DIVISOR: usize = 64;
@@ -53,6 +57,7 @@ pub(crate) struct Saver<'a> {
     /// What the head names, and is not durable yet.
     unwritten: Vec<(FileName, Bytes)>,
     durability: Durability<'a>,
+    began: Instant,
 }
 
 impl<'a> Saver<'a> {
@@ -78,6 +83,7 @@ impl<'a> Saver<'a> {
             tail: Vec::new(),
             replay,
             unwritten: Vec::new(),
+            began: Instant::now(),
         }
     }
 
@@ -104,6 +110,11 @@ impl<'a> Saver<'a> {
             ledger.update(Ledger::saved);
             let gap = CHECKPOINT_GAP.max(CHECKPOINT_GAP_PER_RUN * self.lease.reservation.admitted() as u32);
             let _ = timeout(gap, ledger.until(Ledger::is_ending)).await;
+            if let Some(more) =
+                LONGEST_GAP.min(self.began.elapsed() / AGE_DIVISOR).checked_sub(gap).filter(|_| !self.has_stream)
+            {
+                let _ = timeout(more, ledger.until(Ledger::wants_saving)).await;
+            }
         }
     }
 

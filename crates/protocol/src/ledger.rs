@@ -158,6 +158,14 @@ impl<S: Clone, O> Ledger<S, O> {
         self.ending_after(self.complete_through()).is_some()
     }
 
+    /// Whether the run or the epoch is ending, or the loop has come half way to a bound on what is unsaved.
+    pub fn wants_saving(&self) -> bool {
+        self.is_ending()
+            || self.is_winding_down
+            || self.opened - self.saved >= MAX_UNSAVED_VERSIONS / 2
+            || self.unsaved_bytes.values().sum::<usize>() >= MAX_UNSAVED_BYTES / 2
+    }
+
     /// Takes every version that is complete, if there is anything to save.
     pub fn cut(&mut self) -> Option<Cut<S, O>> {
         let through = self.complete_through();
