@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Demand, Placement, Policy, WorkerRing, queue::Obstacle};
+use super::{Demand, Placement, Policy, WorkerRing, queue::Obstacle, speed_probes::FAST};
 use crate::{Digest, copies::Member};
 
 /// Beside the tables that it shares, a run is taken to need this part of their size for itself.
@@ -121,7 +121,12 @@ impl<'a> Occupancy<'a> {
             ((choice.lacks_room.then_some(fullness), cost, cold), choice)
         };
         let ring = WorkerRing::new(self.members, demand.data);
-        let rated = ring.placements(demand.workers, |it| self.workers[it].is_available).into_iter().map(rate);
+        // Where many workers are slow, nearly every cut of the whole fleet has one. So the fast ones are also cut apart.
+        let all = Vec::from_iter(0..self.workers.len());
+        let fast = Vec::from_iter(all.iter().copied().filter(|&it| self.workers[it].slowness == FAST));
+        let sets = if fast == all { vec![all] } else { vec![all, fast] };
+        let cut = |workers| ring.placements(workers, demand.workers, |it| self.workers[it].is_available);
+        let rated = sets.into_iter().flat_map(cut).map(rate);
         let best = rated.min_by(|(a, _), (b, _)| a.partial_cmp(b).expect("costs are numbers"));
         best.map(|(_, choice)| choice).unwrap_or_default()
     }

@@ -34,10 +34,14 @@ impl<'a> WorkerRing<'a> {
             .map(|worker| &self.members[worker])
     }
 
-    /// Placements of so many workers, which between them have all the fleet. Each is in the order of its names. The absent
-    /// keep their positions, so that one death changes one placement.
-    pub(super) fn placements(&self, width: usize, is_available: impl Fn(usize) -> bool) -> Vec<Vec<usize>> {
-        let mut order = Vec::from_iter(0..self.members.len());
+    /// Placements of so many workers, which between them have all of `order`; none if that has too few. Each is in the order
+    /// of its names. The absent keep their positions, so that one death changes one placement.
+    pub(super) fn placements(
+        &self,
+        mut order: Vec<usize>,
+        width: usize,
+        is_available: impl Fn(usize) -> bool,
+    ) -> Vec<Vec<usize>> {
         order.sort_unstable_by_key(|&worker| self.places[worker]);
         let width = width.min((0..self.members.len()).filter(|&worker| is_available(worker)).count());
         let machine = |worker: usize| &self.members[worker].machine;
@@ -58,7 +62,8 @@ impl<'a> WorkerRing<'a> {
             placement.sort_unstable();
             placement
         };
-        if width == 0 { Vec::new() } else { (0..order.len()).step_by(width).map(placement).collect() }
+        let has_enough = (1..=order.len()).contains(&width);
+        if has_enough { (0..order.len()).step_by(width).map(placement).collect() } else { Vec::new() }
     }
 
     fn with_stand_ins(&self, placement: &BTreeSet<usize>) -> Vec<usize> {

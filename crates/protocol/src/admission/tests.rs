@@ -215,16 +215,19 @@ fn a_run_goes_where_its_data_is_warm() {
 }
 
 #[test]
-fn a_run_shuns_slow_workers() {
-    let mut hall = Hall::new(20);
-    let is_fast = |name: &str| !name.ends_with(['1', '2']);
-    for member in &hall.members {
-        let speed_probe = Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 });
-        hall.scheduler.note_speed_probe(member.name.clone(), speed_probe);
-    }
-    for id in ["a", "b", "c", "d"] {
-        hall.submit(id, 1, 1, 2);
-        assert!(hall.worker_group(id).unwrap().iter().all(|worker| is_fast(worker)));
+fn a_small_run_shuns_slow_workers() {
+    let few_slow: fn(&str) -> bool = |name| !name.ends_with(['1', '2']);
+    let most_slow: fn(&str) -> bool = |name| name.ends_with(['1', '2', '3', '4']);
+    for (is_fast, data) in [few_slow, most_slow].into_iter().flat_map(|it| (1..=20).map(move |data| (it, data))) {
+        let mut hall = Hall::new(20);
+        for member in &hall.members {
+            let speed_probe = Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 });
+            hall.scheduler.note_speed_probe(member.name.clone(), speed_probe);
+        }
+        for id in ["a", "b", "c", "d"] {
+            hall.submit(id, data, 1, 2);
+            assert!(hall.worker_group(id).unwrap().iter().all(|worker| is_fast(worker)), "{id} over data {data}");
+        }
     }
 }
 
