@@ -16,13 +16,7 @@ use anyhow::{Context, Result};
 use baton_api::AUDIT_TARGET;
 use baton_protocol::text::{cut, escape};
 use serde_json::Value;
-use tracing_subscriber::{
-    EnvFilter, Layer,
-    filter::{FilterExt, Targets, filter_fn},
-    fmt,
-    layer::SubscriberExt,
-    util::SubscriberInitExt,
-};
+use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
 
 const TRACE_TARGET: &str = "baton::trace";
 /// The most of a line of text, and of each string in a line of JSON, before it is escaped.
@@ -51,16 +45,16 @@ impl Logging {
             LogFormat::Text => log.boxed(),
             LogFormat::Json => log.json().flatten_event(true).boxed(),
         };
-        let is_own = filter_fn(|event| event.target().starts_with("baton"));
         // No level of logging turns the audit log off.
-        let log =
-            log.with_filter(EnvFilter::new(format!("{level},{TRACE_TARGET}=off,{AUDIT_TARGET}=info")).and(is_own));
+        let log = log.with_filter(EnvFilter::new(format!("{level},{TRACE_TARGET}=off,{AUDIT_TARGET}=info")));
         let trace = trace.map(|file| {
             let lines = fmt::layer().json().flatten_event(true).with_level(false).with_target(false);
             let filter = Targets::new().with_target(TRACE_TARGET, tracing::Level::TRACE);
             lines.log_internal_errors(false).with_writer(Arc::new(file)).with_filter(filter)
         });
-        tracing_subscriber::registry().with(log).with(trace).init();
+        // Were this a filter of one layer, the registry would still keep each span of HTTP/2.
+        let own = Targets::new().with_target("baton", tracing::Level::TRACE);
+        tracing_subscriber::registry().with(log).with(trace).with(own).init();
         std::panic::set_hook(Box::new(log_panic));
     }
 }
