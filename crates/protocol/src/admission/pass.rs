@@ -2,6 +2,7 @@
 //!
 //! Smaller runs could keep a large one out for ever. So one waiting run at a time has a **promise**: others pass it only
 //! as far as they leave it its room, and after a turn those in its way must yield. Analysts get the promise in turns.
+//! A brief run goes before all that, as it soon gives its room back; but not if the promise has long been outstanding.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,13 +17,18 @@ use super::{
 };
 use crate::{checkpoint::RunKey, copies::Member};
 
+/// Brief runs go before a promise for so many turns.
+const TURNS_TO_GIVE_WAY: u32 = 3;
+
 impl Scheduler {
     /// Admits every run that can begin. `members` are by name.
     pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
         note_backlogs(self.runs.values_mut());
         self.promise.take_if(|(key, _)| self.runs.get(key).is_none_or(|run| run.reservation().is_some()));
         let mut order = Vec::from_iter(self.runs.keys().cloned());
-        order.sort_by_cached_key(|key| (!self.is_promised(key), self.runs[key].backlog, self.runs[key].arrived));
+        order.sort_by_cached_key(|key| {
+            (!self.goes_first(now, key), !self.is_promised(key), self.runs[key].backlog, self.runs[key].arrived)
+        });
 
         let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
         order.retain(|key| !self.count_if_admitted(now, key, &mut occupancy));
@@ -33,7 +39,8 @@ impl Scheduler {
         for key in order {
             let demand = self.runs[&key].demand.clone();
             let kind = (demand.analyst.clone(), demand.workers);
-            let (placement, obstacle) = match refused.get(&kind).filter(|(bytes, _)| *bytes <= demand.bytes) {
+            let like = refused.get(&kind).filter(|(bytes, _)| *bytes <= demand.bytes && !self.is_promised(&key));
+            let (placement, obstacle) = match like {
                 Some((_, placement)) => (placement.clone(), None),
                 None => match self.try_to_admit(now, &key, &mut occupancy) {
                     Ok(()) => continue,
@@ -61,6 +68,12 @@ impl Scheduler {
         self.promise.as_ref().is_some_and(|(promised, _)| promised == key)
     }
 
+    fn goes_first(&self, now: Duration, key: &RunKey) -> bool {
+        let (run, turn) = (&self.runs[key], self.policy.turn);
+        let is_overdue = self.promise.as_ref().is_some_and(|(_, since)| now >= *since + TURNS_TO_GIVE_WAY * turn);
+        run.reservation().is_none() && run.patience(turn) < turn && !is_overdue
+    }
+
     /// Gives whether the run is admitted.
     fn count_if_admitted(&mut self, now: Duration, key: &RunKey, occupancy: &mut Occupancy) -> bool {
         let Some(Run { demand, state: State::Admitted(reservation), .. }) = self.runs.get_mut(key) else {
@@ -83,16 +96,17 @@ impl Scheduler {
         key: &RunKey,
         occupancy: &mut Occupancy,
     ) -> Result<(), (Placement, Option<Obstacle>)> {
-        let Run { demand, from, arrived, .. } = &self.runs[key];
+        let run @ Run { demand, from, arrived, .. } = &self.runs[key];
         let Choice { placement, lacks_room, is_large } = occupancy.choose(demand, |key| self.cached.contains_key(key));
         if is_large && self.reconciliation.is_under_way(now) {
             return Err((placement, Some(Obstacle::NewScheduler)));
         } else if lacks_room {
             if self.is_promised(key) {
                 occupancy.promise(demand, &placement);
-                if now >= *arrived + self.policy.turn {
-                    self.ask_to_yield(now, &placement);
-                }
+            }
+            if (self.is_promised(key) || self.goes_first(now, key)) && now >= *arrived + run.patience(self.policy.turn)
+            {
+                self.ask_to_yield(now, &placement);
             }
             return Err((placement, None));
         }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use super::{Demand, Placement, occupancy::cache_keys, queue::Obstacle};
+use super::{Demand, Horizon, Placement, occupancy::cache_keys, queue::Obstacle};
 use crate::{Digest, Epoch};
 
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
 const WORTH_PREPARING: u32 = 4;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
 const TURNS_TO_OVERSTAY: u32 = 10;
+/// A run is brief if it takes less than this part of a turn.
+const BRIEF_DIVISOR: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Run {
@@ -60,6 +62,12 @@ impl Run {
 
     pub fn wait(&self) -> Option<&Wait> {
         if let State::Waiting(wait) = &self.state { wait.as_ref() } else { None }
+    }
+
+    /// How long it waits for room before another must yield: a turn, or less if it is brief. A stream never is.
+    pub fn patience(&self, turn: Duration) -> Duration {
+        let Demand { work, workers, .. } = &self.demand;
+        if work.horizon == Horizon::Batch { turn } else { turn.min(work.time_on(*workers) * BRIEF_DIVISOR) }
     }
 
     pub fn lacks_room(&self) -> bool {

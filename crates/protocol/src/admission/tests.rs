@@ -66,6 +66,13 @@ impl Hall {
         self.step(Duration::from_millis(1));
     }
 
+    /// A run of a second, that needs all the room.
+    fn submit_brief(&mut self, id: &str, data: u128) {
+        self.submit(id, data, 200, 2);
+        let work = Work { preparing: Duration::from_secs(2), ..Work::default() };
+        self.runs.get_mut(id).unwrap().0.demand.work = work;
+    }
+
     fn end(&mut self, id: &str) {
         let (application, _) = self.runs.remove(id).unwrap();
         self.catalog.remove(&application.run);
@@ -297,6 +304,36 @@ fn an_endless_run_takes_turns_with_its_memory() {
     assert_eq!(hall.running(), "a e");
     hall.wait(35);
     assert_eq!(hall.running(), "a b c d");
+}
+
+#[test]
+fn a_brief_run_is_next_whoever_waits() {
+    for waiting in [&[][..], &["a2", "a3", "a4"], &["b", "c", "d"]] {
+        let mut hall = Hall::new(2);
+        ["a1"].iter().chain(waiting).zip(1..).for_each(|(id, data)| hall.submit(id, data, 200, 2));
+        hall.wait(19);
+        hall.submit_brief("a9", 9);
+        hall.wait(10);
+        assert_eq!(hall.running(), "a1", "it has its turn");
+        hall.wait(3);
+        assert_eq!(hall.running(), "a9");
+        hall.end("a9");
+        assert_eq!(hall.running(), *waiting.first().unwrap_or(&"a1"));
+    }
+}
+
+#[test]
+fn brief_runs_that_keep_coming_do_not_keep_a_long_one_out() {
+    let mut hall = Hall::new(2);
+    hall.submit_brief("a0", 0);
+    hall.submit("along", 999, 200, 2);
+    let admitted_after = (1..200).find(|&second| {
+        hall.submit_brief(&format!("a{second}"), second);
+        hall.wait(1);
+        hall.end(&format!("a{}", second - 1));
+        hall.running() == "along"
+    });
+    assert_eq!(admitted_after, Some(90));
 }
 
 #[test]
