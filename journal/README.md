@@ -109,6 +109,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a placement.
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
+- [fixed-costs](fixed-costs.md): A tiny run waits for durable writes, and a small iteration has a flat profile. Both miss their aims.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.
 - [the-days-benchmark](the-days-benchmark.md): How `bench/day` finds the time alone, the right answer and the offered load, and where it is kind.
 - [starting-a-run](starting-a-run.md): The worker group plans while the submission is still being checked and saved.
