@@ -140,6 +140,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Checking it
 
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
+- [the-gate](the-gate.md): Stages overlap, and what has no time limit takes only spare processor time.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
 - [checking-the-promises](checking-the-promises.md): The recorded checks behind docs/promises.md, with their seeds and counts.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.

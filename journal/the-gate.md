@@ -1,0 +1,39 @@
+# A gate of twenty minutes
+
+`.ci/run` had gone from 1,291 s to 3,573 s over three landings. On a quiet host of 32 cores it took 1,968 s, with the cores 45% busy: its stages
+ran one after another, DataFusion was built twice, and pytest had ten processes.
+
+## Where the processor time goes
+
+Measured before the lake's libraries came in, in core-seconds:
+
+| work | cost |
+| --- | --- |
+| the build; Baton's own crates alone | 4,400 to 4,700; 1,820 |
+| the Rust tests' build, with the dependencies shared | 990 |
+| Clippy; Valgrind; the Rust tests without the simulator | 375; 380; 400 |
+| the Python tests (an estimate) | 13,000 |
+
+So the floor on 32 cores was about 11 minutes, and no Python test can begin before the build has ended.
+
+## What was changed
+
+| change | why |
+| --- | --- |
+| Tokio has `test-util` in every build | That one feature was the only cause of the second build of DataFusion, which took 160 s. |
+| Stages run side by side (`scripts/gate`) | Set-up and the lints now overlap the build, and the Rust tests overlap the Python tests. |
+| What has no time limit runs at the lowest priority | The simulator and the builds then take only what the timed tests leave. |
+| Tests of answers have a few processes, on a quarter of the cores | Each process that touches the shared clusters keeps 20 workers, and idle workers cost processor time. Fault tests no longer pay for them. |
+| Timed tests have the other cores, and two processes for every three | Many only wait. |
+| `cargo-nextest` runs the Rust tests | `cargo test` runs one binary after another. A sweep of the simulator counts as four tests, as it starts its own threads. |
+
+The gain of each alone was not measured, but for the first: a run takes too long to repeat for each.
+
+## What went wrong
+
+- `nice` did nothing at first. With Linux's autogroups it counts only within one session, and each stage has its own. Both are now lowered.
+- The test of an idle worker's memory failed by chance. The guess was a leak. It was transparent huge pages, which held about 14 MB of zeros:
+  fc3fce1 had 53 to 57 MB, with huge pages off 40, with mimalloc's purge delay at 0 48, and with the idle pages split by `MADV_COLD` 41 to 43.
+  The last was kept, as it leaves huge pages to the runs.
+- Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
+  `scripts/quick` guesses by folder, and cannot find such cases.
