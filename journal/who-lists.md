@@ -36,3 +36,6 @@ Confirming is one `stat` for each file on each of most machines. With 100,000 fi
 the processor time of 10 files, where fc3fce1 had 258 and the aim is 25. The aim leaves 5 s for all machines together, and 33 of them make 3.3 million calls. A profile on 16 machines is flat, with
 half of its samples on the threads that list and open. Comparing only the folders' own times would spare those calls, but a copy of a disk has those too, with stale files in it.
 So the ways out are a table with a log, or a few named reference machines.
+
+Since that figure, the wait for a machine grows with the number of files. A listing that took 2 s had made all other machines list too. On 16 machines that share 4 crowded cores, 9 now list
+where all did. Together with one system call a file in place of several, a second run took 10 s of processor time where it had taken 24 to 27.

@@ -19,6 +19,8 @@ use crate::{
 const FIRST_LOOKS: usize = 2;
 /// After each such time without an answer, so many machines are asked beside those that are needed.
 const HEDGES: [(Duration, usize); 2] = [(Duration::from_millis(20), 4), (Duration::from_secs(2), usize::MAX)];
+/// A machine gets so much longer for each file that it is to list. Otherwise a large folder would have them all list it.
+const PATIENCE_PER_FILE: Duration = Duration::from_micros(50);
 
 /// The vote on one source.
 pub(crate) struct Vote<'a> {
@@ -84,6 +86,7 @@ pub(crate) async fn hold<'a>(root: DataRoot<'_>, references: &'a References, vot
     let question = Question::Look { sources, listings };
     let ask = async |voter: &'a Member| (voter, root.ask(voter, question.clone()).await);
     let (mut unasked, mut calls) = (references.others.iter(), FuturesUnordered::new());
+    let files: usize = votes.iter().filter_map(|vote| vote.own.files.as_ref().ok()?.as_ref()).map(Vec::len).sum();
     let (mut hedges, mut spare, mut heard) = (&HEDGES[..], 0, 0);
     loop {
         let wanted = |vote: &Vote| match (vote.is_early(), vote.tally.shortfall()) {
@@ -97,7 +100,7 @@ pub(crate) async fn hold<'a>(root: DataRoot<'_>, references: &'a References, vot
             return;
         }
         let (patience, more) = hedges[0];
-        match timeout(patience, calls.next()).await {
+        match timeout(patience + PATIENCE_PER_FILE * files as u32, calls.next()).await {
             Ok(answer) => {
                 heard += 1;
                 if let Some((voter, Some(Answer::Looked(looks)))) = answer {
