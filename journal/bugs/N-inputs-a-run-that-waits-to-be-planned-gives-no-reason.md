@@ -10,6 +10,6 @@ A worker said what it waited for only once it had planned the run.
 
 **Fix.** It now says so while it plans, too (`runtime/src/executor/hindrance.rs`).
 
-**Test.** `tests/test_s3.py::test_a_small_run_gets_past_the_silent_requests_that_hold_a_workers_threads`. Since short runs go first, that run no longer waits.
+**Test.** `tests/test_s3.py::test_a_run_gets_past_the_silent_requests_that_hold_a_workers_threads_or_says_why`. Since short runs go first, only a long one waits.
 
 **Cost.** None known. The run still waits for up to about 20 s.
