@@ -37,11 +37,10 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [catalog](catalog.md): Revisions are random numbers, a slow member is not given up on, and a circuit breaker holds retries back in an outage.
 - [returning-catalog-members](returning-catalog-members.md): An etcd member never trusts its disk, and comes back as a learner.
 - [damaged-catalogs](damaged-catalogs.md): Clients check every answer, members check their own databases, and whatever may have lost a write is a restart.
-- [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears all machines but one; orders are counted; tombstones go behind a horizon.
-- [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears its witnesses; orders are counted; what tombstones are for.
-- [evidence-for-the-catalog](evidence-for-the-catalog.md): An old disk excuses no absent witness, dead witnesses are retired, and tombstones stay.
+- [a-catalog-that-forgets](a-catalog-that-forgets.md): The first rule, since replaced; orders are counted; what tombstones are for.
+- [evidence-for-the-catalog](evidence-for-the-catalog.md): The second rule, since replaced; why tombstones stay.
 - [the-catalogs-rule](the-catalogs-rule.md): Whole copies on `f + 2` machines; the model, what it found, and a fixed panel as the rival.
-- [replacing-the-catalog](replacing-the-catalog.md): The plan: which files go and come, the migration, and a trial of `etcd-client`.
+- [replacing-the-catalog](replacing-the-catalog.md): Staged and confirmed keys, who cuts batches, the migration, and the time after a power cut.
 - [stored-types](stored-types.md): A version and named fields; format 8 is frozen, and upgraded as it is read.
 - [copies-of-a-cluster](copies-of-a-cluster.md): Workers talk only to those with their catalog's tag, and etcd never runs on another cluster's data.
 - [two-machines-found-a-cluster](two-machines-found-a-cluster.md): One machine answers nothing, so no backup of one is believed.

@@ -1,59 +1,51 @@
-# A plan for putting the catalog on its one rule
+# Putting the catalog on its one rule
 
-[The rule](the-catalogs-rule.md) is written and checked. None of what follows is built. Sizes of new files are estimates.
+**Problem.** [The rule](the-catalogs-rule.md) speaks of batches, reports and one swap that loads a copy. etcd has small transactions, runs
+commit every 400 ms, and folders of disk format 8 hold witnesses' records. `crates/cluster/src/mirrors` bridges that.
 
-## What goes
+## The choices
 
-| files | lines |
-| --- | --- |
-| `cluster/`: `attest`, `catch_up`, `check_in`, `departures`, `enrolled`, `enrolment`, `evidence`, `kept`, `late_records`, `old_files`, `read_back`, `recovery`, `retirement`, `shared_reads`, `spares`, `standings`, `watermarks`, `witness`, `witness_state`; `protocol/`: `late_records`, `quorum`, `recovery`, `standing`, `watermark` | 3,570 |
-| the witnesses' parts of `registry`, `revocations`, `message`, `handovers` and `submissions`; the record's `term`, `sequence`, `ordered_in`, `acknowledged`, `skipped_epochs`, `displaced_epoch` and `predecessors` | about 450 |
-| `catalog/etcd/`: `gateway`, `answers`, `patience`, `breaker` | 380 |
-| `catalog/launcher/disk/`, `crashes`, `scrub`, and the steps `Rebuild`, `Yield` and `Import`, last of all | about 850 |
-
-The launcher reads etcd's files only to save the last disk. With mirrors, members that find no quorum can set their data aside and
-found an empty etcd. But the tests that lose every worker's disk rely on the catalog's, so keep whatever those still need.
-`etcd/incarnation.rs` and `launcher/stamping.rs` stay: an unnoticed rollback fails a third of the model's histories. `etcd/confirm.rs` stays
-for whoever cuts a batch, as a member that has skipped a write would otherwise spread that to the mirrors.
-
-## What comes
-
-| file | job | lines |
+| question | chosen | the other way, and why not |
 | --- | --- | --- |
-| `catalog/lib.rs` | `transact` (several conditions and writes), a paged `list`, and `watch(prefix, from)`, also embedded and simulated | 250 |
-| `catalog/etcd/client.rs` | `etcd-client`: one connection to each member, backing off with jitter | 250 |
-| `cluster/mirrors/copy.rs` | A copy on the host's `Disk`: a snapshot and sealed batches, each with its `Report`. The types of `baton-mirror` become `Stored`. | 250 |
-| `cluster/mirrors/follow.rs` | Watches `Control`, feeds `Mirror`, syncs, publishes. It alone gives the tag. | 150 |
-| `cluster/mirrors/confirm.rs` | Cuts and confirms, for whoever waits. It asks `f + 3` mirrors that have the last batch, and more when one is slow. | 200 |
-| `cluster/mirrors/open.rs` | Closes on a new `Era`, opens, founds, and words each `Obstacle` for `status`. It loads under a new prefix, which the opening swap names. | 250 |
-| `cluster/mirrors/roster.rs` | Silence of 30 s, drains, `forget`, and the operator's `f` | 120 |
-| `cluster/confirmed.rs` | A `Catalog` whose calls return once a confirmed batch covers them. Everything above uses only this. | 150 |
-| `cluster/migration.rs` | See below. | 200 |
+| How is a batch known? | A write goes to `staged/KEY`. A batch is all that is staged, and the transaction that confirms it moves the values to their keys. | The plan was to write in place and log each key under the next batch's number. Then a worker that cannot confirm has no older value to show, which is what the watermarks were for. |
+| What do workers go by? | The newest write, staged or not. Only clients and removals wait for a confirmation. | If every call waited, a run could neither keep its coordinator nor say why it waits while mirrors are down. |
+| Who cuts batches? | Whoever cut the last. Others ask it, and take over if it misses a ping. | Any worker may, and that is safe. But two at once spoil each other's batch. |
+| How many calls is a batch? | One read, one sync and one write: the confirmation also cuts the next. | |
+| Who is a mirror? | Below ten machines every worker, and from then on one on each. | With one on each of a few machines, the death of one worker counts as that of its machine. |
+| Who gets a batch? | `f + 3` machines, first those that had the last. One that is behind gets the changes since, or else reads a snapshot. | All of them: 1,000 syncs for each batch. |
+| How is a copy loaded? | In place, while the catalog counts as empty. Only what differs is written. | Under a new prefix, which every reader would have to follow. |
+| And after more faults than the rule allows? | A worker that knows of a batch which was left behind puts its runs back (`rescue.rs`). | Nothing is promised there, so it could have gone. But histories such as a backup of every listed machine lost no run before, and must not now. |
 
-Leases, roll calls and reports go under a prefix that is not mirrored. Every mirrored write also logs its key under the next batch's
-number, in the same transaction, so that no batch depends on etcd's 10 s of history. Workers that are not asked for copies watch
-only the term, or 1,000 of them would wake for every batch.
+## The migration from format 8
 
-## The migration from formats 8 and 9
+Each worker gives the closed catalog the records, members and revocations of its disk where those are newer, and then reports. The founding
+waits for every witness, or for `forget`. Each step may be repeated, and a worker keeps its old files until it has noted a confirmed batch.
+`tests/formats` kills the first start at five different writes.
 
-It takes one stop of the fleet, and applies while no report has a note and some disk has a witness's state.
+## Results
 
-1. Each worker publishes its witnessed records, members and revocations beside its report. It changes nothing on its disk.
-2. The opener waits for every witness that the catalog or a report names, or for `forget`. That is today's wait, for the last time.
-3. Under a new prefix it writes the old entries, and for each id the record with the highest `age()`. Revocations take their maximum,
-   and lost submissions come from their spare copies. `late_records` can go only once a history shows that hearing everyone makes it needless.
-4. One swap founds the cluster on that prefix. A kill before it leaves only a prefix to remove.
-5. A worker removes `records/` once it has a note. The old keys go after the first confirmed batch.
-
-Freeze folders of format 9 first, one of them in the middle of a recovery.
-
-## Three parts that can be built at once
-
-| | first | then |
+| | fc3fce1 | now |
 | --- | --- | --- |
-| the client | The new trait, embedded and simulated, which the others wait for | `etcd-client`; watches in place of polls; the launcher; the start of 1,000 workers |
-| the mirrors | `mirrors/`, tested in the simulator beside the witnesses | One commit that switches over and deletes; the simulator's stories, of which 27 files name witnesses |
-| the users | Fixtures, `migration.rs`, and `registry` on `confirmed.rs`, with live and ended runs apart | Twins of the tests in which two machines carry on; paged lists; `backup` and `restore`, which are a copy and a founding |
+| every node is killed, and one machine of 20 stays dead: the time until eight streams have all saved again | until `baton forget` | 3.2 to 3.5 s |
+| lines of Rust in `cluster`, `catalog` and `protocol`, with tests | 19,015 | 20,243, and 1,896 in `mirror` |
+| the largest circle of files that use each other, in `cluster` and in all three | 23 and 23 | 3 and 6 |
+
+The times are three runs of `bench/power_cut.py`, with three etcd members and the workers on ten cores of a busy host. They count from the start of the processes.
+
+**The aim of 2,000 lines fewer is missed.** `cluster` has as many as it had. `protocol` has lost 1,000, and gained more for other features.
+
+## What it costs
+
+- A confirmed write is two writes to etcd, not one. A stream's versions wait for that, so their batches are pinned 16 ahead, not 8. With 8, the tenth of 16 versions
+  in flight opened 0.2 to 0.5 s after the batches came, and once over 1.5 s; the witnesses took 0.2 to 0.4 s, and once 0.8 (six runs each, in pairs, on an overloaded host).
+- With no spare machine, a restart of the catalog waits for every machine, even if the workers have kept running. Before, one could be absent then.
+- With spare machines, two survivors no longer carry on. The tests of that run with `BATON_SPARE_MACHINES=0`, and each has a twin under the default.
+- [Machines that join a fleet of two](bugs/N-cluster-newcomers-wait-for-one-of-two-machines.md) still wait for both. That is line 5 of the rule.
+
+## Wrong guesses
+
+- The plan put `mirrors/` and the migration at 1,320 lines. They have twice that: catching up, snapshots, scrubbing and the choice of whom to ask are not in the rule.
+- It had the launcher's reading of etcd's files go, some 850 lines. Tests that lose every worker's disk rely on the catalog's last one, so that stays.
 
 ## `etcd-client` 0.21
 
@@ -64,5 +56,3 @@ that the stamp needs. `--host-whitelist` does not stop it. A list of 5 MB fails 
   `PROTOC` in `.cargo/config.toml` to a script that hands over the compiled description (44 KB), or the README needs a third tool.
 - It changes the features of `tower` and `hyper-util`, so DataFusion is built again. Add it before anything else.
 - On one connection a dead link holds up every call, so it needs HTTP/2 pings.
-
-It was not put under today's client, because most of what would have been ported goes, and nothing would use the watches yet.

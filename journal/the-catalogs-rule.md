@@ -1,12 +1,12 @@
 # One rule for a catalog that may have lost writes
 
-`crates/mirror` is the rule, and `crates/mirror/tests/model` drives that very code. **No node uses it yet.**
-[replacing-the-catalog](replacing-the-catalog.md) is the plan.
+`crates/mirror` is the rule, and `crates/mirror/tests/model` drives that very code.
+[replacing-the-catalog](replacing-the-catalog.md) says how nodes use it.
 
 ## The problem
 
-Any two workers witness each record. So a recovery must hear every worker, and merge their records one by one. The first stops
-the fleet after a power cut if one machine stays dead. The second is 3,600 lines, with most of the open bugs.
+Any two workers were the witnesses of each record. So a recovery had to hear every worker, and merge their records one by one. The first stopped
+the fleet after a power cut if one machine stayed dead. The second was 3,600 lines, with most of the open bugs.
 
 ## The rule
 

@@ -17,13 +17,11 @@ def play(seed):
     assert done.returncode == 0, done.stdout
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-lost-machine-keeps-old-files")
 @pytest.mark.parametrize("seed", [HEARD_MEMBER, HEARD_MEMBER + 1], ids=["drain", "delete"])
 def test_nothing_waits_for_a_lost_member_that_the_recovery_has_heard(seed):
     play(seed)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-a-power-cut-waits-for-a-dead-machine")
 def test_a_recovery_does_not_wait_for_a_worker_that_has_neither_its_disk_nor_the_catalog():
     play(UNJOINED_BLANK)
 
@@ -32,6 +30,5 @@ def test_two_machines_take_a_later_batch_once_the_lost_half_is_forgotten():
     play(945368)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-catalog-empty-disks-wait-for-forgotten-workers")
 def test_workers_with_empty_disks_do_not_wait_for_those_that_are_gone():
     play(945477)

@@ -1,6 +1,6 @@
 # N: A machine that is lost just after a recovery keeps the others from removing old files, and from draining
 
-**State:** open. **Against:** P54, P56.
+**State:** fixed. **Against:** P54, P56.
 
 **How it showed.** In the simulator's seed 821716 at 339eb4c. After a power cut of all three machines, one was lost for good within seconds. The runs
 went on and ended. But a file of a run's first epoch, which no checkpoint named, was still there five minutes later. No row was lost.
@@ -27,3 +27,5 @@ For a member that an old or empty catalog has not heard, [the wait must stay](..
 **Attempts that failed.** For a while the simulated operator forgot such a worker in every random seed, and the bug was called fixed. That hid it, and
 [was undone](attempts-drains-and-awaited-members.md). To end the wait by a timer, or merely because the member was heard, is unsafe: the recovery may have
 superseded a record that only that member can bring back.
+
+**Since [the mirrors](../replacing-the-catalog.md).** No file waits for any member: removals go by confirmed batches. The rest of this page is from before them.

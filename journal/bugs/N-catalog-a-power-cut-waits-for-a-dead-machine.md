@@ -1,6 +1,6 @@
 # N: After a power cut, one dead machine holds up every run until it is forgotten
 
-**State:** open. **Against:** P24, P43.
+**State:** fixed. **Against:** P24, P43.
 
 **Found by.** The independent check of the promises at e7b72ee.
 
@@ -19,3 +19,5 @@ A worker that has lost its disk, and has not reached the catalog since, counts a
 
 **Test.** `tests/faults/test_forgetful_catalog.py::test_runs_go_on_after_a_power_cut_from_which_one_machine_does_not_return`,
 which is expected to fail. So is the story `unjoined_blank`, in `tests/test_open_seeds.py`.
+
+**Since [the mirrors](../replacing-the-catalog.md).** An opening does without `f` machines. Three machines have no spare, and that wait is part of the fault model. The rest of this page is from before them.

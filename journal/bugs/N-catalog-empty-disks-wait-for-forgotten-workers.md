@@ -1,6 +1,6 @@
 # N: Once every disk has been lost, the workers wait for as many as the fleet first had
 
-**State:** open. **Against:** P24, P43.
+**State:** fixed. **Against:** P24, P43.
 
 **Found by.** The last sweeps of the simulator's seeds.
 
@@ -17,3 +17,5 @@ data. Workers that were forgotten before this wait began do not seem to count to
 **Cost.** None.
 
 **Attempts that failed.** None was made. A rule that founds a cluster on less evidence could bring back [L12](README.md#lost-data).
+
+**Since [the mirrors](../replacing-the-catalog.md).** A catalog that has confirmed a batch waits for its own roster, and not for the founders' number. The rest of this page is from before them.

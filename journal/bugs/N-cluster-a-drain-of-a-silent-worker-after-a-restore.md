@@ -1,6 +1,6 @@
 # N-cluster-a-drain-of-a-silent-worker-after-a-restore: After a restore, a drain believes the old entry of a silent worker
 
-**State:** open. **Against:** P43, P56.
+**State:** fixed. **Against:** P43, P56.
 
 **Found by.** An independent tester. It is what is left of [a drain that went by entries from a backup](N-cluster-a-drain-goes-by-entries-from-a-backup.md).
 
@@ -17,3 +17,5 @@ expected to fail.
 
 **Attempts that failed.** To let any process obey the mark [drains workers that are wanted](N-cluster-a-restore-drains-a-wanted-worker.md), which is
 worse. To refuse the drain of every silent worker was not built, as it would refuse those without any restore too.
+
+**Since [the mirrors](../replacing-the-catalog.md).** A drain is confirmed, and an opening lists each worker that it has not heard as that was last confirmed. The rest of this page is from before them.

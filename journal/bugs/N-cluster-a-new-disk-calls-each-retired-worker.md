@@ -1,6 +1,6 @@
 # N: After a restart of all nodes, a worker with a new disk calls each retired worker in turn
 
-**State:** open. **Against:** P24, P44.
+**State:** fixed. **Against:** P24, P44.
 
 **Found by.** An independent tester of the fix for [workers that had left](N-cluster-departed-workers-still-count.md).
 
@@ -19,3 +19,5 @@ the recovery. With a new disk it knew of none, and waited some seconds for each.
 **Attempts that failed.** In 8f4de524, `Recovery::delegate` read the catalog's standings after a failed call, and passed over those that had retired. That test passed, and an
 independent tester found no fault. But the simulator's seed 192, which CI plays, then ended in [another wait](N-cluster-newcomers-wait-for-one-of-two-machines.md).
 The fix seems only to have changed that seed's history. There was no time to mend the wait, so the fix was undone.
+
+**Since [the mirrors](../replacing-the-catalog.md).** Workers report through the catalog, and call no one. The rest of this page is from before them.

@@ -1,6 +1,6 @@
 # N: Machines that join a fleet of two do not count while one of those two does not answer
 
-**State:** open. **Against:** P24, P43.
+**State:** by design. **Against:** P24, P43.
 
 **Found by.** The simulator's seed 192 at 8f4de524, in CI.
 
@@ -17,3 +17,5 @@ that were watched, although three machines were sound. Their reason named the wo
 **Cost.** None.
 
 **Attempts that failed.** None was made.
+
+**Since [the mirrors](../replacing-the-catalog.md).** It is one of the two waits of the fault model: a change of roster needs `f + 2` machines of the old one. The rest of this page is from before them.

@@ -1,6 +1,9 @@
 # O3: Each large run over other files keeps megabytes in etcd
 
-**State:** open. **Against:** P93.
+**State:** fixed. **Against:** P93.
+
+**Fix.** A submission of over 64 KiB is a file of its run, on `f + 2` machines, and not in the catalog: `test_runs_keep_kilobytes_in_the_catalog_whatever_their_files`.
+The rest of this page is from before that.
 
 **How it showed.** An input of 16 GiB or more has 4 MB of digests. Every submission put its own copy of them into the catalog, and it
 stayed until the run was deleted. After about one run for each of 120 analysts, an etcd member's folder had passed 1 GB. By arithmetic, and

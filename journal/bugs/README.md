@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered
 ones were reproduced at commit ae3bbdf. The others were suspected then, or were found while those were fixed and checked.
-Of these 454, 433 are fixed and 21 are open.
+Those that are open are marked so below.
 
 Independent checks tried to break the fixes:
 [a queued run and stalled disks](attempts-a-queued-run-and-stalled-disks.md),
@@ -228,7 +228,7 @@ Independent checks tried to break the fixes:
 | --- | --- | --- |
 | O1 | [In an outage, runs that have not begun blame the queue](O1-waiting-runs-give-false-reasons-in-an-outage.md) | fixed |
 | O2 | [With only TCP blocked, a run said `running` for 40 s](O2-blocked-tcp-says-running.md) | fixed |
-| O3 | [Each large run over other files keeps megabytes in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | **open** |
+| O3 | [Each large run over other files keeps megabytes in etcd](O3-every-run-keeps-megabytes-in-etcd.md) | fixed |
 | O4 | [A full etcd could not be read after an election](O4-a-full-etcd-is-unreadable-after-an-election.md) | fixed |
 | O5 | [A lock on the progress table used up the database's connections](O5-a-locked-progress-table-uses-up-connections.md) | fixed |
 | O6 | [A sink that no table can take was accepted](O6-a-sink-that-no-table-can-take.md) | fixed |
@@ -271,13 +271,13 @@ Independent checks tried to break the fixes:
 | catalog | [A witness that returns with a cancel does not bring back the versions that were saved before it](N-catalog-a-late-cancel-drops-saved-versions.md) | fixed |
 | catalog | [A catalog member that was catching up began again whenever the others were slow](N-catalog-a-learner-gave-up-on-slow-voters.md) | fixed |
 | catalog | [A long list from a busy etcd was buried under its own copies](N-catalog-a-long-list-is-buried-under-its-copies.md) | fixed |
-| catalog | [A machine that is lost just after a recovery keeps the others from removing old files, and from draining](N-catalog-a-lost-machine-keeps-old-files.md) | **open** |
+| catalog | [A machine that is lost just after a recovery keeps the others from removing old files, and from draining](N-catalog-a-lost-machine-keeps-old-files.md) | fixed |
 | catalog | [A worker that was lost as it joined made others keep old files for ever](N-catalog-a-lost-newcomer-kept-old-files.md) | fixed |
 | catalog | [An etcd member that had skipped a write could serve the old value for good](N-catalog-a-member-out-of-step-is-never-compared.md) | fixed |
 | catalog | [Another's blank note counts for a worker whose name is empty](N-catalog-a-nameless-worker.md) | fixed |
 | catalog | [A worker with an empty disk could keep a deleted run's files](N-catalog-a-new-worker-takes-new-files-for-old.md) | fixed |
 | catalog | [A machine that had joined the survivor of two was known to one disk](N-catalog-a-newcomer-known-to-one-disk.md) | fixed |
-| catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | **open** |
+| catalog | [After a power cut, one dead machine holds up every run until it is forgotten](N-catalog-a-power-cut-waits-for-a-dead-machine.md) | fixed |
 | catalog | [A run that comes back after an old backup can lack files](N-catalog-a-recovered-run-lacks-files.md) | fixed |
 | catalog | [A recovered run could leave its files on disk for good](N-catalog-a-recovered-run-left-its-originals.md) | fixed |
 | catalog | [A recovered run could lose files if its record advanced during a round of repair](N-catalog-a-recovered-run-lost-files-to-a-slow-repair.md) | fixed |
@@ -296,7 +296,7 @@ Independent checks tried to break the fixes:
 | catalog | [An epoch that is shown before the run has a watermark can go back](N-catalog-an-epoch-is-shown-without-a-watermark.md) | fixed |
 | catalog | [A member could serve an old value after damage that had vanished](N-catalog-an-old-value-after-damage-that-vanishes.md) | fixed |
 | catalog | [A record that could not be read lost its submission when leftovers were removed](N-catalog-an-unreadable-record-lost-its-submission.md) | fixed |
-| catalog | [Once every disk has been lost, the workers wait for as many as the fleet first had](N-catalog-empty-disks-wait-for-forgotten-workers.md) | **open** |
+| catalog | [Once every disk has been lost, the workers wait for as many as the fleet first had](N-catalog-empty-disks-wait-for-forgotten-workers.md) | fixed |
 | catalog | [The leftovers of a large catalog were never found](N-catalog-leftovers-of-a-large-catalog-were-never-found.md) | fixed |
 | catalog | [Sound members seemed to disagree about a long list](N-catalog-members-seemed-to-disagree-about-a-long-list.md) | fixed |
 | catalog | [A worker that had just started kept a deleted run's files](N-catalog-new-files-were-taken-for-old.md) | fixed |
@@ -329,12 +329,12 @@ Independent checks tried to break the fixes:
 | cluster | [A cluster that is started from a backup passes for the live one](N-cluster-a-copy-of-the-catalog-reaches-the-live-cluster.md) | fixed |
 | cluster | [A drain counted on a machine that only a restored catalog still had](N-cluster-a-drain-counts-on-a-restored-list.md) | fixed |
 | cluster | [Just after a restore, a drain was dropped or left one machine](N-cluster-a-drain-goes-by-entries-from-a-backup.md) | fixed |
-| cluster | [After a restore, a drain believes the old entry of a silent worker](N-cluster-a-drain-of-a-silent-worker-after-a-restore.md) | **open** |
-| cluster | [After a restart of all nodes, a worker with a new disk called each retired worker in turn](N-cluster-a-new-disk-calls-each-retired-worker.md) | **open** |
+| cluster | [After a restore, a drain believes the old entry of a silent worker](N-cluster-a-drain-of-a-silent-worker-after-a-restore.md) | fixed |
+| cluster | [After a restart of all nodes, a worker with a new disk called each retired worker in turn](N-cluster-a-new-disk-calls-each-retired-worker.md) | fixed |
 | cluster | [A restored catalog drained a worker that was wanted again](N-cluster-a-restore-drains-a-wanted-worker.md) | fixed |
 | cluster | [After a restore, one machine acknowledged an order by itself](N-cluster-a-restore-takes-a-returned-worker-for-gone.md) | fixed |
 | cluster | [Workers that had left still counted, so deleted runs came back and a small fleet stood still](N-cluster-departed-workers-still-count.md) | fixed |
-| cluster | [Machines that join a fleet of two do not count while one of those two does not answer](N-cluster-newcomers-wait-for-one-of-two-machines.md) | **open** |
+| cluster | [Machines that join a fleet of two do not count while one of those two does not answer](N-cluster-newcomers-wait-for-one-of-two-machines.md) | by design |
 | connectors | [A column's number of values was its greatest value](N-connectors-the-span-was-the-greatest-value.md) | fixed |
 | console | [The console stopped following a run's delivery when the run ended](N-console-a-finished-runs-delivery-stood-still.md) | fixed |
 | coordinator | [A run stays paused beside a sound machine that was left out](N-coordinator-a-run-waits-beside-a-machine-that-is-left-out.md) | fixed |

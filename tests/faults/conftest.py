@@ -7,6 +7,12 @@ from .network import Namespaces
 from .trial import HERE, under_load
 
 
+@pytest.fixture(autouse=True)
+def spare_machines(request, monkeypatch):
+    if request.node.get_closest_marker("two_survivors"):
+        monkeypatch.setenv("BATON_SPARE_MACHINES", "0")
+
+
 @pytest.fixture
 def load(claims, cache):
     """`with load(fleet) as trial:` runs the block under load, and then checks every promise."""

@@ -10,6 +10,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from harness import BATON, Processes, baton, wait_for
 from harness.client import Client
 from harness.command import TIMEOUT_S, assert_no_panic
@@ -19,6 +21,8 @@ from .damage import damage
 from .network import Loopback
 
 PORT = 7700
+# As few machines as can carry on: two without a spare machine, and three under the default.
+fewest_survivors = pytest.mark.parametrize("survivors", [pytest.param(2, marks=pytest.mark.two_survivors), 3])
 
 
 class Node:

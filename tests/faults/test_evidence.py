@@ -145,9 +145,9 @@ def test_a_run_whose_new_machine_does_not_count_yet_says_what_it_waits_for(tmp_p
         first.kill()
         second.start()
         run.feed(2)
-        advice = "before it is shown. A new one may not count"
+        advice = f"before it is shown. It waits for {first.name}."
         status = fleet.wait_for_status(run.id, "the advice", lambda it: advice in (it["reason"] or ""))
-        assert status["saved_version"] == 1 and "`baton forget`" in status["reason"]
+        assert status["saved_version"] == 1 and "`baton forget WORKER`" in status["reason"]
         fleet.command("forget", first.name)
         run.finish()
 
@@ -280,27 +280,26 @@ def test_nor_on_one_that_has_begun_to_drain_since(namespaces, tmp_path):
 
 
 def test_nor_on_one_that_the_recovery_has_done_without(namespaces, tmp_path):
-    with Fleet(tmp_path, 3, members=1, network=namespaces) as fleet:
-        needed, _, unheard = fleet.workers
+    with Fleet(tmp_path, 4, members=1, network=namespaces) as fleet:
+        needed, _, leaver, unheard = fleet.workers
         FedRun(fleet, tmp_path / "run").finish()
         back_up_running(fleet.members)
         fleet.cut([unheard], fleet.members)
         restore_and_recover(fleet, needed)
+        wait_for("the first drain", lambda: ask(fleet, [needed], "drain", leaver.name, "--no-wait").returncode == 0)
         wait_for_refusal(fleet, [needed], "fewer than two machines", "drain", needed.name, "--no-wait")
 
 
-SILENT = pytest.mark.xfail(strict=False, reason="a known issue: N-cluster-a-drain-of-a-silent-worker-after-a-restore")
-
-
-@pytest.mark.parametrize("is_silent", [False, pytest.param(True, marks=SILENT)], ids=["answers", "silent"])
+@pytest.mark.parametrize("is_silent", [False, True], ids=["answers", "silent"])
 def test_a_drain_holds_although_a_restored_catalog_lists_an_earlier_process(is_silent, namespaces, tmp_path):
-    with Fleet(tmp_path, 3, members=1, network=namespaces) as fleet:
-        asked, _, leaver = fleet.workers
+    with Fleet(tmp_path, 4, members=1, network=namespaces) as fleet:
+        asked, *_, leaver = fleet.workers
         FedRun(fleet, tmp_path / "run").finish()
         back_up_running(fleet.members)
         leaver.kill()
         leaver.start()
-        wait_for("it to join again", lambda: fleet.metric("baton_worker_joined") == 3)
+        ready = [*fleet.network.enter(), "curl", "--fail", "--noproxy", "*", f"http://{leaver.address}/ready"]
+        wait_for("it to join again", lambda: subprocess.run(ready, capture_output=True).returncode == 0)
         # It reaches its peers, but cannot mend its own entry.
         fleet.cut([leaver], fleet.members)
         restore_and_recover(fleet, asked)

@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import json
-import os
 import shutil
 import subprocess
 import time
@@ -19,15 +18,13 @@ from harness.feed import FedRun
 from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
 
-from .fleet import Fleet, kill, preloaded, start
+from .fleet import Fleet, kill, start
 from .test_full_catalog import etcd
-from .test_large_fleet import call_etcd, write_entries
+from .test_large_fleet import call_etcd
 
 # Longer than any worker has ever waited for witnesses before it went on without them.
 LATE_S = 14
-# A run's witnesses follow from its id. Of six workers, these ids all have the same three.
 IDS = {"pause": "run-2", "cancel": "run-9", "delete": "run-13", "submit": "run-23"}
-WITNESSES = ["worker-2", "worker-3", "worker-4"]
 
 
 def ask(fleet, workers, *arguments):
@@ -45,8 +42,9 @@ def back_up_running(members):
         member.wake()
 
 
-def test_a_cancel_outlives_a_backup_in_which_a_commit_was_pending(namespaces, tmp_path):
-    with Fleet(tmp_path, 4, members=1, network=namespaces) as fleet:
+@pytest.mark.parametrize("machines", [pytest.param(4, marks=pytest.mark.two_survivors), 5])
+def test_a_cancel_outlives_a_backup_in_which_a_commit_was_pending(machines, namespaces, tmp_path):
+    with Fleet(tmp_path, machines, members=1, network=namespaces) as fleet:
         fleet.width = 2
         run = FedRun(fleet, tmp_path / "run")
         worker_group = [fleet.worker(name) for name in run.advance(3)["workers"]]
@@ -90,9 +88,11 @@ def test_runs_wait_for_witnesses_that_start_late_after_a_power_cut(how, tmp_path
         back_up_running(fleet.members)
         for order in ("pause", "cancel", "delete"):
             fleet.command(order, runs[order].id)
-        late = [fleet.worker(name) for name in WITNESSES]
-        assert all(sum(any(find(it.dir, f"**/records*/{id}@*")) for it in late) >= 1 for id in IDS.values())
-        early = [worker for worker in fleet.workers if worker not in late]
+        late = [
+            it for it in fleet.workers if any(b'"cancelled"' in file.read_bytes() for file in find(it.dir, "mirror/*"))
+        ]
+        assert len(late) >= 3
+        early = [worker for worker in fleet.workers if worker not in late] or [late.pop()]
 
         kill(fleet.nodes)
         fleet.members[0].restore() if how == "old" else fleet.members[0].wipe()
@@ -151,6 +151,7 @@ def delivered(fleet, run):
     return fleet.status(run.id)["deliveries"][0]["version"]
 
 
+@pytest.mark.two_survivors
 def test_only_a_restart_of_the_catalog_waits_for_dead_workers_and_only_until_they_are_forgotten(tmp_path):
     # Two machines are too few to retire the dead ones, however long this takes. The stream goes by those that live.
     with Fleet(tmp_path, 4, BATON_REFERENCE_MACHINES="machine-2,machine-3") as fleet:
@@ -171,9 +172,11 @@ def test_only_a_restart_of_the_catalog_waits_for_dead_workers_and_only_until_the
         wait_for("the reason", lambda: reason in ask(fleet, [alive], "status", run.id).stderr)
         assert "is not gone" in fleet.command("forget", alive.name, check=False).stderr
         fleet.command("forget", first.name)
+        wait_for_refusal(fleet, [alive], f"would know: {second.name}.", "status", run.id)
+        fleet.command("forget", second.name)
         run.advance(6)
 
-        # Workers that have kept running do without one dead machine, and the other stays forgotten.
+        # They stay forgotten.
         kill(fleet.members)
         start(fleet.members)
         run.finish()
@@ -208,7 +211,7 @@ def test_the_first_worker_cannot_read_its_disk_and_the_others_name_it_until_it_i
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
         kill(fleet.nodes)
-        file = unlucky.dir / "records/witness-state/0"
+        file = unlucky.dir / "mirror/head-0"
         file.unlink(missing_ok=True)
         file.symlink_to(file)
         start(fleet.nodes)
@@ -228,7 +231,7 @@ def test_a_new_machine_joins_the_survivor_of_two_once_the_dead_one_is_forgotten(
         def has_said_why():
             answer = ask(fleet, [new], "resume", run.id)
             assert answer.returncode != 0, answer.stdout
-            return f"have its name on disk: {dead.name}." in answer.stderr
+            return f"It waits for {dead.name}." in answer.stderr
 
         wait_for("the reason", has_said_why)
         wait_for("it to be forgotten", lambda: ask(fleet, [survivor], "forget", dead.name).returncode == 0)
@@ -274,12 +277,14 @@ def test_an_order_outlives_a_backup_from_when_the_cluster_had_one_machine(cause,
             node.restore()
         start([*fleet.members, first])
 
+        # A roster never has one machine, so the backup's still has the forgotten one.
+        unheard = cause == "the other was forgotten" and f"would know: {forgotten.name}."
         for command in (["status"], ["status", run.id], ["state", run.id], ["resume", run.id]):
-            wait_for_refusal(fleet, [first], ONE_MACHINE, *command)
+            wait_for_refusal(fleet, [first], unheard or ONE_MACHINE, *command)
         # Nor does just any second machine do, if it knows how many there are.
         new.arguments[new.arguments.index("--bootstrap-expect") + 1] = "3"
         new.start()
-        wait_for_refusal(fleet, [first, new], "Start at least 1 more", "status", run.id)
+        wait_for_refusal(fleet, [first, new], unheard or "Start at least 1 more", "status", run.id)
         second.start()
         status = fleet.status(run.id)
         assert (status["phase"], status["saved_version"]) == ("cancelled", 2)
@@ -441,7 +446,7 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
         old = FedRun(fleet, tmp_path / "old", "--id", "twice")
         uid = old.advance(2)["uid"]
         released = oracle.read_output(old.results().rename(tmp_path / "before"))
-        originals = files_of(second, "twice", f"*{uid}")[0].parent
+        originals = max(files_of(second, "twice")).parent
         fleet.restore_founders()
         wait_for("an answer", lambda: "there is no run" in ask(fleet, [first], "status", old.id).stderr)
         new = FedRun(fleet, tmp_path / "new", "--id", "twice")
@@ -451,7 +456,7 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_followed_a_delete(tmp_
         wait_for("the originals' removal", lambda: not find(originals, "*"))
         assert oracle.read_output(old.results()) == released
         fleet.command("delete", old.id)
-        wait_for("every copy's removal", lambda: not any(files_of(it, "twice*", f"*{uid}") for it in fleet.workers))
+        wait_for("every copy's removal", lambda: not any(files_of(it, old.id) for it in fleet.workers))
         new.finish()
 
 
@@ -479,7 +484,7 @@ def test_a_recovered_run_leaves_no_files_behind_if_it_had_reached_a_higher_epoch
         wait_for("the originals' removal", lambda: not any(files_of(it, "twice", "0-*-3-*") for it in fleet.workers))
         assert oracle.read_output(old.results()) == released
         fleet.command("delete", old.id)
-        wait_for("its removal", lambda: not any(files_of(it, "twice*", f"*{uid}") for it in fleet.workers))
+        wait_for("its removal", lambda: not any(files_of(it, old.id) for it in fleet.workers))
         if is_other_going:
             new.finish()
 
@@ -575,7 +580,7 @@ def files_of(worker, id, names="*"):
     return find(worker.dir, f"**/checkpoints*/{id}@*/{names}")
 
 
-@pytest.mark.parametrize("witnesses", ["at once", "last", "alone with records"])
+@pytest.mark.parametrize("witnesses", ["at once", "last"])
 def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_its_witnesses(witnesses, tmp_path):
     with Cofounded(tmp_path, spares=11, members=1, threads=1) as fleet:
         first, *joined = fleet.workers
@@ -590,9 +595,6 @@ def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_
         (tmp_path / "data").rename(tmp_path / "away")
         late = [it for it in joined if witnesses != "at once" and has_version(it, "twice")]
         early = [it for it in joined if it not in late]
-        if witnesses == "alone with records":
-            for worker in early:
-                shutil.rmtree(worker.dir / "records-4", ignore_errors=True)
         start_early(fleet, early)
         start(late)
         [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
@@ -605,11 +607,10 @@ def has_version(worker, id):
 
 
 def start_early(fleet, workers):
-    """Gives them a few rounds of repair, in which files could be removed, once they have checked in."""
+    """Gives them a few rounds of repair, in which files could be removed, once they answer."""
     start(workers)
     fleet.wait_for_workers()
-
-    wait_for("their notes", lambda: all(note_of(fleet, it) for it in workers))
+    wait_for("their answers", lambda: all(ask(fleet, [it], "status").returncode == 0 for it in workers))
     time.sleep(5)
 
 
@@ -621,41 +622,12 @@ def count_rows(fleet, id, out):
 
 def plant_garbage(worker, id):
     """Leaves a file that no record names, on a worker that is down."""
-    [spare] = files_of(worker, id, "0-0-0-*")
-    return shutil.copy(spare, spare.with_name(f"1{spare.name[1:]}"))
+    file, *_ = files_of(worker, id)
+    return shutil.copy(file, file.with_name(f"1-0-0-{file.name.rsplit('-', 1)[1]}"))
 
 
-def test_old_files_wait_for_a_member_that_only_another_knows_of_until_it_is_forgotten(tmp_path):
-    with Cofounded(tmp_path, spares=4, members=1) as fleet:
-        first, holder, *sponsors, unknown = fleet.workers
-        run = FedRun(fleet, tmp_path / "run")
-        fleet.command("cancel", run.id)
-        back_up_running(fleet.founders)
-        fleet.replace_cofounder([holder])
-        wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
-        start(sponsors)
-        wait_for("four witnesses", lambda: len(enrolled(fleet)) == 4)
-        holder.kill()
-        garbage = plant_garbage(holder, run.id)
-        unknown.start()
-        wait_for("five witnesses", lambda: len(enrolled(fleet)) == 5)
-        fleet.restore_founders()
-        wait_for("an answer", lambda: ask(fleet, [first], "status", run.id).returncode == 0)
-        start_early(fleet, [holder, *sponsors])
-        assert garbage.exists()
-
-        fleet.command("drain", holder.name, "--no-wait")
-        reason = f"until the catalog has heard from {unknown.name}."
-        wait_for("the reason", lambda: reason in ask(fleet, [first], "status", "--workers").stdout)
-        assert garbage.exists() and files_of(holder, run.id, "0-0-0-*")
-        fleet.command("forget", unknown.name)
-        fleet.command("drain", holder.name)
-        assert not garbage.exists()
-
-
-@pytest.mark.parametrize("end", ["is forgotten", "returns"])
-def test_the_list_of_workers_says_for_whom_a_deleted_runs_files_wait_until_it(end, tmp_path):
-    with Fleet(tmp_path, 3, members=1) as fleet:
+def test_a_deleted_runs_files_go_once_a_lost_catalog_has_done_without_an_absent_worker(tmp_path):
+    with Fleet(tmp_path, 4, members=1) as fleet:
         *holders, absent = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
@@ -667,24 +639,9 @@ def test_the_list_of_workers_says_for_whom_a_deleted_runs_files_wait_until_it(en
         start(fleet.members)
         wait_for("an answer", lambda: ask(fleet, holders, "status", run.id).returncode == 0)
         fleet.command("delete", run.id)
-
-        def reasons():
-            listed = map(json.loads, ask(fleet, holders, "status", "--workers").stdout.splitlines())
-            return [worker["reason"] for worker in listed if worker["up"]]
-
-        notice = (
-            f"it keeps old files until the catalog has heard from {absent.name}. "
-            "Start them, or run `baton forget WORKER` for each that is gone for good"
-        )
-        wait_for("the notices", lambda: reasons() == [notice, notice])
-        assert all(files_of(worker, run.id) for worker in holders)
-        if end == "returns":
-            absent.start()
-        else:
-            fleet.command("forget", absent.name)
-        up = [worker for worker in fleet.workers if worker.process]
-        wait_for("the files to go", lambda: not any(files_of(worker, run.id) for worker in up))
-        wait_for("the notices to go", lambda: reasons() == [None] * len(up))
+        wait_for("the files to go", lambda: not any(files_of(worker, run.id) for worker in holders))
+        absent.start()
+        wait_for("its files to go", lambda: not files_of(absent, run.id))
 
 
 def entry(fleet, key):
@@ -693,47 +650,13 @@ def entry(fleet, key):
     return found and found[0] | {"value": base64.b64decode(found[0]["value"])[8:-4]}
 
 
-def note_of(fleet, worker):
-    note = entry(fleet, f"checked-in/{worker.name}")
-    return note and worker.name.encode() in note["value"] and note
-
-
-def test_a_worker_that_was_frozen_while_the_catalog_went_back_checks_in_only_after_giving_it_all(cache, tmp_path):
-    with Cofounded(tmp_path, spares=2, members=1) as fleet:
-        first, frozen, unknown = fleet.workers
-        back_up_running(fleet.founders)
-        fleet.replace_cofounder([frozen, unknown])
-        fleet.wait_for_workers()
-        state = frozen.dir / "records/witness-state"
-        wait_for("the third's name", lambda: any(unknown.name.encode() in it.read_bytes() for it in state.glob("[01]")))
-        wait_for("its first note", lambda: note_of(fleet, frozen))
-        frozen.kill()
-        listing = entry(fleet, f"members/{frozen.name}")["value"]
-        # As a recovery withdraws it. The worker is then frozen just before it writes another.
-        for family in ("value", "revision"):
-            key = f"baton/{family}/checked-in/{frozen.name}"
-            call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
-        frozen.variables = preloaded(cache, "freeze_at") | {"FREEZE_AT": f'["{frozen.name}",{{ '}
-        frozen.start()
-        wait_for("it to freeze", lambda: os.waitid(os.P_PID, frozen.process.pid, os.WSTOPPED | os.WNOHANG))
-
-        fleet.restore_founders(spared=[frozen])
-        wait_for("the recovery", lambda: ask(fleet, [first], "status").returncode == 0)
-        # As any worker does that has heard of it.
-        write_entries(fleet, {f"members/{frozen.name}": listing})
-        frozen.wake()
-        note = wait_for("its note", lambda: note_of(fleet, frozen))
-        given = entry(fleet, f"members/{unknown.name}")
-        assert given and int(given["create_revision"]) < int(note["mod_revision"])
-
-
 def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
         holder, dead, _ = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
+        run.advance(1)
         fleet.command("cancel", run.id)
-        wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
-        wait_for("everyone's note", lambda: all(note_of(fleet, it) for it in fleet.workers))
+        wait_for("its files", lambda: files_of(holder, run.id))
         kill([holder, dead])
         garbage = plant_garbage(holder, run.id)
         holder.start()
@@ -741,53 +664,9 @@ def test_old_files_do_not_wait_for_a_machine_that_is_merely_dead(tmp_path):
 
 
 def test_a_worker_needs_a_name(tmp_path):
-    """A note without a name is a blank one."""
     options = ["--dir", tmp_path, "--catalog", "etcd://127.0.0.1:1", "--listen", "127.0.0.1:0", "--name", ""]
     said = subprocess.run([BATON, "worker", *options], capture_output=True, text=True, timeout=30)
     assert said.returncode != 0 and "not empty" in said.stderr
-
-
-def test_a_blank_note_counts_for_no_one(tmp_path):
-    with Fleet(tmp_path, 2, spares=2, members=1) as fleet:
-        holder, _, unheard, interrupted = fleet.workers
-        run = FedRun(fleet, tmp_path / "run")
-        fleet.command("cancel", run.id)
-        wait_for("the submission's spare", lambda: files_of(holder, run.id, "0-0-0-*"))
-        start([unheard, interrupted])
-        fleet.wait_for_workers()
-        wait_for("everyone's note", lambda: all(note_of(fleet, it) for it in fleet.workers))
-        kill([unheard, interrupted])
-        # As if one had died between its two writes after a recovery, and the other before them.
-        blank = b'["",{"turn":0,"stage":"Witness"}]'
-        write_entries(fleet, {f"checked-in/{interrupted.name}": blank})
-        for family in ("value", "revision"):
-            key = f"baton/{family}/checked-in/{unheard.name}"
-            call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
-        wait_for("it to be forgotten", lambda: fleet.command("forget", interrupted.name, check=False).returncode == 0)
-        holder.kill()
-        garbage = plant_garbage(holder, run.id)
-        holder.start()
-
-        def is_waiting():
-            return f"has heard from {unheard.name}." in ask(fleet, [holder], "status", "--workers").stdout
-
-        wait_for("a verdict", lambda: is_waiting() or not garbage.exists())
-        assert garbage.exists()
-
-
-def test_a_worker_takes_no_file_until_its_disk_has_the_members_names(tmp_path):
-    with Fleet(tmp_path, 2, spares=1, members=1) as fleet:
-        new = fleet.workers[2]
-        (file := new.dir / "records/witness-state/0").parent.mkdir(parents=True)
-        file.symlink_to(file)
-        new.start()
-        for old in fleet.workers[:2]:
-            wait_for("its name", lambda old=old: new.name in ask(fleet, [old], "status", "--workers").stdout)
-        run = FedRun(fleet, tmp_path / "run")
-        run.advance(3)
-        assert not files_of(new, run.id)
-        file.unlink()
-        wait_for("its copies", lambda: files_of(new, run.id))
 
 
 def resumed_epoch(fleet, id):
@@ -945,24 +824,50 @@ def test_a_witness_that_returns_with_an_order_brings_back_the_saved_versions_too
             run.finish()
 
 
-class StillWaiting(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=StillWaiting, reason="a known issue: N-catalog-a-power-cut-waits-for-a-dead-machine")
-def test_runs_go_on_after_a_power_cut_from_which_one_machine_does_not_return(tmp_path):
+@pytest.mark.parametrize("catalog", ["kept", "wiped"])
+def test_runs_go_on_after_a_power_cut_from_which_one_machine_does_not_return(catalog, tmp_path):
     with Fleet(tmp_path, 4, members=1) as fleet:
-        dead, *others = fleet.workers
+        _, *others = fleet.workers
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
         kill(fleet.nodes)
+        if catalog == "wiped":
+            fleet.members[0].wipe()
         start([*fleet.members, *others])
-        deadline = time.time() + LATE_S
-
-        def answer():
-            answer = ask(fleet, others, "status", run.id)
-            return (answer.returncode == 0 or (time.time() > deadline and dead.name in answer.stderr)) and answer
-
-        if (last := wait_for("an answer", answer)).returncode != 0:
-            raise StillWaiting(last.stderr)
+        wait_for("an answer", lambda: ask(fleet, others, "status", run.id).returncode == 0, timeout=LATE_S)
         run.finish()
+
+
+@pytest.mark.parametrize("end", ["one returns", "they are forgotten"])
+def test_a_sudden_loss_of_all_but_two_of_five_machines_pauses_a_run_until(end, tmp_path):
+    with Fleet(tmp_path, 5, members=1, BATON_REFERENCE_MACHINES="machine-3,machine-4") as fleet:
+        dead = fleet.workers[:3]
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        kill(dead)
+        run.feed(3)
+        words = "3 machines must have a change on disk before it is shown. It waits for worker-0, worker-1, worker-2."
+        status = fleet.wait_for_status(
+            run.id, "the pause", lambda it: it["phase"] == "paused" and words in it["reason"]
+        )
+        assert status["saved_version"] == 2
+        if end == "one returns":
+            dead[0].start()
+        else:
+            fleet.command("forget", *(it.name for it in dead))
+        run.finish()
+
+
+def test_a_copy_of_many_pages_outlives_the_catalog(tmp_path):
+    """Its submissions take several segments and transactions, and one copy is damaged."""
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        workflow, data = load_case("loop/in_flight_3").write(tmp_path / "case")
+        workflow.write_text(workflow.read_text() + "# a long comment\n" * 3000)
+        runs = [fleet.submit(workflow, data) for _ in range(60)]
+        before = {run: fleet.wait_for_phase(run, "finished")["uid"] for run in runs}
+        kill(fleet.nodes)
+        fleet.members[0].wipe()
+        max(find(fleet.workers[2].dir, "mirror/????????*-1")).write_bytes(b"rotten")
+        start(fleet.nodes)
+        assert {run: fleet.status(run)["uid"] for run in runs} == before
+        assert json.loads(fleet.command("show", runs[0], "--json").stdout)["workflow"] == workflow.read_text()

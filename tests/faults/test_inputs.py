@@ -19,7 +19,7 @@ from harness.feed import FedRun
 from harness.other_host import on_host
 
 from . import trace
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, fewest_survivors, kill, start
 
 ROOT = "/proc/self/cwd/mount"
 # Every version depends on all of `amounts`, and the stream shows in the sink only two versions later.
@@ -451,22 +451,24 @@ def test_two_machines_alone_take_no_submission_even_over_the_very_files_that_mos
         wait_for_refusal(fleet.workers[0], workflow)
 
 
-def test_a_first_batch_that_only_two_machines_have_seen_is_not_read_if_most_see_another(tmp_path):
+@fewest_survivors
+def test_a_first_batch_that_only_two_machines_have_seen_is_not_read_if_most_see_another(survivors, tmp_path):
     workflow = write_count(tmp_path, "days/{iteration}/")
-    with mounted_fleet(tmp_path, 5) as fleet:
+    with mounted_fleet(tmp_path, 2 * survivors + 1) as fleet:
         wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
-        for worker in fleet.workers[:2]:
+        for worker in fleet.workers[:survivors]:
             mount(worker, tmp_path / "lagging")
-        kill(fleet.workers[2:])
+        kill(fleet.workers[survivors:])
         run = Client(fleet.workers[0].address, 2).submit(workflow, ROOT)
         fleet.wait_for_status(run, "the reason", lambda it: "baton forget" in (it["reason"] or ""))
-        start(fleet.workers[2:])
+        start(fleet.workers[survivors:])
         status = fleet.wait_for_phase(run, "failed")
     assert status["saved_version"] == 0 and "most machines see other files" in str(status)
 
 
 @pytest.mark.parametrize("stores", [2, 1])
-def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(stores, tmp_path):
+@fewest_survivors
+def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(stores, survivors, tmp_path):
     """A tool that copies in the order of the names brings `_SUCCESS` first. The two machines have so many `stores`."""
     workflow, data = tmp_path / "workflow.yaml", tmp_path / "run/data"
     workflow.write_text(
@@ -481,14 +483,14 @@ def test_two_machines_that_see_a_batch_empty_do_not_outvote_three_that_are_down(
         (tmp_path / f"lagging-{store}/days/2").mkdir(parents=True)
         (tmp_path / f"lagging-{store}/days/2/_SUCCESS").touch()
         (tmp_path / f"lagging-{store}/days/1").symlink_to(data / "days/1")
-    with mounted_fleet(tmp_path, 5) as fleet:
+    with mounted_fleet(tmp_path, 2 * survivors + 1) as fleet:
         wait_for("a list of runs", lambda: fleet.command("status", check=False).returncode == 0)
-        for number, worker in enumerate(fleet.workers[:2]):
+        for number, worker in enumerate(fleet.workers[:survivors]):
             mount(worker, tmp_path / f"lagging-{number % stores}")
-        kill(fleet.workers[2:])
+        kill(fleet.workers[survivors:])
         run = Client(fleet.workers[0].address, 2).submit(workflow, ROOT)
-        wait_until_awaited(fleet, run, "days/1/", fleet.workers[2:], saved=0)
-        start(fleet.workers[2:])
+        wait_until_awaited(fleet, run, "days/1/", fleet.workers[survivors:], saved=0)
+        start(fleet.workers[survivors:])
         fleet.command("results", run, "--out", tmp_path / "got", "--follow")
     assert oracle.read_output(tmp_path / "got")["sinks/total"]["total"].to_pylist() == [1, 1]
 

@@ -3,13 +3,15 @@
 import base64
 import errno
 import itertools
+import json
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow
 import pyarrow.parquet
 
-from harness import wait_for
+from harness import baton, wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet, kill, start
@@ -113,27 +115,24 @@ def test_digests_are_stored_by_column_and_still_pin_the_file(tmp_path):
         wait_for("its rows", lambda: fleet.command("results", run, "--out", out, check=False).returncode == 0)
 
 
-def test_a_submission_is_put_back_once_its_spare_copy_can_be_read_again(cache, tmp_path):
+def test_submissions_are_put_back_once_a_copy_can_be_read_again(cache, tmp_path):
     with Fleet(tmp_path, 2, members=1) as fleet:
         data = make_input(tmp_path / "data", files=1)
-        assert is_accepted(fleet, data, "first")
-        (first,) = entries(fleet, b"submissions")
-        assert is_accepted(fleet, data, "second")
         for run in ("first", "second"):
+            assert is_accepted(fleet, data, run)
             fleet.wait_for_phase(run, "finished")
-        kill(fleet.workers)
-        for family, name in itertools.product(["value", "revision"], entries(fleet, b"submissions")):
-            key = f"baton/{family}/submissions/{name}"
-            call_etcd(fleet, "deleterange", {"key": base64.b64encode(key.encode()).decode()})
-        make_spoilable(fleet.workers, cache, at=first)
+        before = entries(fleet, b"submissions")
+        kill(fleet.nodes)
+        fleet.members[0].wipe()
+        make_spoilable(fleet.workers, cache, at="mirror/head")
         for worker in fleet.workers:
             spoil(worker, errno.EIO)
-        start(fleet.workers)
-        # Runs are looked after in the order of their ids.
-        wait_for("the second", lambda: entries(fleet, b"submissions"))
+        start(fleet.nodes)
+        wait_for("the failed reads", lambda: fleet.logged("until it can read its copy of the catalog"))
         for worker in fleet.workers:
             flag_of(worker).unlink()
-        wait_for("the first", lambda: first in entries(fleet, b"submissions"))
+        fleet.command("status")
+        assert len(before) == 2 and entries(fleet, b"submissions").keys() == before.keys()
 
 
 def submit_unless_full(fleet, data, run):
@@ -201,3 +200,29 @@ def test_a_record_that_cannot_be_read_keeps_its_submission_when_leftovers_are_re
         write_entries(fleet, {"runs/other": '{"of": "another release"}', f"submissions/{1:032x}": "its submission"})
         have_leftovers_removed(fleet, make_input(tmp_path / "data", files=1))
         assert catalog_bytes(fleet, b"/submissions")
+
+
+def test_a_removal_of_leftovers_takes_nothing_from_runs_that_are_submitted_meanwhile(tmp_path):
+    fleet = Fleet(tmp_path, 2, members=1)
+    tidier, other = fleet.workers
+    tidier.variables = {"BATON_CATALOG_BYTES": "1KiB"}
+    with fleet, ThreadPoolExecutor(3) as pool:
+        data = make_input(tmp_path / "data", files=1)
+        (workflow := tmp_path / "run.yaml").write_text(text := WORKFLOW.format(comment=""))
+
+        def submit(through, run):
+            options = ["--data", data, "--id", run, "--timeout", 1 if through is tidier else 60]
+            return baton("submit", workflow, *options, "--cluster", through.address, check=through is other)
+
+        def submit_twice(run):
+            submit(other, run)
+            fleet.command("delete", run)
+            submit(other, run)
+
+        runs = [f"run-{number}" for number in range(30)]
+        submissions, refusals = [pool.submit(submit_twice, run) for run in runs], 0
+        while not all(it.done() for it in submissions):
+            refusals += "no room" in submit(tidier, f"refused-{refusals}").stderr
+        assert refusals and [it.result() for it in submissions]
+        for run in runs:
+            assert json.loads(fleet.command("show", run, "--json").stdout)["workflow"] == text

@@ -12,7 +12,7 @@ from harness import wait_for
 from harness.client import Client
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, fewest_survivors, kill, start
 from .test_inputs import (
     CASE,
     ROOT,
@@ -410,7 +410,8 @@ def test_a_stream_no_longer_trusts_its_store_once_most_have_given_a_batch_from_o
     assert totals(tmp_path / "got") == [1, 1, 1]
 
 
-def test_a_stream_that_waits_without_its_memory_also_learns_that_most_have_left_its_store(tmp_path):
+@fewest_survivors
+def test_a_stream_that_waits_without_its_memory_also_learns_that_most_have_left_its_store(survivors, tmp_path):
     """The vote that ends its pause is the only one that hears them. They go down while it is in the queue."""
     workflow, old, new = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "new"
     for store in (old, new):
@@ -419,14 +420,14 @@ def test_a_stream_that_waits_without_its_memory_also_learns_that_most_have_left_
         "inputs: {claims: claims/}\nsinks: {total: {from: total}}\nloop: {iterations: 100000000}\n"
         "steps: {total: SELECT count(*) AS total FROM claims WHERE claim_id % 3 = $iteration}\n"
     )
-    fleet = mounted_fleet(tmp_path, 6)
+    fleet = mounted_fleet(tmp_path, survivors + 4)
     set_memory(fleet.workers, "1MiB")
     with fleet:
         fleet.wait_for_version(run := fleet.submit(workflow, ROOT), 1)
         other = fleet.submit(endless, "synthetic:claims=9000")
         fleet.wait_for_status(run, "its turn to end", lambda it: "other runs have its memory" in (it["reason"] or ""))
         fleet.wait_for_version(other, 1)
-        mount_all(moved := fleet.workers[2:], new)
+        mount_all(moved := fleet.workers[survivors:], new)
         write_batch(new, 2)
         fleet.wait_for_status(run, "its pause to end", lambda it: it["phase"] != "paused")
         kill(moved)

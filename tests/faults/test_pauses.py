@@ -11,7 +11,7 @@ import oracle
 from harness import baton, wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, fewest_survivors, kill, start
 
 # Its one aggregate has `fan` groups for each claim, which the planner does not foresee.
 PAIRS = """
@@ -90,10 +90,11 @@ def wait_until_readers_are_told(fleet, run, words):
     wait_for("a reader to be told", is_told)
 
 
-def test_a_run_that_lacked_room_goes_on_when_its_workers_return(tmp_path):
+@fewest_survivors
+def test_a_run_that_lacked_room_goes_on_when_its_workers_return(survivors, tmp_path):
     with fleet_with("512MiB", tmp_path, 8) as fleet:
-        kill(fleet.workers[2:])
-        run = fleet.submit(write(tmp_path, PAIRS, fan=600, iterations=1), CLAIMS)
+        kill(fleet.workers[survivors:])
+        run = fleet.submit(write(tmp_path, PAIRS, fan=300 * survivors, iterations=1), CLAIMS)
         assert wait_for_reason(fleet, run, "too little room")["phase"] == "paused"
         assert_rests(fleet, run)
         start(fleet.workers)

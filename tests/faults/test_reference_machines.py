@@ -3,7 +3,7 @@
 from harness import wait_for
 from harness.client import Client
 
-from .fleet import kill, start
+from .fleet import fewest_survivors, kill, start
 from .test_inputs import ROOT, mounted_fleet, refusal, totals, wait_until_awaited, write_count
 from .test_majorities import mount_all, write_batch, write_stream
 
@@ -16,12 +16,13 @@ def fleet_with_references(tmp_path, machines, references, *others):
     return fleet
 
 
-def test_named_machines_outvote_a_majority_and_do_without_it(tmp_path):
+@fewest_survivors
+def test_named_machines_outvote_a_majority_and_do_without_it(survivors, tmp_path):
     workflow = write_count(tmp_path, "rows/")
-    with fleet_with_references(tmp_path, 5, 2) as fleet:
-        mount_all(fleet.workers[2:], tmp_path / "lagging")
+    with fleet_with_references(tmp_path, 2 * survivors + 1, survivors) as fleet:
+        mount_all(fleet.workers[survivors:], tmp_path / "lagging")
         Client(fleet.workers[4].address, 2).run(workflow, ROOT, tmp_path / "outvoted")
-        kill(fleet.workers[2:])
+        kill(fleet.workers[survivors:])
         Client(fleet.workers[0].address, 2).run(workflow, ROOT, tmp_path / "alone")
     assert totals(tmp_path / "outvoted") == totals(tmp_path / "alone") == [3]
 

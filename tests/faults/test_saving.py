@@ -21,8 +21,8 @@ from .fleet import Fleet, kill, stallable_disks, start
 
 # How long a test watches for something that must not happen.
 WATCH_S = 4
-# The folder of the runs' records. A witness's own state is beside it, and every worker has that.
-RECORDS = "records-4"
+# The folder of a worker's copy of the catalog.
+RECORDS = "mirror"
 
 
 def forget_batches(run, through):
@@ -158,6 +158,11 @@ def test_with_every_copy_gone_for_good_the_rows_are_computed_again(version, tmp_
         run.finish()
 
 
+def has_record_and_submission(worker):
+    copy = b"".join(file.read_bytes() for file in worker.files() if file.parent.name == RECORDS)
+    return b"runs/" in copy and b"submissions/" in copy
+
+
 def test_a_finished_run_outlives_the_loss_of_its_replicas_disks_and_then_of_the_catalog(tmp_path):
     with Fleet(tmp_path, 3) as fleet:
         run = FedRun(fleet, tmp_path / "run")
@@ -167,8 +172,7 @@ def test_a_finished_run_outlives_the_loss_of_its_replicas_disks_and_then_of_the_
             for node in nodes:
                 node.wipe()
             start(nodes)
-            for kind in (RECORDS, "checkpoints"):
-                wait_for(kind, lambda kind=kind: any(n > 1 for file, n in copies(fleet).items() if kind in str(file)))
+            wait_for("two copies", lambda: sum(map(has_record_and_submission, fleet.workers)) > 1)
         run.finish()
 
 
@@ -237,10 +241,8 @@ def test_disks_hold_a_bounded_number_of_files_and_delete_frees_them(tmp_path):
         wait_for("compaction", lambda: len(copies(fleet)) - len(idle) < run.last / 2)
         run.finish()
         fleet.command("delete", run.id)
-        # A witness keeps a note that the run was deleted, or an old disk could bring it back.
-        wait_for(
-            "the run's files to go", lambda: all(file.parts[0].startswith("records") for file in copies(fleet) - idle)
-        )
+        # A mirror keeps a note that the run was deleted, or an old disk could bring it back.
+        wait_for("the run's files to go", lambda: all(file.parts[0] == RECORDS for file in copies(fleet) - idle))
 
 
 def test_up_restarts_a_cluster_on_etcd_from_its_disks(tmp_path):

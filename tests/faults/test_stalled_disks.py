@@ -156,7 +156,7 @@ def test_a_run_pauses_if_a_worker_that_it_needs_cannot_read_back_what_it_spills(
 
 def test_a_worker_whose_records_hang_when_it_starts_says_so(cache, tmp_path):
     fleet = Fleet(tmp_path, 3, members=1)
-    flag = hanging(worker := fleet.workers[2], cache, "records")
+    flag = hanging(worker := fleet.workers[2], cache, "mirror/")
     with fleet:
         worker.kill()
         flag.write_text("0")

@@ -154,7 +154,7 @@ def kill_at_first_write(host, nodes):
 
 def test_an_upgrade_that_is_killed_half_way_keeps_everything(host):
     renew_certificates(host)
-    for nodes in ("catalog-*", "worker-*", "worker-*/records", "no-node"):
+    for nodes in ("catalog-*", "worker-*", "worker-*/mirror", "worker-*/records", "no-node"):
         kill_at_first_write(host, nodes)
     host.up()
     assert_tokens_hold(host)

@@ -16,7 +16,6 @@ use baton_frontend::Worker;
 use baton_host::Slot;
 use baton_protocol::{
     access::{Clearance, Restrictions},
-    recovery::TermNumber,
     view::Refusal,
 };
 use baton_security::{Bearer, Credentials, now_ms};
@@ -138,7 +137,7 @@ fn needs_fresh_list(route: &str) -> bool {
 
 /// Any older token may have been revoked, with only the workers that it would forget to say so. One that names the term
 /// was made after that began, whatever the clocks say, and no revocation is acknowledged until the term has recovered.
-fn check_made_in(term: TermNumber, bearer: &Bearer) -> Result<(), Refusal> {
+fn check_made_in(term: u64, bearer: &Bearer) -> Result<(), Refusal> {
     let group = format!("recovery-{term:x}");
     Caller(Some(bearer.clone())).must_be_admin("declare a worker gone")?;
     if bearer.groups.contains(&group) {

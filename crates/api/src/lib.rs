@@ -43,7 +43,7 @@ pub async fn serve(
     let sites = Sites::own_pages(host_names, guard.is_some());
     let server = Server::new(routes::router(worker.clone(), guard), sites)
         .with_header(API_HEADER, || API_VERSION.into())
-        .with_header(CLUSTER_HEADER, move || Vec::from_iter(worker.origins().iter().map(u64::to_string)).join(","));
+        .with_header(CLUSTER_HEADER, move || worker.cluster_identity().map(|it| it.to_string()).unwrap_or_default());
     while let Some((socket, slot)) = connections.recv().await {
         tokio::spawn(server.clone().serve(socket, slot));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_frontend::Worker;
 use baton_protocol::{
-    recovery::{Revocations, TermNumber},
+    access::Revocations,
     view::{Refusal, Revoke},
 };
 use baton_security::{Bearer, is_valid_name, now_ms};
@@ -82,7 +82,7 @@ impl Revoked {
     }
 
     /// The catalog's term, if the list is uncertain because that has not recovered yet.
-    pub async fn recovering_term(&self) -> Result<Option<TermNumber>, Refusal> {
+    pub async fn recovering_term(&self) -> Result<Option<u64>, Refusal> {
         self.worker.recovering_term().await
     }
 

@@ -76,6 +76,10 @@ pub struct Config {
     #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]
     #[arg(default_value_t = baton_node::DEFAULT_CATALOG_BYTES, value_parser = parse_catalog_size)]
     pub catalog_bytes: u64,
+    /// How many machines may stay dead after a power cut. A sudden loss of all but one more than that pauses the cluster. Left out,
+    /// it is none up to three machines, and otherwise one in twenty, at least one. The highest that any worker was given counts
+    #[arg(long, env = "BATON_SPARE_MACHINES", value_name = "N", help_heading = NODES)]
+    pub spare_machines: Option<usize>,
     /// The labels of the machines, with commas between them, of which most must see the same files in an input's folder.
     /// Left out, it is all machines. Give every worker the same list
     #[arg(long, env = "BATON_REFERENCE_MACHINES", value_name = "LABELS", help_heading = NODES)]

@@ -236,6 +236,7 @@ fn configure(args: &WorkerArgs, bound: SocketAddr, trace: bool) -> Config {
         machine: args.machine.clone().unwrap_or_else(|| host_name.clone()),
         address: args.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port())),
         memory_bytes: args.memory.unwrap_or_else(|| resources::memory_each(1)),
+        spare_machines: config::get().spare_machines,
         catalog_bytes: config::get().catalog_bytes,
         reference_machines: config::get().reference_machines(),
         cache: config::get().cache_budgets(),

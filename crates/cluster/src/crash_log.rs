@@ -21,12 +21,12 @@ pub async fn report_crash(catalog: &dyn Catalog, crash: &Crash) -> Result<(), Un
 impl Registry {
     /// The crashes that have been reported lately.
     pub async fn crash_log(&self) -> Result<CrashLog, Unavailable> {
-        Ok(read_entry(&*self.catalog).await?.0)
+        Ok(read_entry(&*self.fleet.catalog).await?.0)
     }
 
     /// See [`report_crash`].
     pub async fn report_crash(&self, crash: &Crash) -> Result<(), Unavailable> {
-        report_crash(&*self.catalog, crash).await
+        report_crash(&*self.fleet.catalog, crash).await
     }
 }
 

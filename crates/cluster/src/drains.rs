@@ -20,7 +20,7 @@ use baton_protocol::copies::{DURABLE_COPIES, Member};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use crate::{Registry, Reply, Request, machines, registry::parse};
+use crate::{Registry, Reply, Request, machines, mirrors::enrolment::enrol, registry::parse};
 
 const KEY: &str = "drains";
 /// The entry of a worker that has not answered by then is believed.
@@ -35,13 +35,15 @@ impl Registry {
     pub async fn drain(&self, member: &Member) -> Result<bool, Unavailable> {
         loop {
             // An old list may count on machines that have left.
-            let era = self.recovery.trust().await?.era;
+            self.gate.read(&[]).await?;
+            let (catalog, era) = (&*self.fleet.catalog, self.catalog.era());
             let (renewed, leaving) = tokio::join!(self.renew_entry(member), self.find_draining(member));
             renewed?;
             // This is read before the drain is listed, so whoever finds it listed can still call it off.
             let (member, revision) = self.fleet.entry(member).await?;
-            let entry = self.catalog.get(KEY).await?;
-            let mut drains: Drains = entry.as_ref().map(parse).transpose()?.unwrap_or_default();
+            let entry = catalog.get(KEY).await?;
+            let mut drains: Drains =
+                entry.as_ref().map(|entry| parse(KEY, &entry.value)).transpose()?.unwrap_or_default();
             let members = self.fleet.read_all().await?;
             if self.catalog.era() != era {
                 continue;
@@ -63,9 +65,15 @@ impl Registry {
                 }
             }
             let value = serde_json::to_vec(&drains).expect("names and numbers are plain data");
-            let is_written = self.catalog.swap(KEY, entry.map(|entry| entry.revision), value.into()).await?.is_some();
-            if is_written && may_begin && self.fleet.swap_entry(&Member { draining: true, ..member }, revision).await? {
-                return Ok(true);
+            let is_written = catalog.swap(KEY, entry.map(|entry| entry.revision), value.into()).await?.is_some();
+            if is_written
+                && may_begin
+                && self.fleet.swap_entry(&Member { draining: true, ..member.clone() }, revision).await?
+            {
+                let confirmed = enrol(catalog, &self.confirmer, &member.name).await;
+                // A worker that has heard of its drain keeps to it, whatever the catalog loses.
+                let has_heard = matches!(self.fleet.call(&member, &Request::Refresh).await, Ok(Reply::Yes));
+                return if has_heard { Ok(true) } else { confirmed.map(|()| true) };
             }
         }
     }

@@ -16,23 +16,27 @@ use baton_net::{Cause, Link, NetError, Peers, peer_id};
 use baton_protocol::{
     backoff::{BackedOff, Backoff, Failures},
     copies::Member,
-    standing::Standings,
 };
 use baton_store::LocalStores;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Reply, Request, RollCall, check_in,
+    RollCall,
+    message::{Reply, Request},
     partial_partitions::PartialPartitions,
     rpc::{self, Rpc},
     shared_reads::SharedReads,
 };
 
-const PREFIX: &str = "members/";
+pub(crate) const MEMBERS: &str = "members/";
 /// An empty entry that is written after each change of a member, so that an unchanged list need not be read again.
-const ROSTER: &str = "roster";
+pub(crate) const MEMBERS_CHANGED: &str = "roster";
 const SHORT_LIST: usize = 6;
+const NAMES_SHOWN: usize = 20;
+/// So many members stand for all, in a question about whom this worker reaches.
+const SAMPLE: usize = 32;
 const LONGEST_RETRY: Duration = Duration::from_millis(200);
 const WARNING_GAP: Duration = Duration::from_secs(12);
 /// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
@@ -51,9 +55,7 @@ pub struct Fleet {
     pub(crate) last_roll_call: Mutex<Option<RollCall>>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
-    /// For [`Fleet::has_left`] alone.
-    pub(crate) standings: Mutex<Standings>,
-    /// What [`ROSTER`] was at, before they were read.
+    /// What [`MEMBERS_CHANGED`] was at, before they were read.
     roster: Mutex<Option<Revision>>,
     /// Until then, the members that are known say nothing of the list's length.
     has_read_list: AtomicBool,
@@ -61,6 +63,8 @@ pub struct Fleet {
     /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
+    /// For [`Fleet::outsiders`]: whether each is one, and whether it is being asked.
+    outsiders: Mutex<BTreeMap<String, (bool, bool)>>,
     /// Those whose disks did not answer, at their last health checks.
     stalled_disks: Mutex<BTreeSet<String>>,
     backoff: Mutex<Backoff>,
@@ -69,7 +73,13 @@ pub struct Fleet {
     is_listed: Shared<bool>,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
-    /// Whether it has drained, and the catalog has listed it as gone.
+    /// Whether it has handed everything over.
+    is_leaving: AtomicBool,
+    /// Whether it has been listed as having left, though it had not.
+    was_struck_off: AtomicBool,
+    /// Set when its entry may differ from the one that is confirmed.
+    pub(crate) must_enrol: Shared<bool>,
+    /// Whether no roster has it any more.
     has_retired: AtomicBool,
 }
 
@@ -77,13 +87,26 @@ pub struct Fleet {
 type List = Arc<[Member]>;
 
 async fn listed(catalog: &dyn Catalog) -> Result<Vec<Member>, Unavailable> {
-    let entries = catalog.list(PREFIX).await?;
+    let entries = catalog.list(MEMBERS).await?;
     Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
 }
 
 /// On how many machines these workers are.
 pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
     members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
+pub(crate) fn member_key(name: &str) -> String {
+    format!("{MEMBERS}{name}")
+}
+
+/// The first few of these names.
+pub(crate) fn name_some<'a>(names: impl Iterator<Item = &'a String>) -> String {
+    let names = Vec::from_iter(names.map(String::as_str));
+    match names.split_at(names.len().min(NAMES_SHOWN)) {
+        (all, []) => all.join(", "),
+        (first, rest) => format!("{} and {} more", first.join(", "), rest.len()),
+    }
 }
 
 impl Fleet {
@@ -94,12 +117,12 @@ impl Fleet {
             peers,
             catalog,
             last_roll_call: Mutex::default(),
-            standings: Mutex::default(),
             roster: Mutex::default(),
             has_read_list: false.into(),
             list_reads: SharedReads::new(),
             lives: Mutex::default(),
             suspects: Mutex::default(),
+            outsiders: Mutex::default(),
             stalled_disks: Mutex::default(),
             backoff: Mutex::default(),
             started: Instant::now(),
@@ -107,6 +130,9 @@ impl Fleet {
             partial_partitions: PartialPartitions::default(),
             is_listed: Shared::default(),
             is_draining: false.into(),
+            is_leaving: false.into(),
+            was_struck_off: false.into(),
+            must_enrol: Shared::default(),
             has_retired: false.into(),
         }
     }
@@ -116,13 +142,67 @@ impl Fleet {
         self.members.lock().clone()
     }
 
+    /// The member with this name, as last read.
+    pub fn named(&self, name: &str) -> Option<Member> {
+        let members = self.known();
+        members.binary_search_by(|member| member.name.as_str().cmp(name)).ok().map(|at| members[at].clone())
+    }
+
+    /// See [`Member::has_left`].
+    pub fn has_left(&self, member: &Member) -> bool {
+        member.has_left()
+    }
+
+    /// How many members have not left. It is at least one.
+    pub fn size(&self) -> usize {
+        self.known().iter().filter(|member| !member.has_left()).count().max(1)
+    }
+
+    /// Whether fewer than two machines have answered their last call.
+    pub(crate) fn is_alone(&self) -> bool {
+        let suspects = self.suspects.lock();
+        !self.known().iter().any(|it| !it.gone && it.machine != self.me.machine && !suspects.contains(&it.name))
+    }
+
+    /// Whether a member on another machine answers now.
+    pub(crate) async fn reaches_another(&self) -> bool {
+        let members = self.refresh().await.unwrap_or_else(|_| self.known());
+        let mut others = Vec::from_iter(members.iter().filter(|it| !it.has_left() && it.machine != self.me.machine));
+        others.sort_by_cached_key(|_| self.host.runtime.random());
+        let pings = FuturesUnordered::from_iter(others.into_iter().take(SAMPLE).map(|it| self.is_available(it)));
+        pings.any(std::future::ready).await
+    }
+
+    /// Those of these workers that have answered with another tag when this was last asked. It does not wait for their answers.
+    pub(crate) fn outsiders<'a>(self: &Arc<Self>, names: impl Iterator<Item = &'a String>) -> Vec<String> {
+        let mut members = Vec::from_iter(names.take(NAMES_SHOWN).filter_map(|name| self.named(name)));
+        members.retain(|member| {
+            let mut outsiders = self.outsiders.lock();
+            let (is_outsider, is_asked) = outsiders.entry(member.name.clone()).or_default();
+            if !std::mem::replace(is_asked, true) {
+                let (this, member) = (self.clone(), member.clone());
+                self.host.spawn(async move {
+                    let is_outsider = this.ping(&member).await.is_err_and(|error| error.cause == Cause::OtherTag);
+                    this.outsiders.lock().insert(member.name, (is_outsider, false));
+                });
+            }
+            *is_outsider
+        });
+        members.into_iter().map(|member| member.name).collect()
+    }
+
+    /// A random part of this time.
+    pub(crate) fn up_to(&self, longest: Duration) -> Duration {
+        longest * (self.host.runtime.random() % 1000) as u32 / 1000
+    }
+
     /// The members as they are now. A list that has proved short is simply read, as that takes one call and not two.
     pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
         let is_short = || self.has_read_list.load(Relaxed) && self.known().len() <= SHORT_LIST;
         if is_short() {
             return self.read_all().await;
         }
-        let Some(roster) = self.catalog.get(ROSTER).await?.map(|entry| entry.revision) else {
+        let Some(roster) = self.catalog.get(MEMBERS_CHANGED).await?.map(|entry| entry.revision) else {
             return self.read_all().await;
         };
         if *self.roster.lock() != Some(roster) {
@@ -177,15 +257,6 @@ impl Fleet {
         listed(&*self.catalog).await
     }
 
-    /// Gives the catalog the members that this worker knows of and it lacks.
-    pub(crate) async fn list_known(&self) -> Result<(), Unavailable> {
-        let listed = BTreeSet::from_iter(self.listed().await?.into_iter().map(|member| member.name));
-        for member in self.known().iter().filter(|member| !listed.contains(&member.name)) {
-            self.list_failures(member).await?;
-        }
-        Ok(())
-    }
-
     /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each
     /// of these would end an epoch, and every worker has its own.
     pub fn learn(&self, members: &[Member]) {
@@ -203,10 +274,10 @@ impl Fleet {
     }
 
     /// Lists this worker afresh. One that is started again is wanted again, even if it was drained.
-    pub(crate) async fn join(&self, has_empty_disk: bool) {
+    pub(crate) async fn join(&self) {
         let mut retry = Duration::from_millis(2);
         let mut warn_at = Instant::now() + WARNING_GAP / 6;
-        while let Err(error) = self.rewrite(&self.me.name, has_empty_disk, |it| self.me.in_place_of(it)).await {
+        while let Err(error) = self.rewrite(&self.me.name, |it| self.me.in_place_of(it)).await {
             if Instant::now() > warn_at {
                 tracing::warn!("this worker has not joined the cluster yet: {error}");
                 warn_at = Instant::now() + WARNING_GAP;
@@ -228,7 +299,7 @@ impl Fleet {
     }
 
     async fn register(&self, member: &Member) -> Result<(), Unavailable> {
-        self.rewrite(&member.name, false, |listed| member.in_place_of(listed)).await
+        self.rewrite(&member.name, |listed| member.in_place_of(listed)).await
     }
 
     /// Adds the failures in `member` to its entry, and leaves the rest of that as it is.
@@ -237,21 +308,13 @@ impl Fleet {
             let listed = listed.unwrap_or_else(|| member.clone());
             Member { failures: listed.failures.merge(member.failures), ..listed }
         };
-        self.rewrite(&member.name, false, entry).await
+        self.rewrite(&member.name, entry).await
     }
 
-    async fn rewrite(
-        &self,
-        name: &str,
-        has_empty_disk: bool,
-        change: impl Fn(Option<Member>) -> Member,
-    ) -> Result<(), Unavailable> {
-        let key = format!("{PREFIX}{name}");
+    async fn rewrite(&self, name: &str, change: impl Fn(Option<Member>) -> Member) -> Result<(), Unavailable> {
+        let key = member_key(name);
         loop {
             let entry = self.catalog.get(&key).await?;
-            if entry.is_none() {
-                check_in::prepare_listing(&*self.catalog, name, has_empty_disk).await?;
-            }
             let member = change(entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok()));
             let value = serde_json::to_vec(&member).expect("a member is plain data");
             if entry.as_ref().is_some_and(|entry| entry.value == value)
@@ -265,13 +328,13 @@ impl Fleet {
 
     async fn change_roster(&self) -> Result<(), Unavailable> {
         // If this is refused, another has written it since the change, which does as well.
-        let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
-        self.catalog.swap(ROSTER, roster, Default::default()).await.map(drop)
+        let roster = self.catalog.get(MEMBERS_CHANGED).await?.map(|entry| entry.revision);
+        self.catalog.swap(MEMBERS_CHANGED, roster, Default::default()).await.map(drop)
     }
 
     /// This worker, as the catalog lists it.
     async fn listing(&self) -> Result<Option<Member>, Unavailable> {
-        let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
+        let entry = self.catalog.get(&member_key(&self.me.name)).await?;
         Ok(entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
     }
 
@@ -283,26 +346,30 @@ impl Fleet {
         let me = Member {
             failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
             draining: self.is_draining() || listed.as_ref().is_some_and(|listed| self.is_asked_to_drain(listed)),
-            gone: self.has_retired(),
+            gone: self.is_leaving(),
             ..self.me.clone()
         };
-        if listed.as_ref() == Some(&me) { Ok(()) } else { self.register(&me).await }
+        if listed.as_ref() != Some(&me) {
+            self.was_struck_off.fetch_or(listed.as_ref().is_some_and(Member::has_left), Relaxed);
+            let outcome = self.register(&me).await;
+            self.must_enrol
+                .update(|must| *must |= listed.is_none_or(|it| Member { failures: me.failures, ..it } != me));
+            return outcome;
+        }
+        Ok(())
     }
 
     /// A member as the catalog lists it, or else as it is given, and the revision of its entry.
     pub(crate) async fn entry(&self, member: &Member) -> Result<(Member, Option<Revision>), Unavailable> {
-        let entry = self.catalog.get(&format!("{PREFIX}{}", member.name)).await?;
+        let entry = self.catalog.get(&member_key(&member.name)).await?;
         let listed = entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok());
         Ok((listed.unwrap_or_else(|| member.clone()), entry.map(|entry| entry.revision)))
     }
 
     /// Writes a member's entry, unless that has been written since it had this revision.
     pub(crate) async fn swap_entry(&self, member: &Member, revision: Option<Revision>) -> Result<bool, Unavailable> {
-        if revision.is_none() {
-            check_in::prepare_listing(&*self.catalog, &member.name, false).await?;
-        }
         let value = serde_json::to_vec(member).expect("a member is plain data");
-        if self.catalog.swap(&format!("{PREFIX}{}", member.name), revision, value.into()).await?.is_none() {
+        if self.catalog.swap(&member_key(&member.name), revision, value.into()).await?.is_none() {
             return Ok(false);
         }
         self.change_roster().await.map(|()| true)
@@ -313,11 +380,22 @@ impl Fleet {
         self.register(&Member { gone: true, ..member.clone() }).await
     }
 
-    /// Lists this worker as gone, now that it has handed everything over.
-    pub async fn retire(&self) -> Result<(), Unavailable> {
-        self.register(&Member { draining: true, gone: true, ..self.me.clone() }).await?;
+    /// Has this worker listed as gone, now that it has handed everything over.
+    pub(crate) fn leave(&self) {
+        self.is_leaving.store(true, Relaxed);
+        self.must_enrol.update(|must| *must = true);
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
+    }
+
+    pub(crate) fn was_struck_off(&self) -> bool {
+        self.was_struck_off.load(Relaxed)
+    }
+
+    pub(crate) fn note_retirement(&self) {
         self.has_retired.store(true, Relaxed);
-        Ok(())
     }
 
     pub(crate) fn has_retired(&self) -> bool {

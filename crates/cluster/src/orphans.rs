@@ -6,10 +6,11 @@ use baton_protocol::{
     checkpoint::{FileName, RunKey},
     record::RunRecord,
 };
+use baton_store::LocalStore;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Cluster;
+use crate::registry::Registry;
 
 /// A submission that has not saved its files in this time is given up.
 pub const LONGEST_SUBMISSION: Duration = Duration::from_secs(30 * 60);
@@ -28,29 +29,19 @@ impl Orphans {
     fn is_due(&self, run: &RunKey) -> bool {
         self.0.lock().get(run).is_some_and(|since| since.elapsed() > GRACE)
     }
-}
 
-/// Removes a run's irreplaceable `files` if it has long had no record. Gives those that stay only because they are held.
-pub(crate) async fn sweep(
-    cluster: &Cluster,
-    run: &RunKey,
-    files: &[FileName],
-    is_held: impl Fn(&FileName) -> bool,
-) -> Vec<FileName> {
-    let Cluster { orphans, registry, local_store, .. } = cluster;
-    let is_known = |record: Option<RunRecord>| record.is_some_and(|record| record.run >= *run);
-    let files = Vec::from_iter(files.iter().copied().filter(FileName::is_irreplaceable));
-    if files.is_empty() || is_known(registry.witness.recall(&run.id).await) {
-        orphans.forget(run);
-        return Vec::new();
+    /// Removes a run's irreplaceable `files` if it has long had no record.
+    pub async fn sweep(&self, registry: &Registry, store: &LocalStore, run: &RunKey, files: &[FileName]) {
+        let is_known = |record: Option<&RunRecord>| record.is_some_and(|record| record.run >= *run);
+        let files = Vec::from_iter(files.iter().copied().filter(FileName::is_irreplaceable));
+        if files.is_empty() || is_known(registry.seen.confirmed(&run.id).as_deref()) {
+            return self.forget(run);
+        }
+        self.0.lock().entry(run.clone()).or_insert_with(Instant::now);
+        if self.is_due(run) && registry.get(&run.id).await.is_ok_and(|entry| !is_known(entry.record.as_ref())) {
+            for file in &files {
+                store.remove_unless(run, file, || !self.is_due(run)).await;
+            }
+        }
     }
-    orphans.0.lock().entry(run.clone()).or_insert_with(Instant::now);
-    if !orphans.is_due(run) || !registry.get(&run.id).await.is_ok_and(|entry| !is_known(entry.record)) {
-        return Vec::new();
-    }
-    let (held, free): (Vec<_>, Vec<_>) = files.into_iter().partition(is_held);
-    for file in &free {
-        local_store.remove_unless(run, file, || !orphans.is_due(run)).await;
-    }
-    held
 }

@@ -1,49 +1,51 @@
 //! The runs' records in the catalog.
 //!
-//! Nothing is handed on from a catalog that awaits its [`Recovery`], and nothing is written to it but what a
-//! [`Witness`] remembers. Afterwards each record is written again, in the new term, before it is used. It then
-//! supersedes whatever a witness that was absent may have.
+//! Workers go by the newest write, so that a run keeps its coordinator and can say why it waits while nothing can be confirmed.
+//! A catalog that restarts may lose such a write. So clients are told only what is [confirmed](Registry::confirm).
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_catalog::{Catalog, Era, Revision, Unavailable};
-use baton_host::Host;
+use baton_catalog::{Catalog, Range, Unavailable};
 use baton_protocol::{
-    late_records::recovered_prefix,
-    quorum::{Progress, Serial},
+    Digest,
     record::RunRecord,
-    recovery::{Term, TermNumber},
     view::Phase,
-    watermark::HighWatermark,
+    visible::{TOO_FEW_WORKERS, UNSYNCED, Visible},
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::{Fleet, Recovery, Witness, attest::Shortfall, check_in, event_log::EventLog};
+use crate::{
+    event_log::EventLog,
+    fleet::Fleet,
+    mirrors::{
+        confirm::Confirmer,
+        confirmed::Confirmed,
+        gate::{Gate, LastWrite, Pass, Slot},
+        layout::{RUNS, SUBMISSIONS, stage},
+        message::Need,
+        state::{has_restarted, restarted},
+    },
+    seen::Seen,
+};
 
-const PREFIX: &str = "runs/";
-const RESTORED_AT_ONCE: usize = 16;
-/// In a larger fleet, a recovery would take long if every worker read every record.
-const MAX_LISTING_MEMBERS: usize = 64;
-/// How long a reader waits for the witnesses, and how long if they are known to be out of reach. These decide only
+/// No run keeps more than this in the catalog, beside its record.
+pub(crate) const MOST_SUBMISSION_BYTES: usize = 64 << 10;
+/// How long a reader waits for the mirrors, and how long if they are known to be out of reach. These decide only
 /// whether it is shown the newest version or an earlier one.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const LONE_READ_TIMEOUT: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_secs(1);
 
 /// What the catalog has under one id.
 #[derive(Clone, Debug, Default)]
 pub struct Entry {
     /// The record, which may be a tombstone.
     pub record: Option<RunRecord>,
-    revision: Option<Revision>,
-    /// The term in which it was read.
-    term: TermNumber,
+    last_write: LastWrite,
+    pass: Pass,
 }
 
 impl Entry {
@@ -62,313 +64,212 @@ impl Entry {
 pub struct Registry {
     /// What this worker's writes have done to runs.
     pub event_log: EventLog,
-    this: Weak<Self>,
-    host: Host,
-    pub(crate) catalog: Arc<dyn Catalog>,
+    /// The records that this worker has read or written.
+    pub seen: Arc<Seen>,
+    /// The [mirrored keys](crate::MIRRORED). It reads only what is confirmed, and a write returns once it is.
+    pub catalog: Arc<dyn Catalog>,
     pub(crate) fleet: Arc<Fleet>,
-    /// The records that this worker has seen, and those on its disk.
-    pub witness: Arc<Witness>,
-    /// Whether the catalog can be believed.
-    pub recovery: Arc<Recovery>,
-    /// For each run whose last write the catalog has refused, the revision that it was to replace, and why.
-    refusals: Mutex<BTreeMap<String, (Revision, Unavailable)>>,
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) confirmer: Arc<Confirmer>,
+    /// For each run whose last write the catalog has refused, the write that it was to follow, and why.
+    refusals: Mutex<BTreeMap<String, (LastWrite, Unavailable)>>,
 }
 
 impl Registry {
-    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>) -> Arc<Self> {
-        let witness = Arc::new(Witness::new(host.clone(), fleet.clone(), catalog.clone()));
-        let (event_log, refusals) = Default::default();
-        Arc::new_cyclic(|this| Self {
-            event_log,
-            this: this.clone(),
-            recovery: Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
-            host,
-            catalog,
-            fleet,
-            witness,
-            refusals,
-        })
+    pub(crate) fn new(fleet: Arc<Fleet>, gate: Arc<Gate>, confirmer: Arc<Confirmer>) -> Arc<Self> {
+        let (event_log, seen, refusals) = Default::default();
+        let catalog = Arc::new(Confirmed { gate: gate.clone(), confirmer: confirmer.clone() });
+        Arc::new(Self { event_log, seen, catalog, fleet, gate, confirmer, refusals })
     }
 
     /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
     pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
-        loop {
-            let trust = self.recovery.trust().await?;
-            let entry = self.restore(id, &trust.term).await?;
-            if self.catalog.era() != trust.era {
-                continue;
-            }
-            match &entry.record {
-                // The term is then read again. If it is still an earlier one, another begins, past the record's.
-                Some(record) if record.term > entry.term => self.witness.state.raise_promise(record.term),
-                Some(record) if record.term < entry.term => drop(self.swap(&entry, record.clone()).await?),
-                record => {
-                    record.iter().for_each(|record| self.witness.see(record.clone()));
-                    return Ok(entry);
-                }
-            }
-        }
+        let key = format!("{RUNS}{id}");
+        let (pass, mut slots) = self.gate.read_slots(&[Range::key(&key)]).await?;
+        self.entry(&key, slots.remove(&key).unwrap_or_default(), pass)
     }
 
-    /// Returns once two machines have fsynced `record`, after which no restart of the catalog can take it back, and its
-    /// watermark says so.
-    pub async fn confirm(&self, record: &RunRecord) -> Result<(), Unavailable> {
-        // A second machine may just have joined.
-        if self.witness.is_alone() {
-            self.fleet.refresh().await?;
-        }
-        self.replicate(record).await?;
-        self.witness.watermarks.raise(record).await
+    /// All records, those of deleted runs too. One of another release is left out.
+    pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
+        let records = self.list_from("").await?.into_iter().flatten().collect();
+        self.seen.note_all();
+        Ok(records)
     }
 
-    /// For a client that only reads: how much of the record may be shown. If no two witnesses take the
-    /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
-    pub async fn visible(&self, record: &RunRecord) -> Result<HighWatermark, Unavailable> {
-        let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
-        let refusal = match timeout(time_limit, self.replicate(record)).await {
-            Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
-                Ok(()) => return Ok(HighWatermark::at(record)),
-                Err(error) if error.is_refusal() => Some(error),
-                Err(error) => return Err(error),
-            },
-            Ok(Err(Shortfall::Outdated)) => return Err(restarted()),
-            _ => None,
+    /// Those whose ids begin so.
+    pub async fn list_prefixed(&self, prefix: &str) -> Result<Vec<RunRecord>, Unavailable> {
+        self.list_from(prefix).await?.into_iter().collect()
+    }
+
+    async fn list_from(&self, prefix: &str) -> Result<Vec<Result<RunRecord, Unavailable>>, Unavailable> {
+        let (pass, slots) = self.gate.read_slots(&[Range::prefix(&format!("{RUNS}{prefix}"))]).await?;
+        Ok(slots
+            .into_iter()
+            .filter_map(|(key, slot)| self.entry(&key, slot, pass).map(|it| it.record).transpose())
+            .collect())
+    }
+
+    fn entry(&self, key: &str, Slot { confirmed, newest, last_write }: Slot, pass: Pass) -> Result<Entry, Unavailable> {
+        let see = |value: Bytes, staged: Option<u64>| {
+            let record = RunRecord { read_as: (pass.term, staged), ..parse(key, &value)? };
+            self.seen.see(&record, staged.is_none());
+            Ok(record)
         };
-        // One that is alone may only be cut off, from witnesses that are about to raise the watermark.
-        let lacks_witnesses =
-            self.witness.are_lacking() && (!self.witness.is_alone() || self.fleet.is_known_outage().await);
-        let watermark = self.witness.watermarks.read(&record.run.id).await?;
-        if self.term() != Some(record.term) {
-            return Err(restarted());
+        confirmed.filter(|_| last_write.staged.is_some()).map(|value| see(value, None)).transpose()?;
+        Ok(Entry { record: newest.map(|value| see(value, last_write.staged)).transpose()?, last_write, pass })
+    }
+
+    /// Returns once no restart of the catalog can take back what `record` tells a client.
+    pub async fn confirm(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        match confirm(&self.seen, &self.confirmer, record).await {
+            // It may have outlived its term.
+            Err(_) if self.gate.last_pass().is_some_and(|pass| pass.term != record.read_as.0) => {
+                self.get(&record.run.id).await?;
+                self.is_all_visible(record).then_some(()).ok_or_else(restarted)
+            }
+            outcome => outcome,
         }
-        let explained = |watermark: HighWatermark| watermark.explained(lacks_witnesses);
-        let obstacle =
-            || refusal.unwrap_or_else(|| Unavailable(explained(HighWatermark::at(record)).reason("a version")));
-        HighWatermark::visible(watermark, record, record.term).map(explained).ok_or_else(obstacle)
+    }
+
+    /// For a client that only reads: how much of the record may be shown. If it is not confirmed soon, that is what was
+    /// confirmed before. So a run can say why it has paused, and the last machine can give its rows.
+    pub async fn visible(&self, record: &RunRecord) -> Result<Visible, Unavailable> {
+        let time_limit = if self.fleet.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
+        let obstacle = match timeout(time_limit, self.confirm(record)).await {
+            Ok(Ok(())) => return Ok(Visible::of(record, Some(record), String::new())),
+            Ok(Err(error)) => {
+                Some(error).filter(|it| it.is_refusal() || it.0.starts_with(TOO_FEW_WORKERS)).map(|it| it.0)
+            }
+            Err(_) => None,
+        };
+        // One that is alone may only be cut off, from workers that are about to confirm it.
+        let reason = match self.fleet.is_alone() {
+            true if !self.fleet.is_known_outage().await => None,
+            true => obstacle
+                .or(Some(format!("{TOO_FEW_WORKERS}: two machines must have a change on disk before it is shown"))),
+            false => obstacle,
+        };
+        let confirmed = self.seen.confirmed(&record.run.id);
+        match confirmed.as_deref() {
+            Some(confirmed) if confirmed.read_as.0 > record.read_as.0 => Err(restarted()),
+            Some(confirmed) if confirmed.age() >= record.age() => Ok(Visible::of(record, Some(record), String::new())),
+            confirmed => Ok(Visible::of(record, confirmed, reason.unwrap_or_else(|| UNSYNCED.into()))),
+        }
     }
 
     /// Whether [`Registry::visible`] is known to give all of the record. This calls no one.
     pub fn is_all_visible(&self, record: &RunRecord) -> bool {
-        self.witness.watermarks.known(&record.run.id).is_some_and(|known| known.has_all_of(record))
+        is_confirmed(&self.seen, record)
     }
 
-    /// Whether the fleet is so small that each worker may read every record when it starts, and in a recovery.
-    pub(crate) fn lists_all_records(&self) -> bool {
-        self.fleet.size() <= MAX_LISTING_MEMBERS
+    /// Begins a run in place of what `entry` holds, unless someone else has written since that was read. The encoded `submission`
+    /// has been [saved](crate::SubmissionStore::save).
+    pub async fn create(
+        &self,
+        entry: &Entry,
+        record: RunRecord,
+        submission: &Bytes,
+    ) -> Result<Option<Entry>, Unavailable> {
+        self.write(entry, record, Some(submission.clone()).filter(|it| (1..=MOST_SUBMISSION_BYTES).contains(&it.len())))
+            .await
     }
 
-    /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
-    /// lacks. In a large fleet most write only what they have on disk.
-    pub(crate) async fn promise(&self, term: &Term, cutoff: Serial) -> Result<Progress, Unavailable> {
-        let state = &self.witness.state;
-        if state.peek(|state| state.promised).await > term.number {
-            return Err(restarted());
+    /// Changes the run that `entry` holds, unless someone else has written since that was read.
+    pub async fn swap(&self, entry: &Entry, record: RunRecord) -> Result<Option<Entry>, Unavailable> {
+        let is_same = |old: &RunRecord| old.facts.submission == record.facts.submission;
+        assert!(entry.record.as_ref().is_some_and(is_same), "a run is created together with its submission");
+        self.write(entry, record, None).await
+    }
+
+    async fn write(
+        &self,
+        entry: &Entry,
+        mut record: RunRecord,
+        submission: Option<Bytes>,
+    ) -> Result<Option<Entry>, Unavailable> {
+        let (id, revision) = (record.run.id.clone(), self.catalog.new_revision());
+        record.date_changes(entry.live(), self.fleet.host.now_ms());
+        record.sequence = entry.record.as_ref().map_or(0, |old| old.sequence) + 1;
+        record.read_as = (entry.pass.term, Some(revision));
+        let (key, value) = (format!("{RUNS}{id}"), serde_json::to_vec(&record).expect("a record is plain data"));
+        let mut writes = vec![stage(&key, Some(value.into()), revision)];
+        if submission.is_some() || record.is_deleted() {
+            writes.push(stage(&submission_key(record.facts.submission), submission, revision));
         }
-        state.raise_promise(term.number);
-        // Or else a later recovery could take a lower number, and a stray record of this term would supersede all of its
-        // work. A full disk must not stop the fleet, so the others' disks then have to do.
-        let _ = state.update(|_| {}).await;
-        let progress = self.witness.progress();
-        check_in::withdraw(self).await?;
-        let gives_all = self.lists_all_records() || progress.gives_all(cutoff);
-        if state.peek(|state| !state.revoked.is_empty()).await {
-            crate::revocations::exchange(&*self.catalog, state).await?;
+        // To look for a write on the stage that has left it takes one transaction more.
+        let has_left =
+            self.seen.confirmed(&id).zip(entry.record.as_ref()).is_some_and(|(it, old)| it.age() >= old.age());
+        let last_write = LastWrite { staged: entry.last_write.staged.filter(|_| !has_left), ..entry.last_write };
+        let outcome = self.gate.stage(entry.pass, &[(&key, last_write)], &writes).await;
+        match &outcome {
+            Err(error) if error.is_refusal() => drop(self.refusals.lock().insert(id, (last_write, error.clone()))),
+            Err(_) => {}
+            Ok(_) => drop(self.refusals.lock().remove(&id)),
         }
-        let ids = if gives_all { self.compare().await?.1 } else { self.witness.kept_ids().await };
-        let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
-        stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await?;
-        Ok(progress)
-    }
-
-    /// Sees the catalog's record of each id that is on this worker's disk, which shows the ones there that are late.
-    pub(crate) async fn compare_kept(&self, term: &Term) -> Result<(), Unavailable> {
-        if self.lists_all_records() {
-            return self.list().await.map(drop);
-        }
-        for id in self.witness.kept_ids().await {
-            self.restore(&id, term).await?.record.into_iter().for_each(|record| self.witness.see(record));
-        }
-        Ok(())
-    }
-
-    /// The runs that may have had this id, and have returned under [recovered ones](RunRecord::recovered_id).
-    pub(crate) async fn list_recovered(&self, id: &str) -> Result<Vec<RunRecord>, Unavailable> {
-        self.list_prefixed(&recovered_prefix(id)).await
-    }
-
-    /// The records of the ids that begin so.
-    pub async fn list_prefixed(&self, prefix: &str) -> Result<Vec<RunRecord>, Unavailable> {
-        let trust = self.recovery.trust().await?;
-        let found = self.catalog.list(&format!("{PREFIX}{prefix}")).await?;
-        if self.catalog.era() != trust.era {
-            return Err(restarted());
-        }
-        let records: Vec<RunRecord> = found.iter().map(parse).collect::<Result<_, _>>()?;
-        records.iter().for_each(|record| self.witness.see(record.clone()));
-        Ok(records)
-    }
-
-    /// Reads a record, having first put this worker's in its place if that supersedes it.
-    async fn restore(&self, id: &str, term: &Term) -> Result<Entry, Unavailable> {
-        let key = format!("{PREFIX}{id}");
-        loop {
-            // Only what was seen before the read began proves anything about the catalog.
-            let seen = self.witness.recall(id).await;
-            let era = self.catalog.era();
-            let found = self.catalog.get(&key).await?;
-            let record = found.as_ref().map(parse).transpose()?;
-            let entry = Entry { record, revision: found.map(|found| found.revision), term: term.number };
-            let Some(seen) = seen.filter(|seen| seen.supersedes(entry.record.as_ref())) else { return Ok(entry) };
-            if self.catalog.era() != era {
-                continue;
-            } else if era.incarnation != term.incarnation {
-                return Ok(entry);
-            }
-            entry.record.iter().for_each(|found| self.witness.late_records.compare(found, &seen));
-            tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
-            // Its coordinator may have saved more than this, and must not build on that.
-            self.write(entry.revision, &RunRecord { coordinator: None, acknowledged: 0, ..seen }).await?;
-        }
-    }
-
-    /// All records, those of deleted runs too.
-    pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
-        let (mut records, behind) = loop {
-            let trust = self.recovery.trust().await?;
-            let compared = self.compare().await?;
-            if self.catalog.era() == trust.era {
-                break compared;
-            }
-        };
-        let gets = Vec::from_iter(behind.iter().map(|id| self.get(id)));
-        let entries: Vec<Entry> = stream::iter(gets).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
-        records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
-        if !self.witness.has_seen_all() {
-            self.witness.watermarks.read_all().await?;
-        }
-        self.witness.see_all(records.values());
-        Ok(records.into_values().collect())
-    }
-
-    /// The catalog's records, and the ids of which this worker has seen something that supersedes them.
-    async fn compare(&self) -> Result<(BTreeMap<String, RunRecord>, Vec<String>), Unavailable> {
-        let mut seen = self.witness.recall_all().await;
-        let records = self.listed().await?;
-        seen.retain(|id, seen| seen.supersedes(records.get(id)));
-        let mut behind = Vec::from_iter(seen.into_keys());
-        // After a loss of the catalog every worker is here. Each begins elsewhere, so that they share the writes.
-        if !behind.is_empty() {
-            let first = self.host.runtime.random() as usize % behind.len();
-            behind.rotate_left(first);
-        }
-        Ok((records, behind))
-    }
-
-    /// Whether [`Registry::list`] leaves out no record, such as one of another release.
-    pub(crate) async fn can_read_all(&self) -> Result<bool, Unavailable> {
-        Ok(self.catalog.list(PREFIX).await?.iter().all(|found| parse::<RunRecord>(found).is_ok()))
-    }
-
-    async fn listed(&self) -> Result<BTreeMap<String, RunRecord>, Unavailable> {
-        Ok(self.catalog.list(PREFIX).await?.iter().filter_map(|found| parse(found).ok()).map(by_id).collect())
-    }
-
-    /// Replaces what `entry` holds, unless someone else has written since it was read.
-    pub async fn swap(&self, entry: &Entry, mut record: RunRecord) -> Result<Option<Entry>, Unavailable> {
-        if record.orders != entry.orders() {
-            record.ordered_in = entry.term;
-        }
-        record.date_changes(entry.live(), self.host.now_ms());
-        self.put_back(entry, record).await
-    }
-
-    /// The same, but the record's last order keeps its term. Or else one that was missed would hide later ones that were too.
-    pub(crate) async fn put_back(&self, entry: &Entry, mut record: RunRecord) -> Result<Option<Entry>, Unavailable> {
-        let trust = self.recovery.trust().await?;
-        if trust.term.number != entry.term {
+        if !outcome? {
             return Ok(None);
         }
-        (record.term, record.sequence, record.acknowledged) = (entry.term, record.sequence + 1, 0);
-        let Some(revision) = self.write(entry.revision, &record).await? else { return Ok(None) };
-        if self.catalog.era() != trust.era {
-            return Err(restarted());
-        }
         self.event_log.note(entry.record.as_ref(), &record);
-        self.witness.see(record.clone());
-        // So that the witnesses have it by the time that a client asks, or if none does. What a coordinator is about to
-        // save waits for them too.
-        if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
-            let (this, record) = (self.this.clone(), record.clone());
-            self.host.spawn(async move {
-                if let Some(this) = this.upgrade()
-                    && this.replicate(&record).await.is_ok()
+        // So that it is confirmed by the time that a client asks, or if none does.
+        if entry
+            .record
+            .as_ref()
+            .is_none_or(|old| record.adds_to(old) || record.wants_coordinator() != old.wants_coordinator())
+        {
+            let (seen, confirmer, record) = (self.seen.clone(), self.confirmer.clone(), record.clone());
+            self.fleet.host.spawn(async move {
+                let is_last = |it: Arc<RunRecord>| it.read_as.0 == record.read_as.0 && !it.adds_to(&record);
+                while insist(&seen, &confirmer, &record).await.is_err_and(|error| !has_restarted(&error))
+                    && seen.newest(&record.run.id).is_some_and(is_last)
                 {
-                    let _ = this.witness.watermarks.raise(&record).await;
+                    sleep(RETRY).await;
                 }
             });
         }
-        Ok(Some(Entry { record: Some(record), revision: Some(revision), term: entry.term }))
-    }
-
-    async fn write(&self, revision: Option<Revision>, record: &RunRecord) -> Result<Option<Revision>, Unavailable> {
-        let value = serde_json::to_vec(record).expect("a record is plain data");
-        let outcome = self.catalog.swap(&format!("{PREFIX}{}", record.run.id), revision, value.into()).await;
-        match (&outcome, revision) {
-            (Err(error), Some(revision)) if error.is_refusal() => {
-                self.refusals.lock().insert(record.run.id.clone(), (revision, error.clone()));
-            }
-            (Ok(_), _) => drop(self.refusals.lock().remove(&record.run.id)),
-            _ => {}
-        }
-        outcome
+        self.seen.see(&record, false);
+        let last_write = LastWrite { staged: Some(revision), settled: Some(revision) };
+        Ok(Some(Entry { record: Some(record), last_write, pass: entry.pass }))
     }
 
     /// The entry's record, paused if the catalog has refused this worker's write to it and taken no other since. That
     /// is the one reason for a wait that cannot be written into the record.
     pub fn with_refusal(&self, entry: &Entry, record: &RunRecord) -> RunRecord {
         let mut record = record.clone();
-        if let Some((revision, refusal)) = self.refusals.lock().get(&record.run.id)
-            && entry.revision == Some(*revision)
+        if let Some((last_write, refusal)) = self.refusals.lock().get(&record.run.id)
+            && entry.last_write.settled == last_write.settled
         {
             record.report(Phase::Paused, Some(refusal.to_string()));
         }
         record
     }
 
-    /// A witness still has the live run in one of its two files, or in both if it was away for the delete. These are all the
-    /// tombstones, as just listed.
-    pub fn note_deletes(&self, tombstones: &[RunRecord]) {
-        let missed = Vec::from_iter(tombstones.iter().filter(|record| self.witness.keeps_older(record)).cloned());
-        let witness = self.witness.clone();
-        self.host.spawn(async move {
-            for tombstone in missed {
-                if witness.keep(tombstone.clone()).await {
-                    witness.keep_twice(tombstone).await;
-                }
-            }
-        });
-    }
-
-    /// The term that this worker goes by, unless it knows that the catalog has restarted since.
-    pub fn term(&self) -> Option<TermNumber> {
-        self.recovery.trusted().map(|trust| trust.term.number)
-    }
-
-    /// See [`Catalog::era`].
-    pub(crate) fn era(&self) -> Era {
-        self.catalog.era()
+    /// Whether the catalog has answered, and is not known to have restarted since. This calls no one.
+    pub fn is_open(&self) -> bool {
+        self.gate.last_pass().is_some()
     }
 }
 
-fn by_id(record: RunRecord) -> (String, RunRecord) {
-    (record.run.id.clone(), record)
+fn is_confirmed(seen: &Seen, record: &RunRecord) -> bool {
+    let has_all =
+        |it: Arc<RunRecord>| (it.read_as.0 == record.read_as.0 && it.age() >= record.age()) || !record.adds_to(&it);
+    seen.confirmed(&record.run.id).is_some_and(has_all)
 }
 
-pub(crate) fn restarted() -> Unavailable {
-    Unavailable("the catalog has just restarted; ask again".into())
+async fn confirm(seen: &Seen, confirmer: &Confirmer, record: &RunRecord) -> Result<(), Unavailable> {
+    if is_confirmed(seen, record) { Ok(()) } else { insist(seen, confirmer, record).await }
 }
 
-pub(crate) fn parse<T: DeserializeOwned>(entry: &baton_catalog::Entry) -> Result<T, Unavailable> {
-    let unreadable = |error| Unavailable(format!("{} was written by another release of Baton ({error})", entry.key));
-    serde_json::from_slice(&entry.value).map_err(unreadable)
+/// Has this very write confirmed, even if it tells a client nothing new.
+async fn insist(seen: &Seen, confirmer: &Confirmer, record: &RunRecord) -> Result<(), Unavailable> {
+    let (term, staged) = record.read_as;
+    confirmer.confirm(term, Need::from_iter(staged)).await.map(|()| seen.see(record, true))
+}
+
+pub(crate) fn submission_key(digest: Digest) -> String {
+    format!("{SUBMISSIONS}{digest}")
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Unavailable> {
+    serde_json::from_slice(value)
+        .map_err(|error| Unavailable(format!("{key} was written by another release of Baton ({error})")))
 }

@@ -3,24 +3,19 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
-use baton_catalog::{Era, Unavailable};
 use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
-    late_records::recovered_prefix,
     record::RunRecord,
 };
-use baton_store::{LocalStores, Purpose, Request};
+use baton_store::{LocalStores, Purpose};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Cluster, Entry, old_files, orphans, retirement};
+use crate::{cluster::Cluster, rescue::RECOVERED};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
@@ -29,22 +24,12 @@ const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
 /// So that a run whose replicas are slow holds up no other.
 const RUNS_AT_ONCE: usize = 8;
 /// A search waits for every member that is alive, however slow. The next round tries again.
-pub(crate) const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each member lengthens the time between one worker's questions to the witnesses by this.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each member lengthens the time between one worker's reads of its runs' records by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 /// How much is read back in one round, to find damage before a reader does.
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_FILES: usize = 32;
-
-/// What is remembered of a run from one round to the next.
-#[derive(Default)]
-struct Known {
-    head: Option<KnownHead>,
-    /// The era of the catalog in which that was seen to have the submission.
-    has_submission_in: Option<Era>,
-    /// Whether the last round has kept files only because they are [old](old_files).
-    has_waiting_files: bool,
-}
 
 /// A run's newest head that this worker has read.
 struct KnownHead {
@@ -55,7 +40,7 @@ struct KnownHead {
 
 /// Looks at the disk. This has a task of its own, so that a failed disk is noticed however long a round of repair takes.
 pub(crate) async fn watch_disk(cluster: Arc<Cluster>) {
-    let (mut scrubbed, mut scrubbed_records) = (0, 0);
+    let mut scrubbed = 0;
     loop {
         if let Err(error) = cluster.local_store.discover().await {
             tracing::warn!(%error, "cannot list the checkpoint files");
@@ -63,12 +48,12 @@ pub(crate) async fn watch_disk(cluster: Arc<Cluster>) {
         let inventory = cluster.local_store.inventory();
         sleep(PAUSE + LISTING_PAUSE_PER_RUN * inventory.len() as u32).await;
         scrub(&cluster, &inventory, &mut scrubbed).await;
-        cluster.registry.witness.scrub(&mut scrubbed_records).await;
+        cluster.membership.follower.local.maintain().await;
     }
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
-    let (mut known, mut inquired_at) = (BTreeMap::<RunKey, Known>::new(), Instant::now());
+    let (mut known, mut inquired_at) = (BTreeMap::<RunKey, Option<KnownHead>>::new(), Instant::now());
     loop {
         sleep(PAUSE).await;
         let inventory = cluster.local_store.inventory();
@@ -80,21 +65,14 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
             inquired_at = Instant::now();
         }
         if inventory.is_empty() && cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
-            let _ = retirement::hand_over(&cluster.registry).await;
+            cluster.fleet.leave();
         }
-        let (began, has_quorum) = (Instant::now(), AtomicBool::new(true));
-        let mut rounds = Vec::new();
+        let (began, mut rounds) = (Instant::now(), Vec::new());
         for ((run, files), place) in inventory.into_iter().zip(0..) {
-            let known = known.remove(&run).unwrap_or_default();
-            rounds.push(look_after(&cluster, run, files, known, began + PAUSE_PER_RUN * place, &has_quorum));
+            let head = known.remove(&run).flatten();
+            rounds.push(look_after(&cluster, run, files, head, began + PAUSE_PER_RUN * place));
         }
         known = stream::iter(rounds).buffer_unordered(RUNS_AT_ONCE).collect().await;
-        cluster.old_files.note_round(known.values().any(|known| known.has_waiting_files));
-        // Not within the round, or a recovered run's part of it might remove a copy that the release has counted on.
-        let waiting = known.iter().filter(|(_, known)| known.has_waiting_files && has_quorum.load(Relaxed));
-        let releases = Vec::from_iter(waiting.map(|(run, _)| old_files::release(&cluster, run)));
-        stream::iter(releases).buffer_unordered(RUNS_AT_ONCE).count().await;
-        cluster.handovers.release(&cluster.registry, &has_quorum).await;
     }
 }
 
@@ -103,25 +81,19 @@ async fn look_after(
     cluster: &Cluster,
     run: RunKey,
     files: Vec<FileName>,
-    mut known: Known,
+    mut head: Option<KnownHead>,
     due: Instant,
-    has_quorum: &AtomicBool,
-) -> (RunKey, Known) {
+) -> (RunKey, Option<KnownHead>) {
     sleep_until(due).await;
-    if has_quorum.load(Relaxed) {
-        has_quorum.fetch_and(restore_submission(cluster, &run, &files, &mut known).await.is_ok(), Relaxed);
+    if !cluster.awaits_rescue() {
+        let (files, garbage) = find_garbage(cluster, &run, files, &mut head).await;
+        for file in &garbage {
+            cluster.local_store.remove(&run, file).await;
+        }
+        cluster.orphans.sweep(&cluster.registry, &cluster.local_store, &run, &files).await;
+        repair(cluster, &run, &files).await;
     }
-    let held = cluster.old_files.of(&run);
-    let is_held = |file: &FileName| held.has(file, cluster.registry.term());
-    let (mut files, garbage) = find_garbage(cluster, &run, files, &mut known.head).await;
-    let (mut waiting, garbage): (Vec<_>, Vec<_>) = garbage.into_iter().partition(is_held);
-    remove(cluster, &run, &garbage).await;
-    // To whoever took them over they would be new, and might be garbage.
-    waiting.extend(files.extract_if(.., |file| cluster.fleet.is_draining() && is_held(file)));
-    waiting.extend(orphans::sweep(cluster, &run, &files, is_held).await);
-    known.has_waiting_files = !waiting.is_empty();
-    repair(cluster, &run, &files, is_held).await;
-    (run, known)
+    (run, head)
 }
 
 async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], position: &mut usize) {
@@ -140,12 +112,13 @@ async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], positio
     }
 }
 
-/// Whoever keeps the workers' files is seldom a witness of their run, and in a large cluster seldom reads every record.
-/// Yet many of these files are soon garbage, so it asks how far their runs have come.
+/// In a large cluster a worker seldom reads every record. Yet many of its files are soon garbage, so it asks how far their
+/// runs have come.
 async fn inquire(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)]) {
-    for (run, _) in inventory.iter().filter(|(_, files)| files.iter().any(|file| file.group > 0)) {
-        if cluster.registry.witness.recall(&run.id).await.is_none_or(|record| record.wants_coordinator()) {
-            cluster.registry.witness.consult(&run.id).await;
+    for (run, _) in inventory {
+        let is_due = cluster.registry.seen.confirmed(&run.id).is_none_or(|it| it.wants_coordinator() || it.run < *run);
+        if is_due && cluster.registry.get(&run.id).await.is_err() {
+            return;
         }
     }
 }
@@ -157,53 +130,16 @@ async fn recheck_suspects(cluster: &Cluster) {
     join_all(suspects.map(|member| cluster.fleet.is_available(member)).collect::<Vec<_>>()).await;
 }
 
-/// Whoever has a submission's spare copy sees to it, after each start of its own or of the catalog, that the catalog
-/// has it too. Whoever has the head and no spare takes one from the catalog, as every spare may have been lost.
-async fn restore_submission(
-    cluster: &Cluster,
-    run: &RunKey,
-    files: &[FileName],
-    remembered: &mut Known,
-) -> Result<(), Unavailable> {
-    let era = cluster.registry.era();
-    let Some(known) = cluster.registry.witness.recall(&run.id).await.filter(|known| known.run == *run) else {
-        return Ok(());
-    };
-    if files.contains(&known.large_submission_file()) {
-        return Ok(());
-    } else if !files.contains(&known.submission_file()) {
-        let has_head = known.saved.is_some_and(|saved| files.contains(&saved.head));
-        if has_head
-            && !cluster.fleet.is_draining()
-            && let Some(bytes) = cluster.submissions.read(known.facts.submission).await?
-        {
-            cluster.local_store.handle(Request::Put(run.clone(), known.submission_file(), bytes)).await;
-        }
-    } else if remembered.has_submission_in != Some(era) {
-        if let Some(record) = cluster.registry.get(&run.id).await?.live()
-            && !cluster.submissions.restore(record).await?
-        {
-            return Ok(());
-        }
-        remembered.has_submission_in = Some(era);
-    }
-    Ok(())
-}
-
-/// Gives the files that are worth keeping, and the garbage. An out-of-date record only keeps more, unless a late one has
-/// followed it. So [old files](old_files) and [those from a drain](crate::handovers) must wait for a newer one.
+/// Gives the files that are worth keeping, and the garbage. An out-of-date record only keeps more.
 async fn find_garbage(
     cluster: &Cluster,
     run: &RunKey,
     files: Vec<FileName>,
     newest: &mut Option<KnownHead>,
 ) -> (Vec<FileName>, Vec<FileName>) {
-    let Some(record) = cluster.registry.witness.recall_whole(&run.id).await else { return (files, Vec::new()) };
-    if record.run < *run {
-        return find_originals(cluster, run, files, record.is_deleted()).await;
-    }
-    // Witnesses come and go with the files.
-    cluster.registry.witness.keep_twice(record.clone()).await;
+    let Some(record) = cluster.registry.seen.confirmed(&run.id).filter(|it| it.run >= *run) else {
+        return (files, Vec::new());
+    };
     let is_deleted = record.is_deleted() || record.run != *run;
     let mut known = None;
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
@@ -218,46 +154,19 @@ async fn find_garbage(
     let is_named = |file: &_| known.is_some_and(|known| known.files.contains(file) || known.head.has_sink_file(file));
     let (kept, garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (is_named(file) || may_be_needed(&record, file)));
-    // A record of an earlier term may be one that the recovery has passed over. A read gives the next round a newer
-    // one.
-    if !garbage.is_empty() && cluster.registry.term() != Some(record.term) {
-        let _ = cluster.registry.get(&run.id).await;
-        return (kept, Vec::new());
-    }
-    (kept, garbage)
-}
-
-/// The same, where the id's record is of an earlier generation than the files. Mostly that record is out of date. But the files
-/// may also be those of a run that has lost its id to that one, and has copies of them under a recovered id.
-async fn find_originals(
-    cluster: &Cluster,
-    run: &RunKey,
-    files: Vec<FileName>,
-    is_id_free: bool,
-) -> (Vec<FileName>, Vec<FileName>) {
-    let mut set_aside = cluster.registry.witness.recall_prefixed(&recovered_prefix(&run.id)).await;
-    set_aside.retain(|record| record.run.generation >= run.generation);
-    // Only the files of epoch 0 are written before their record.
-    let has_record = |file: &FileName| file.epoch > 0 || (file.is_irreplaceable() && !is_id_free);
-    let is_original = |file: &FileName| set_aside.iter().any(|it| has_record(file) || it.submission_file() == *file);
-    let is_earlier = |entry: Entry| entry.record.is_some_and(|record| record.run < *run);
-    if files.iter().any(is_original) && cluster.registry.get(&run.id).await.is_ok_and(is_earlier) {
-        return files.into_iter().partition(|file| !is_original(file));
-    }
-    (files, Vec::new())
-}
-
-async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
-    for file in files {
-        cluster.local_store.remove_unless(run, file, || cluster.handovers.has(run, file)).await;
-    }
+    // A rescue may have given versions to a run that had stopped.
+    let is_current = async || {
+        cluster.registry.get(&run.id).await.is_ok()
+            && cluster.registry.seen.confirmed(&run.id).is_some_and(|now| now.saved == record.saved)
+    };
+    let may_go = garbage.is_empty() || record.wants_coordinator() || (is_current().await && !cluster.awaits_rescue());
+    (kept, if may_go { garbage } else { Vec::new() })
 }
 
 /// Whether a file that the committed head does not name must stay all the same.
 fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
     let head = record.saved.map(|saved| saved.head);
-    let has_ended = (1..=record.displaced_epoch).contains(&file.epoch);
-    let may_go_on = !has_ended && (record.wants_coordinator() || file.epoch > record.epoch);
+    let may_go_on = record.wants_coordinator() || file.epoch > record.epoch || record.run.id.contains(RECOVERED);
     let may_yet_be_committed = may_go_on && head.is_none_or(|head| file.is_after(&head));
     if file.is_irreplaceable() {
         return true;
@@ -266,30 +175,25 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
 }
 
 /// A replica may lack a file because it has heard that the run is deleted. In a large fleet this worker may not hear
-/// that for many minutes, and would send the file again in every round. So it asks the witnesses before it sends any.
-async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName], is_held: impl Fn(&FileName) -> bool) {
-    let is_deleted = |record: RunRecord| record.run > *run || (record.run == *run && record.is_deleted());
-    let is_wanted =
-        cluster.registry.witness.consult(&run.id).map(|record| !record.is_some_and(is_deleted)).boxed().shared();
+/// that for many minutes, and would send the file again in every round. So it reads the record before it sends any.
+async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
+    let is_deleted = |record: Arc<RunRecord>| record.run > *run || (record.run == *run && record.is_deleted());
+    let (registry, id) = (&cluster.registry, &run.id);
+    let is_wanted = async {
+        let _ = timeout(PAUSE, registry.get(id)).await;
+        !registry.seen.confirmed(id).is_some_and(is_deleted)
+    };
+    let is_wanted = is_wanted.boxed().shared();
     let (irreplaceable, others): (Vec<_>, Vec<_>) = files.iter().copied().partition(FileName::is_irreplaceable);
     let groups = others.chunk_by(|a, b| a.group == b.group).chain([&irreplaceable[..]]);
     for group in Vec::from_iter(groups.filter(|group| !group.is_empty())) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
         let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
-        if machines >= cluster.store.needed_copies(&group[0])
-            && purpose == Purpose::Handover
-            && is_term_current(cluster).await
-        {
-            for file in group.iter().filter(|file| !is_held(file)) {
+        if machines >= cluster.store.needed_copies(&group[0]) && purpose == Purpose::Handover {
+            for file in group {
                 cluster.local_store.remove(run, file).await;
             }
         }
     }
-}
-
-/// Ends a handover. If a term has begun that this worker has not heard of, the peers may go by a record that lacks the files.
-/// In one that begins after this read, the files are old to them.
-async fn is_term_current(cluster: &Cluster) -> bool {
-    cluster.registry.recovery.current_number().await.is_ok_and(|term| cluster.registry.term() == Some(term))
 }

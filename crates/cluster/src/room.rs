@@ -11,7 +11,7 @@ use std::sync::{
 use baton_catalog::Unavailable;
 use tokio::sync::Mutex;
 
-use crate::{Registry, leftovers};
+use crate::{leftovers, registry::Registry};
 
 /// The most, as a day's runs over different large inputs may keep 1 GiB.
 pub const DEFAULT_CATALOG_BYTES: u64 = MOST_CATALOG_BYTES;
@@ -64,12 +64,12 @@ impl Room {
         let records = self.registry.list().await?;
         let lengths =
             records.iter().filter(|it| it.is_deleted()).flat_map(serde_json::to_vec).map(|it| it.len() as u64);
-        // Each has a watermark too, and etcd's pages may be half empty.
+        // etcd's pages may be half empty.
         self.tombstone_bytes.store(lengths.map(|bytes| 2 * (bytes + 512)).sum(), Relaxed);
         drop(records);
         leftovers::remove(&self.registry).await?;
         // etcd counts the pages that it has freed only at its next write, and an idle cluster makes none.
-        let catalog = &self.registry.catalog;
+        let catalog = &self.registry.fleet.catalog;
         catalog.swap(TIDIED, catalog.get(TIDIED).await?.map(|entry| entry.revision), Default::default()).await.map(drop)
     }
 }

@@ -15,8 +15,8 @@ use baton_protocol::{
 use baton_store::Store;
 use tokio::time::timeout;
 
-use crate::witness::WITNESS_TIMEOUT;
-
+/// How long a run that has failed waits for a disk to take the message.
+const SAVE_TIME: Duration = Duration::from_millis(500);
 /// How long a status waits for the message, if the workers that have it are silent.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
 
@@ -33,7 +33,7 @@ pub async fn save(
     // The record has the digest. Without the random number, guesses at a quoted value could be checked against it.
     let contents = stored::encode(&(host.runtime.random(), failure.message_with_data().to_owned()));
     let name = FileName { group: 0, epoch, version, digest: Digest::of(&contents) };
-    if let Err(error) = store.put_somewhere(run, name, contents, WITNESS_TIMEOUT).await {
+    if let Err(error) = store.put_somewhere(run, name, contents, SAVE_TIME).await {
         tracing::warn!(run = run.id, %error, "cannot save the full message of the run's error");
     }
     name

@@ -1,9 +1,9 @@
 //! Makes the choice of a version's batches durable before the version opens.
 //!
-//! The digest of the batches goes into the run's record, and to its witnesses. A later epoch pins the batches again, and
+//! The digest of the batches goes into the run's record, and is confirmed. A later epoch pins the batches again, and
 //! must come to the same digest. So a failure does not decide which contents of a replaced batch are read.
 //!
-//! While the catalog or the witnesses do not answer, versions open all the same. Waiting would gain nothing then: whether
+//! While the catalog or the mirrors do not answer, versions open all the same. Waiting would gain nothing then: whether
 //! a later epoch knows of the batch depends only on whether the write arrives, and nothing is saved before they are back.
 
 use std::{

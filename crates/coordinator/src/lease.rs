@@ -18,7 +18,7 @@ use crate::{CoordinatorService, old_batches::OldBatches};
 /// a cancel.
 pub(crate) const RENEWAL_GAP: Duration = Duration::from_millis(400);
 const RETRY: Duration = Duration::from_millis(100);
-/// How often the witnesses are asked while the catalog does not answer.
+/// How often other workers are asked while the catalog does not answer.
 const ASKING_GAP: Duration = Duration::from_secs(2);
 
 /// The epoch is no longer the run's own: a user has stopped the run, or another worker has taken it over.
@@ -103,6 +103,9 @@ impl Lease {
                 return Ok(());
             }
             match registry.get(&self.run.id).await {
+                Ok(current) if current.record.as_ref().is_some_and(|it| self.has_lost_a_write(it)) => {
+                    return Err(Deposed);
+                }
                 Ok(current) => *entry = current,
                 Err(_) => {
                     // Without the catalog the run is as good as paused.
@@ -111,11 +114,17 @@ impl Lease {
                         sleep(RETRY).await;
                         continue;
                     }
-                    self.ask_witnesses().await?;
+                    self.ask_others().await?;
                     asked_at = Instant::now();
                 }
             }
         }
+    }
+
+    /// Whether the catalog has restarted without a write of this epoch, on which the epoch must then not build.
+    fn has_lost_a_write(&self, current: &RunRecord) -> bool {
+        let written = self.record.lock();
+        current.read_as.0 != written.read_as.0 && (current.sequence < written.sequence || written.adds_to(current))
     }
 
     /// Does `work` between two epochs, and keeps others from taking the run over meanwhile. It is given up if the run is
@@ -136,7 +145,7 @@ impl Lease {
         }
     }
 
-    /// Returns once the run's record is on two witnesses. Meanwhile `note` is told why it is not. No write waits for
+    /// Returns once the run's record is confirmed. Meanwhile `note` is told why it is not. No write waits for
     /// this, so the lease is still renewed.
     pub async fn confirm(&self, note: impl Fn(Option<String>)) {
         while let Err(cause) = self.service.registry.confirm(&self.record()).await {
@@ -148,8 +157,8 @@ impl Lease {
 
     /// A coordinator that alone has lost the catalog would otherwise keep its reservation and its worker group's memory
     /// for as long as that lasts.
-    async fn ask_witnesses(&self) -> Result<(), Deposed> {
-        let seen = self.service.registry.witness.consult(&self.run.id).await;
+    async fn ask_others(&self) -> Result<(), Deposed> {
+        let seen = self.service.registry.consult(&self.record()).await;
         let is_over = |seen: RunRecord| seen.age() > self.record().age() && !seen.is_coordinated_under(self.fence);
         if seen.is_some_and(is_over) { Err(Deposed) } else { Ok(()) }
     }

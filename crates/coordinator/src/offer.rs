@@ -57,7 +57,7 @@ pub(crate) async fn await_turn(
     let this = service.clone();
     service.fleet.host.spawn(async move {
         sleep(TIME_TO_CLAIM).await;
-        if this.registry.witness.recall(&id).await.is_some_and(|seen| seen.epoch == offer.epoch) {
+        if this.registry.seen.newest(&id).is_some_and(|seen| seen.epoch == offer.epoch) {
             accept(&this, &id, Some(offer));
         }
     });

@@ -168,7 +168,7 @@ pub(crate) async fn review(
             step_down(service, entry, record, None).await?;
             if holds {
                 // A copy or an order may come at any time.
-                let _ = timeout(FIRST_WAIT, service.registry.witness.watch(&id, sequence)).await;
+                let _ = timeout(FIRST_WAIT, service.registry.seen.watch(&id, sequence)).await;
             }
             return Ok(holds);
         }

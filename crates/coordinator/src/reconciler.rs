@@ -149,11 +149,10 @@ impl Rounds {
 /// One round. Gives how many entries it has read.
 async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailable> {
     let members = service.fleet.read_all().await?;
-    let (mut entries, mut renewals, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
+    let (mut entries, mut renewals) = (members.len(), BTreeMap::new());
     for is_first in [true, false] {
         let mut records = service.registry.list().await?;
         entries += records.len();
-        tombstones = records.extract_if(.., |record| record.is_deleted()).collect();
         records.retain(|record| record.wants_coordinator() && record.may_go_on(&members));
         if records.iter().any(|record| record.needs_admission()) {
             // Someone is waiting on behalf of these.
@@ -173,7 +172,6 @@ async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailab
         }
         sleep(GLANCE_GAP).await;
     }
-    service.registry.note_deletes(&tombstones);
     Ok(entries)
 }
 

@@ -121,8 +121,8 @@ impl<'a> Saver<'a> {
     /// Gives whether it could.
     async fn commit(&mut self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<bool, Deposed> {
         let before = self.lease.record().saved_version();
-        // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
-        if before == 0 && saved.is_some() {
+        // So that a run whose versions cannot be released pauses, or moves to a worker that can release them.
+        if saved.is_some() {
             self.lease.confirm(|obstacle| self.loop_end.note_obstacle(None, obstacle)).await;
         }
         let Lease { service, run, epoch, .. } = self.lease;

@@ -41,7 +41,7 @@ const ASKING_GAP: Duration = Duration::from_millis(500);
 /// For so long an epoch waits for machines to confirm a batch, before its run is paused.
 const VOTE_PATIENCE: Duration = Duration::from_secs(2);
 /// How many versions' batches are pinned ahead, if so many may be in flight.
-const MOST_VERSIONS_AHEAD: u64 = 8;
+const MOST_VERSIONS_AHEAD: u64 = 16;
 /// No more versions open for each write of the run's record than are pinned ahead. So a quick loop also pins the small batches
 /// that it will reach within this time, up to so many.
 const LEAD_TIME: Duration = Duration::from_millis(100);

@@ -30,7 +30,7 @@ impl Worker {
         let (plan, shown) = (self.while_wanted(plan_of(self, record, &reading)).await??, record.clone());
         let explain = move || baton_runtime::explain(&plan, &reading, &shown);
         let mut explanation = self.compute(explain).await?;
-        explanation.status = explanation.status.up_to(parts.registry.visible(record).await.map_err(unavailable)?);
+        explanation.status = explanation.status.up_to(&parts.registry.visible(record).await.map_err(unavailable)?);
         Ok(explanation)
     }
 }

@@ -40,7 +40,7 @@ mod workers;
 use std::sync::Arc;
 
 use baton_catalog::{Catalog, Unavailable};
-use baton_cluster::{Entry, Fleet, Registry};
+use baton_cluster::{Entry, Fleet, Membership, Registry};
 use baton_coordinator::CoordinatorService;
 use baton_inputs::Inputs;
 use baton_protocol::{access::Clearance, record::RunRecord, view::Refusal};
@@ -91,6 +91,8 @@ pub struct Parts {
     pub catalog: Arc<dyn Catalog>,
     /// The members.
     pub fleet: Arc<Fleet>,
+    /// This worker's place among them.
+    pub membership: Arc<Membership>,
     /// The runs' records.
     pub registry: Arc<Registry>,
     /// Their files.
@@ -130,21 +132,14 @@ impl Worker {
         }
     }
 
-    /// Waits until the worker is listed in the catalog, and is a witness. With a new disk, that takes a catalog
-    /// that has recovered.
+    /// See [`Membership::until_joined`].
     pub async fn ready(&self) {
-        self.parts.fleet.until_listed().await;
-        self.parts.registry.witness.until_enrolled().await;
+        self.parts.membership.until_joined().await;
     }
 
-    /// Whether its word in a recovery of the catalog excuses the absence of another machine.
-    pub fn has_caught_up(&self) -> bool {
-        self.parts.registry.witness.has_caught_up()
-    }
-
-    /// Whether it has anything to tell a recovery of the catalog.
+    /// See [`Membership::has_read_disk`].
     pub fn has_read_disk(&self) -> bool {
-        self.parts.registry.witness.has_read_disk()
+        self.parts.membership.has_read_disk()
     }
 
     /// See [`CoordinatorService::on_behalf_of`].

@@ -1,6 +1,6 @@
 //! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
 //! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before. It
-//! ends at the run's [high watermark](baton_protocol::watermark).
+//! ends at what is [visible](baton_protocol::visible).
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -65,10 +65,9 @@ impl Worker {
         };
         if let Some(seen) = parts
             .registry
-            .witness
-            .recall(id)
-            .await
-            .filter(is_awaited)
+            .seen
+            .newest(id)
+            .filter(|seen| is_awaited(seen))
             .filter(|seen| read.wait_ms > 0 && self.may_read(seen))
         {
             let _ = timeout_at(deadline, self.await_change(&seen)).await;
@@ -102,7 +101,7 @@ impl Worker {
                     let mut status =
                         run_errors::status_with_data(&parts.store, &parts.registry.with_refusal(&entry, record))
                             .await
-                            .up_to(visible);
+                            .up_to(&visible);
                     baton_scheduler::add_places(&parts.fleet, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, holders: self.holders(&versions), versions });
                 }
@@ -196,7 +195,7 @@ impl Worker {
         };
         tokio::select! {
             biased;
-            () = parts.registry.witness.watch(id, record.sequence) => {}
+            () = parts.registry.seen.watch(id, record.sequence) => {}
             () = hear_from_coordinator => {}
         }
     }

@@ -1,5 +1,7 @@
 //! Asking how a run stands, and steering it.
 
+use std::sync::Arc;
+
 use baton_cluster::{Entry, run_errors};
 use baton_coordinator::consider;
 use baton_protocol::{
@@ -11,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Worker, deliveries, unavailable};
 
-/// So many runs of a list wait for their witnesses at a time.
+/// So many runs of a list wait for the mirrors at a time.
 const SHOWN_AT_ONCE: usize = 64;
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
@@ -44,7 +46,7 @@ impl Worker {
                 let mut status =
                     run_errors::status_with_data(&self.parts.store, &self.parts.registry.with_refusal(&entry, record))
                         .await
-                        .up_to(visible);
+                        .up_to(&visible);
                 deliveries::describe_one(&self.parts, &mut status).await;
                 baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
@@ -54,15 +56,17 @@ impl Worker {
                 Ok(status)
             }
             Err(no_quorum) => {
-                let remembered =
-                    self.parts.registry.witness.canvass(id).await.filter(|(record, _)| !record.is_deleted());
+                let remembered = self
+                    .parts
+                    .registry
+                    .canvass(id, no_quorum.to_string())
+                    .await
+                    .filter(|(record, _)| !record.is_deleted());
                 let (mut record, visible) = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 self.check_access(&record)?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
-                if visible.is_behind(&record) || visible.withholds_order || visible.withholds_epoch {
-                    status = RunStatus { reason: Some(no_quorum.to_string()), ..status.up_to(visible) };
-                }
+                status = status.up_to(&visible);
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
                 Ok(status)
             }
@@ -73,9 +77,10 @@ impl Worker {
     /// does not know the run, and the client is kept out of some data, must it ask the catalog.
     pub async fn role(&self, id: &str) -> Result<Role, Refusal> {
         let parts = &self.parts;
-        let has_head =
-            |record: RunRecord| record.saved.is_some_and(|saved| parts.local_store.lists(&record.run, &saved.head));
-        let record = parts.registry.witness.recall(id).await;
+        let has_head = |record: Arc<RunRecord>| {
+            record.saved.is_some_and(|saved| parts.local_store.lists(&record.run, &saved.head))
+        };
+        let record = parts.registry.seen.newest(id);
         match &record {
             Some(record) if !record.is_deleted() => self.check_access(record)?,
             _ if self.clearance.is_limited() => {
@@ -106,7 +111,7 @@ impl Worker {
         Ok(runs)
     }
 
-    /// The runs that have sinks in a database, as the catalog has them. This waits for no witness, so it may be ahead of
+    /// The runs that have sinks in a database, as the catalog has them. This waits for no mirror, so it may be ahead of
     /// what can be read, and is not for clients.
     pub async fn runs_to_deliver(&self) -> Result<Vec<RunStatus>, Refusal> {
         let records = self.parts.registry.list().await.map_err(unavailable)?;
@@ -124,19 +129,12 @@ impl Worker {
     /// Some of the runs, each as far as [`Worker::status`] would show it.
     async fn visible_runs(&self, is_wanted: impl Fn(&RunRecord) -> bool) -> Result<Vec<RunStatus>, Refusal> {
         let registry = &self.parts.registry;
-        let show = async |record: RunRecord| {
-            if registry.is_all_visible(&record) {
-                return Ok(Some(record.status()));
-            }
-            // A listed record may be of an earlier term, which witnesses would refuse.
-            let entry = registry.get(&record.run.id).await?;
-            let Some(record) = entry.live().filter(|record| is_wanted(record)) else { return Ok(None) };
-            registry.visible(record).await.map(|visible| Some(record.status().up_to(visible)))
-        };
+        let show =
+            async |record: RunRecord| registry.visible(&record).await.map(|visible| record.status().up_to(&visible));
         let mut records = registry.list().await.map_err(unavailable)?;
         records.retain(|record| !record.is_deleted() && is_wanted(record));
         let shown = stream::iter(Vec::from_iter(records.into_iter().map(show))).buffer_unordered(SHOWN_AT_ONCE);
-        let mut runs = Vec::from_iter(shown.try_collect::<Vec<_>>().await.map_err(unavailable)?.into_iter().flatten());
+        let mut runs = shown.try_collect::<Vec<_>>().await.map_err(unavailable)?;
         runs.sort_by(|one, other| one.id.cmp(&other.id));
         Ok(runs)
     }
@@ -230,7 +228,7 @@ impl Worker {
                 return Err(refusal);
             }
             self.check_permission().await?;
-            // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
+            // As it was written: with the old sequence number it would be no news, and no mirror would be waited for.
             if let Some(written) = self.parts.registry.swap(&entry, record).await.map_err(unavailable)? {
                 let written = written.record.expect("a record was written");
                 if !written.wants_coordinator() {

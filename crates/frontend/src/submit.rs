@@ -17,6 +17,7 @@ use baton_protocol::{
     view::{Refusal, RunStatus, Submit},
 };
 use baton_submission::{Submission, Summary};
+use bytes::Bytes;
 use futures::future::maybe_done;
 
 use crate::{Parts, Worker, deliveries, unavailable};
@@ -40,7 +41,7 @@ impl Worker {
         let request = self.while_it_fits(self.parts.plans.with_plain_settings(request)).await??;
         let (parts, id) = (&self.parts, &request.id);
         // The vote on the inputs goes by the catalog's members, of which it may lack most until it has recovered.
-        if parts.registry.term().is_none() {
+        if !parts.registry.is_open() {
             parts.registry.get(id).await.map_err(unavailable)?;
         }
         let mut checked = pin!(maybe_done(async {
@@ -109,9 +110,6 @@ impl Worker {
         record.note_command(quote.command);
         record.real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
         self.check_access(&record)?;
-        if let Some(deleted) = &entry.record {
-            parts.registry.prepare_successor(deleted).await.map_err(unavailable)?;
-        }
         Ok(record)
     }
 
@@ -141,14 +139,11 @@ impl Worker {
         let bytes = stored::encode(&submission);
         record.facts.submission = Digest::of(&bytes);
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
-        drop((bytes, turn));
-        if let Err(refusal) = self.check_permission().await {
-            let _ = parts.submissions.remove(record.facts.submission).await;
-            return Err(refusal);
-        }
+        drop(turn);
+        self.check_permission().await?;
 
         let quote = Quote { orders: Some(entry.orders()), ..quote };
-        let entry = create(parts, entry, &record).await.map_err(unavailable)?;
+        let entry = create(parts, entry, &record, &bytes).await.map_err(unavailable)?;
         let live = match entry.live() {
             Some(live) => Ok(live.clone()),
             None => self.check_free(&entry, id, quote).await.and(Err(Refusal::Outdated(entry.orders()))),
@@ -156,7 +151,7 @@ impl Worker {
         match live.as_ref().ok().filter(|live| live.facts == record.facts) {
             Some(own) if own.epoch == 0 => begin(&parts.coordinator, id, entry),
             Some(_) => consider(&parts.coordinator, id),
-            None => parts.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
+            None => {}
         }
         live
     }
@@ -187,10 +182,10 @@ impl Worker {
 
 /// Writes `record` in place of `entry`, and gives what the catalog then has. Another copy of the request may begin the
 /// run first, and that run may even be deleted meanwhile.
-async fn create(parts: &Parts, mut entry: Entry, record: &RunRecord) -> Result<Entry, Unavailable> {
+async fn create(parts: &Parts, mut entry: Entry, record: &RunRecord, submission: &Bytes) -> Result<Entry, Unavailable> {
     let orders = entry.orders();
     while entry.live().is_none() && entry.orders() == orders {
-        entry = match parts.registry.swap(&entry, record.clone()).await? {
+        entry = match parts.registry.create(&entry, record.clone(), submission).await? {
             Some(written) => written,
             None => parts.registry.get(&record.run.id).await?,
         };

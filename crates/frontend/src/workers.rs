@@ -1,7 +1,5 @@
 //! What clients ask about the workers.
 
-use std::collections::BTreeSet;
-
 use baton_cluster::{Reply, Request};
 use baton_protocol::{
     copies::Member,
@@ -10,6 +8,9 @@ use baton_protocol::{
 use futures::future::join_all;
 
 use crate::{Worker, unavailable};
+
+const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the runs that the catalog has lost. Start those that \
+                             are down, or give this one an empty --dir";
 
 impl Worker {
     /// Its name in the cluster.
@@ -22,9 +23,9 @@ impl Worker {
         self.parts.fleet.me.life
     }
 
-    /// See [`Registry::origins`](baton_cluster::Registry::origins).
-    pub fn origins(&self) -> BTreeSet<u64> {
-        self.parts.registry.origins()
+    /// See [`Membership::identity`](baton_cluster::Membership::identity).
+    pub fn cluster_identity(&self) -> Option<u64> {
+        self.parts.membership.identity()
     }
 
     /// How many workers this one has heard of that have not left. It asks no one.
@@ -68,10 +69,7 @@ impl Worker {
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
-                    Ok(Reply::Alive { awaited: Some(names), .. }) => Some(format!(
-                        "it keeps old files until the catalog has heard from {names}. \
-                         Start them, or run `baton forget WORKER` for each that is gone for good"
-                    )),
+                    Ok(Reply::Alive { awaits_rescue: true, .. }) => Some(AWAITS_RESCUE.into()),
                     Ok(Reply::No) => Some("it cannot read its records from its disk".into()),
                     reply => reply.err().map(|error| error.to_string()),
                 },
@@ -97,7 +95,6 @@ impl Worker {
                 "without {name} there would be fewer than two machines; add one first"
             )));
         }
-        let _ = fleet.call(member, &Request::Refresh).await;
         Ok(())
     }
 
@@ -109,12 +106,12 @@ impl Worker {
         let member = members.iter().find(|member| member.name == name);
         // One that is cut off from the catalog, or cannot use its disk, can be in the way although it answers.
         if let Some(member) = member
-            && matches!(fleet.call(member, &Request::CanWitness).await, Ok(Reply::Yes))
+            && matches!(fleet.call(member, &Request::CanMirror).await, Ok(Reply::Yes))
         {
             return Err(Refusal::Invalid(format!("{name} answers, so it is not gone; `baton drain` takes it away")));
         }
         self.check_permission().await?;
-        if !self.parts.registry.forget(name, member).await.map_err(unavailable)? && member.is_none() {
+        if !self.parts.membership.forget(name).await.map_err(unavailable)? && member.is_none() {
             return Err(Refusal::NotFound(format!("there is no worker {name}")));
         }
         Ok(())

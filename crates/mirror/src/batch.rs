@@ -1,5 +1,7 @@
 //! How batches are named and ordered.
 
+use serde::{Deserialize, Serialize};
+
 use crate::roster::Roster;
 
 /// Drawn at random when a cluster is founded or restored.
@@ -9,7 +11,7 @@ pub type ClusterId = u64;
 pub type Tag = u64;
 
 /// One attempt to open the catalog, and the time for which it then stays open.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term {
     /// Above that of every term which the catalog knew of.
     pub count: u64,
@@ -18,7 +20,7 @@ pub struct Term {
 }
 
 /// Names a batch for good. Within a cluster, the greater is the newer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     /// Whose it is.
     pub cluster: ClusterId,
@@ -29,8 +31,8 @@ pub struct Position {
 }
 
 /// All that the rule needs to know of a batch, or of a copy that ends with it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Header<N> {
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Header<N: Ord> {
     /// Which batch.
     pub position: Position,
     /// The roster that is in force once it is confirmed.
@@ -39,8 +41,9 @@ pub struct Header<N> {
     pub outgoing: Vec<Roster<N>>,
 }
 
-impl<N> Header<N> {
-    pub(crate) fn rosters(&self) -> impl Iterator<Item = &Roster<N>> {
+impl<N: Ord> Header<N> {
+    /// All that must confirm it.
+    pub fn rosters(&self) -> impl Iterator<Item = &Roster<N>> {
         self.outgoing.iter().chain([&self.roster])
     }
 }

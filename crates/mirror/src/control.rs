@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
     batch::{ClusterId, Header, Position, Tag, Term},
     opening::{Obstacle, Source, choose_copy},
@@ -13,8 +15,8 @@ use crate::{
 ///
 /// Each change is one compare-and-swap, so any number of workers may try at once. After the catalog has started from its
 /// disks, no one may act on the entry before it has been [closed](Self::close). A swap that lands in between does no harm.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Control<N> {
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Control<N: Ord> {
     /// The newest term that was begun.
     pub term: Term,
     /// Whether writes are taken.
@@ -28,7 +30,7 @@ pub struct Control<N> {
     pub forgotten: BTreeSet<N>,
 }
 
-impl<N> Default for Control<N> {
+impl<N: Ord> Default for Control<N> {
     fn default() -> Self {
         Self { term: Term::default(), is_open: false, base: None, pending: None, forgotten: BTreeSet::new() }
     }
@@ -89,16 +91,22 @@ impl<N: Clone + Ord> Control<N> {
         self.is_open && self.pending.is_none() && self.base.as_ref().is_some_and(is_unsettled)
     }
 
+    /// Whether the pending batch can be confirmed if these mirrors have it.
+    pub fn is_enough(&self, has_it: impl Fn(&N) -> bool) -> bool {
+        let has_enough = |roster: &Roster<N>| roster.machines_with(&has_it) >= roster.copies();
+        let has_all_left = |roster: &Roster<N>| roster.mirrors().all(|it| has_it(it) || self.forgotten.contains(it));
+        self.pending.as_ref().is_some_and(|batch| {
+            has_enough(&batch.roster) && batch.outgoing.iter().all(|old| has_enough(old) || has_all_left(old))
+        })
+    }
+
     /// Confirms the pending batch, if enough mirrors have synced it.
     pub fn confirm(&mut self, reports: &Reports<N>) -> bool {
         let Some(batch) = &self.pending else { return false };
         let has_it = |mirror: &N| reports.get(mirror).is_some_and(|report| report.position() == Some(batch.position));
-        let has_enough = |roster: &Roster<N>| roster.mirrors().filter(|it| has_it(it)).count() >= roster.copies();
-        let has_all_left = |roster: &Roster<N>| roster.mirrors().all(|it| has_it(it) || self.forgotten.contains(it));
-        let is_confirmed =
-            has_enough(&batch.roster) && batch.outgoing.iter().all(|old| has_enough(old) || has_all_left(old));
+        let is_confirmed = self.is_enough(has_it);
         if is_confirmed {
-            self.forgotten.retain(|worker| !has_it(worker) && batch.roster.mirrors().any(|it| it == worker));
+            self.forgotten.retain(|worker| !has_it(worker) && batch.roster.machine_of(worker).is_some());
             self.base = self.pending.take();
         }
         is_confirmed
@@ -114,7 +122,8 @@ impl<N: Clone + Ord> Control<N> {
         Some(self.base.as_ref()?.position.cluster)
     }
 
-    pub(crate) fn last_cut(&self) -> Option<Position> {
+    /// The newest batch of an open catalog.
+    pub fn last_cut(&self) -> Option<Position> {
         self.pending.as_ref().or(self.base.as_ref()).filter(|_| self.is_open).map(|batch| batch.position)
     }
 }

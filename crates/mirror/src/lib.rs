@@ -1,7 +1,7 @@
 //! When a catalog that may have lost writes can be believed: one rule, as pure state machines.
 //!
 //! The catalog orders all writes, but its disks may come back old or empty. So its contents also go, in numbered batches,
-//! to **mirrors**: whole copies on workers' disks. A [`Roster`] names one mirror on each machine, and a number `f` of spare
+//! to **mirrors**: whole copies on workers' disks. A [`Roster`] names the mirrors of each machine, and a number `f` of spare
 //! machines.
 //!
 //! > A batch is **confirmed** once `f + 2` mirrors have synced it, and nothing is answered from any other. A catalog that
@@ -46,4 +46,4 @@ pub use control::Control;
 pub use mirror::{Mirror, Rejection};
 pub use opening::{Obstacle, Source};
 pub use report::{Report, Reports};
-pub use roster::Roster;
+pub use roster::{Roster, spare_machines};

@@ -10,7 +10,7 @@ use crate::{
 ///
 /// It hears only the catalog that the worker was configured with, and never one that a peer has named.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Mirror<N> {
+pub struct Mirror<N: Ord> {
     report: Report<N>,
     catch_up: CatchUp,
     /// It is never on disk, where a clone would find it.

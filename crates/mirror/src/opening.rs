@@ -69,8 +69,8 @@ pub(crate) fn choose_copy<'a, N: Clone + Ord>(
 /// An empty or forgotten disk says nothing of what it once had. So it is one of the `f` that can be done without, and if there
 /// are more, everyone who may still have a copy is waited for.
 fn awaited<N: Clone + Ord>(roster: &Roster<N>, forgotten: &BTreeSet<N>, heard: &BTreeMap<&N, &Report<N>>) -> Vec<N> {
-    let unknown = roster.mirrors().filter(|mirror| heard.get(mirror).is_none_or(|report| report.noted.is_none()));
-    if unknown.count() <= roster.spares() {
+    let unknown = roster.machines_with(|mirror| heard.get(mirror).is_none_or(|report| report.noted.is_none()));
+    if unknown <= roster.spares() {
         return Vec::new();
     }
     roster.mirrors().filter(|mirror| !heard.contains_key(mirror) && !forgotten.contains(mirror)).cloned().collect()

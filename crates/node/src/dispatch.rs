@@ -56,6 +56,7 @@ impl Service for Dispatcher {
         let health = || Health { is_working: executors.count() > 0, outages: inputs.outages() };
         match bytes.first().copied() {
             Some(baton_cluster::Request::SERVICE) => serve(&bytes, |it| cluster.answer(it, health)).await,
+            Some(baton_cluster::MirrorRequest::SERVICE) => serve(&bytes, |it| cluster.answer_as_mirror(it)).await,
             Some(baton_inputs::Request::SERVICE) => serve(&bytes, |it| inputs.answer(it)).await,
             Some(baton_scheduler::Request::SERVICE) => serve(&bytes, |it| queue.answer(it)).await,
             Some(baton_runtime::Request::SERVICE) => serve(&bytes, |it| executors.answer(it)).await,
@@ -79,6 +80,7 @@ mod tests {
 
     fn decode_as_anything(bytes: &[u8]) {
         decode_as_call::<baton_cluster::Request>(bytes);
+        decode_as_call::<baton_cluster::MirrorRequest>(bytes);
         decode_as_call::<baton_inputs::Request>(bytes);
         decode_as_call::<baton_scheduler::Request>(bytes);
         decode_as_call::<baton_runtime::Request>(bytes);

@@ -43,6 +43,8 @@ pub struct Config {
     /// If no worker that answers has its disk, so many must answer before the catalog is believed. With no number, it
     /// founds no cluster.
     pub bootstrap_expect: Option<usize>,
+    /// How many machines may stay dead after a power cut, if the operator has said.
+    pub spare_machines: Option<usize>,
     /// Its memory budget.
     pub memory_bytes: u64,
     /// It accepts no run while the catalog holds more than this.
@@ -79,6 +81,8 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         draining: false,
         failures: Default::default(),
         gone: false,
+        silent: false,
+        spare_machines: config.spare_machines,
     };
     let dispatcher = Arc::new(Dispatcher::default());
     let peers = Peers::start(host.clone(), peer_id(&me.name, &me.address), dispatcher.clone());
@@ -133,6 +137,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let worker = Worker::new(Parts {
         catalog,
         fleet,
+        membership: cluster.membership.clone(),
         registry,
         store,
         local_store,

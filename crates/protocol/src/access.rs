@@ -21,6 +21,13 @@ use crate::{
 pub(crate) const MAX_READ_CONNECTIONS: usize = 16;
 const SYNTHETIC: &str = "synthetic:";
 
+/// For each name, the moment up to which the tokens that were made for it are revoked, in milliseconds since 1970.
+pub type Revocations = std::collections::BTreeMap<String, u64>;
+
+impl crate::stored::Stored for Revocations {
+    type Format8 = Self;
+}
+
 /// Something that only some groups may use.
 #[derive(Clone, Debug)]
 pub struct Restriction {

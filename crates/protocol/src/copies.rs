@@ -16,14 +16,15 @@ pub const DURABLE_COPIES: usize = 2;
 /// It is sent to this many, so that one slow machine delays nothing and one lost machine leaves it durable.
 pub const WANTED_COPIES: usize = 3;
 
-/// How many of a cluster's `machines` may stay dead after a power cut.
-pub fn spare_machines(machines: usize) -> usize {
-    if machines <= 3 { 0 } else { (machines / 20).max(1) }
+/// How many spare machines the operator wants: the most that any of these members was told.
+pub fn wished_spares<'a>(members: impl IntoIterator<Item = &'a Member>) -> Option<usize> {
+    members.into_iter().filter_map(|member| member.spare_machines).max()
 }
 
-/// A file that cannot be computed again is durable once this many of a cluster's `machines` have fsynced it.
-pub fn irreplaceable_copies(machines: usize) -> usize {
-    spare_machines(machines) + DURABLE_COPIES
+/// A file that cannot be computed again is durable once this many machines have fsynced it, if these members stay.
+pub fn irreplaceable_copies<'a>(staying: impl Iterator<Item = &'a Member> + Clone) -> usize {
+    let machines = BTreeSet::from_iter(staying.clone().map(|member| &member.machine)).len();
+    baton_mirror::spare_machines(machines, wished_spares(staying)) + DURABLE_COPIES
 }
 
 /// A worker, as it is listed in the catalog. Being listed does not mean being alive.
@@ -48,12 +49,23 @@ pub struct Member {
     /// How often its machine has failed.
     #[serde(default)]
     pub failures: Failures,
-    /// Whether it has done so, or an operator has declared it gone. No [recovery](crate::recovery) then waits for it.
+    /// Whether it has done so, or an operator has declared it gone.
     #[serde(default)]
     pub gone: bool,
+    /// Whether it has been struck off after a long silence. It undoes that when it returns.
+    #[serde(default)]
+    pub silent: bool,
+    /// How many machines it was told may stay dead after a power cut.
+    #[serde(default)]
+    pub spare_machines: Option<usize>,
 }
 
 impl Member {
+    /// Those that have left stay listed, and may far outnumber the others. They are no mirrors, and do not count toward the fleet's size.
+    pub fn has_left(&self) -> bool {
+        self.gone || self.silent
+    }
+
     /// The entry that replaces the `listed` one. It keeps the failures, which are one more if that is of an earlier process,
     /// unless that was drained. A request to drain this process stays too, as it may have come since the writer looked.
     pub fn in_place_of(&self, listed: Option<Self>) -> Self {
@@ -152,6 +164,8 @@ pub(crate) mod tests {
             draining: false,
             failures: Failures::default(),
             gone: false,
+            silent: false,
+            spare_machines: None,
         };
         machines.chars().enumerate().map(member).collect()
     }

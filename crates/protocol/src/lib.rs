@@ -4,8 +4,7 @@
 //! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
 //! run's [`record`] makes it saved. On a wide worker group, markers are merged on their way ([`grid`], [`relay`]).
-//! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
-//! [`recovery`], and readers see a run up to its high [`watermark`].
+//! Before all that, a run waits for its turn ([`admission`]). Readers see as much of it as is [`visible`].
 //! A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`], and one that lacks something waits in a
 //! [`pause`].
 
@@ -29,7 +28,6 @@ pub mod frame;
 pub mod gateways;
 pub mod grid;
 pub mod halt;
-pub mod late_records;
 pub mod layout;
 pub mod ledger;
 pub mod orders;
@@ -38,23 +36,20 @@ pub mod params;
 pub mod partial_partitions;
 pub mod pause;
 pub mod provenance;
-pub mod quorum;
 pub mod quota;
 pub mod ranges;
 pub mod real_places;
 pub mod record;
-pub mod recovery;
 pub mod relay;
 pub mod replans;
 pub mod retry_status;
 pub mod review;
 pub mod scale_out;
-pub mod standing;
 pub mod stored;
 pub mod stragglers;
 pub mod text;
 pub mod view;
-pub mod watermark;
+pub mod visible;
 
 pub use baton_digest::Digest;
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use baton_mirror::Term;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,7 +23,6 @@ use crate::{
     provenance::Parent,
     quota::Usage,
     real_places::RealPlaces,
-    recovery::TermNumber,
     replans::Replans,
     retry_status::RetryStatus,
     stored::{Stored, format8},
@@ -42,25 +42,19 @@ pub struct RunRecord {
     /// Where links have led to its files, those of later batches too.
     #[serde(default)]
     pub real_places: RealPlaces,
-    /// The [term](crate::recovery) in which this was written.
-    #[serde(default)]
-    pub term: TermNumber,
-    /// Counts the writes to this id. It shows that the catalog has not gone back in time.
+    /// The catalog's term in which this copy was read or written, and its revision if it was not confirmed then. It is not stored.
+    #[serde(skip)]
+    pub read_as: (Term, Option<u64>),
+    /// Counts the writes to this id.
     pub sequence: u64,
     /// Counts what users have asked of this id. See [`RunStatus::orders`].
     pub orders: u64,
     /// Which of those submitted this run.
     #[serde(default)]
     pub first_order: u64,
-    /// The submissions of the last few runs that had this id before, the newest first.
-    #[serde(default)]
-    pub predecessors: Vec<Digest>,
     /// The commands of the first of those and of the newest, if they named one. See [`crate::orders`].
     #[serde(default)]
     pub commands: Vec<Option<CommandId>>,
-    /// The term in which the last order was carried out.
-    #[serde(default)]
-    pub ordered_in: TermNumber,
     /// Where the run is in its life.
     pub phase: Phase,
     /// Why it is waiting, paused or failed. It never quotes the run's data.
@@ -72,12 +66,6 @@ pub struct RunRecord {
     pub retry_status: RetryStatus,
     /// The newest epoch that was begun.
     pub epoch: Epoch,
-    /// How many numbers up to that were [skipped](Self::past_epochs_of), and so were no attempts of this run.
-    #[serde(default)]
-    pub skipped_epochs: u64,
-    /// The highest epoch of any run that it has displaced. No epoch up to that will commit anything more.
-    #[serde(default)]
-    pub displaced_epoch: Epoch,
     /// Who alone may save versions.
     pub coordinator: Option<Coordinator>,
     /// The workers of the newest epoch.
@@ -88,9 +76,6 @@ pub struct RunRecord {
     pub layout: Layout,
     /// What is saved.
     pub saved: Option<Saved>,
-    /// Only in a witness's copy: the newest version that clients may have been shown. See [`crate::late_records`].
-    #[serde(default)]
-    pub acknowledged: Version,
     /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
@@ -217,26 +202,21 @@ impl RunRecord {
             run: RunKey { id, generation: deleted.map_or(today_ms, |old| today_ms.max(old.run.generation + 1)) },
             facts,
             real_places: RealPlaces::default(),
-            term: 0,
+            read_as: Default::default(),
             sequence: deleted.map_or(0, |old| old.sequence),
             orders,
             first_order: orders,
-            predecessors: deleted.map_or_else(Vec::new, Self::lineage),
             commands: deleted.map_or_else(Vec::new, |old| old.commands.clone()),
-            ordered_in: 0,
             phase: Phase::Queued,
             reason: None,
             error_file: None,
             retry_status: RetryStatus::default(),
             epoch: 0,
-            skipped_epochs: 0,
-            displaced_epoch: 0,
             coordinator: None,
             workers: Vec::new(),
             has_reservation: false,
             layout: Layout::default(),
             saved: None,
-            acknowledged: 0,
             batches: BTreeMap::new(),
             amendments: Amendments::default(),
             held: false,
@@ -283,10 +263,10 @@ impl RunRecord {
 
     /// How many epochs it has begun. That is the `epoch` that clients see.
     pub fn attempts(&self) -> u64 {
-        self.epoch.saturating_sub(self.skipped_epochs)
+        self.epoch
     }
 
-    /// The name of the submission's spare copy, which is kept with the checkpoint in case the catalog loses it.
+    /// The name of the submission's spare copy, if the run is from disk format 8.
     pub fn submission_file(&self) -> FileName {
         FileName { group: 0, epoch: 0, version: 0, digest: self.facts.submission }
     }
@@ -426,15 +406,15 @@ impl RunRecord {
     }
 
     /// Orders the records that one id has had.
-    pub fn age(&self) -> (TermNumber, u64) {
-        (self.term, self.sequence)
+    pub fn age(&self) -> (Term, u64) {
+        (self.read_as.0, self.sequence)
     }
 
     /// Whether the two agree in all that must never be taken back, apart from their epochs. A reason is not among that.
     pub fn has_gist_of(&self, other: &Self) -> bool {
         let gist = |it: &Self| {
             let ending = it.phase.has_ended().then_some(it.phase);
-            (it.term, it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, ending)
+            (it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, ending)
         };
         gist(self) == gist(other) && self.batches == other.batches
     }
@@ -442,14 +422,6 @@ impl RunRecord {
     /// Whether the other lacks something of this record that must never be taken back, given that it is not the later one.
     pub fn adds_to(&self, other: &Self) -> bool {
         !other.has_gist_of(self) || other.attempts() < self.attempts()
-    }
-
-    /// Whether a witness that has this record must write it to a catalog that has `found`.
-    ///
-    /// A worker learns that the catalog has gone back only from the answer to a write, so that one write may land. No
-    /// one is ever told of it. It is one step past the old record, and so at most as new as anything that was lost.
-    pub fn supersedes(&self, found: Option<&Self>) -> bool {
-        found.is_none_or(|found| found.age() < self.age() || (found.age() == self.age() && self.adds_to(found)))
     }
 
     /// The run as clients see it.
@@ -559,17 +531,6 @@ pub(crate) mod tests {
         assert!(matches!(record.take_order(quote(1, 200)), Err(Refusal::Invalid(_))));
         assert!(quote(0, 100).is_carried_out(&record));
         assert_eq!(quote(0, 300).check("run", record.orders), Err(Refusal::Outdated(record.orders)));
-    }
-
-    #[test]
-    fn an_order_supersedes_a_commit_that_landed_in_its_place_but_nothing_of_a_later_term() {
-        let (mut cancelled, mut committed) = (led_under(7), led_under(7));
-        let head = FileName { group: 0, epoch: 1, version: 3, digest: Digest(2) };
-        committed.commit(Saved { head, history: Digest(3) });
-        cancelled.take_order(Quote::default()).and_then(|()| cancelled.control(Control::Cancel)).unwrap();
-        assert!(cancelled.supersedes(Some(&committed)) && !cancelled.supersedes(Some(&cancelled)));
-        (cancelled.sequence, committed.term) = (9, 1);
-        assert!(!cancelled.supersedes(Some(&committed)));
     }
 
     #[test]

@@ -21,8 +21,7 @@ pub const API_HEADER: &str = "baton-api";
 /// be newer, and when a path or a field is renamed.
 pub const API_VERSION: &str = "5";
 
-/// Every answer has this header too: the [origins](crate::recovery::Term::origins) of the worker's cluster, as far as it
-/// knows them, with commas between them. Two workers are of one cluster if they have an origin in common.
+/// Every answer has this header too: the identity of the worker's cluster, if it knows that.
 pub const CLUSTER_HEADER: &str = "baton-cluster";
 
 /// A request to run a workflow.
@@ -154,26 +153,6 @@ impl RunStatus {
     /// The first version of its output: 1, unless it is a fork.
     pub fn first_version(&self) -> Version {
         self.parent.as_ref().map_or(0, |parent| parent.version) + 1
-    }
-
-    /// The run as it may be shown if its [high watermark](crate::watermark) is this.
-    pub fn up_to(mut self, watermark: crate::watermark::HighWatermark) -> Self {
-        if watermark.withholds_order && !self.phase.has_ended() {
-            (self.phase, self.reason) = (Phase::Paused, Some(watermark.reason("a pause or a resume")));
-        }
-        if self.phase.has_ended() && !watermark.has_ended {
-            (self.phase, self.reason) = (Phase::Paused, Some(watermark.reason("the end of the run")));
-            self.ended_at_ms = None;
-        }
-        // Its own reason would be about a later version than the one at which it seems to stand.
-        if self.phase == Phase::Running && watermark.version < self.saved_version {
-            let advice = ". A new one may not count until the workers that are down have been started, or named to \
-                          `baton forget`";
-            self.reason = Some(watermark.reason("a version") + if watermark.lacks_witnesses { advice } else { "" });
-        }
-        self.saved_version = self.saved_version.min(watermark.version);
-        self.epoch = self.epoch.min(Some(watermark.attempts)).filter(|_| !watermark.withholds_epoch);
-        self
     }
 }
 

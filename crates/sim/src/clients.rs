@@ -79,6 +79,7 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
         tracing::info!("w{node} is drained, and taken away");
         cluster.kill(node);
         cluster.set_role(node, Role::Gone);
+        cluster.drained.lock().push(node);
         cluster.world.drives.lock()[node].retire();
         cluster.world.report(cluster.world.auditor.lock().check_saved(&cluster.world));
     });

@@ -4,15 +4,12 @@ use std::sync::Arc;
 
 use baton_frontend::Worker;
 use baton_node::{Config, Tuning};
-use baton_protocol::{
-    crashes::{Crash, RunTag},
-    recovery::WitnessState,
-    stored,
-};
+use baton_protocol::crashes::{Crash, RunTag};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::{
+    copies::report_on,
     faults::Fault,
     world::{Drive, Files, MachineId, NodeId, Owner, Process, ProcessId, World},
 };
@@ -28,8 +25,12 @@ pub struct Cluster {
     pub has_little_memory: Mutex<bool>,
     /// Whether a worker that starts is not told the number of nodes.
     pub is_size_untold: Mutex<bool>,
+    /// What the workers that start from now on are told.
+    pub spare_machines: Mutex<Option<usize>>,
     /// The fault that lasts until the runs have ended, and its machine.
     pub lasting_fault: Mutex<Option<(Fault, MachineId)>>,
+    /// The nodes that a client has seen drained.
+    pub drained: Mutex<Vec<NodeId>>,
 }
 
 struct Node {
@@ -64,7 +65,9 @@ impl Cluster {
             least_memory_bytes: Mutex::default(),
             has_little_memory: Mutex::default(),
             is_size_untold: Mutex::default(),
+            spare_machines: Mutex::default(),
             lasting_fault: Mutex::default(),
+            drained: Mutex::default(),
         })
     }
 
@@ -115,6 +118,7 @@ impl Cluster {
             machine,
             address: state.address.clone(),
             bootstrap_expect,
+            spare_machines: *self.spare_machines.lock(),
             // With the smaller budget nearly every table is spilled.
             memory_bytes: self.world.chance.pick(&budgets).max(*self.least_memory_bytes.lock()),
             catalog_bytes: baton_node::DEFAULT_CATALOG_BYTES,
@@ -186,18 +190,9 @@ impl Cluster {
         self.nodes.lock().iter().enumerate().filter(|(_, node)| node.role != Role::Gone).map(|(id, _)| id).collect()
     }
 
-    /// The machines with a node whose disk does not say that it is a witness.
+    /// The machines with a node whose disk has no note of a confirmed batch.
     pub fn machines_with_new_disks(&self) -> Vec<MachineId> {
-        let is_enrolled = |node: NodeId, file: u64| {
-            let bytes = self.world.drives.lock()[node].durable(&format!("records/witness-state/{file}")).cloned();
-            bytes.and_then(|bytes| stored::unseal::<(u64, WitnessState)>(&bytes)).is_some_and(|(_, it)| it.is_enrolled)
-        };
-        self.machines_of(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))
-    }
-
-    /// The machines with a worker that has not read the catalog since it started.
-    pub fn machines_that_lag(&self) -> Vec<MachineId> {
-        self.machines_of(|node| self.nodes.lock()[node].worker.as_ref().is_some_and(|worker| !worker.has_caught_up()))
+        self.machines_of(|node| report_on(&self.world.drives.lock()[node]).noted.is_none())
     }
 
     /// Whether the node has a worker that has read its disk since it started.
@@ -205,9 +200,9 @@ impl Cluster {
         self.nodes.lock()[node].worker.as_ref().is_some_and(Worker::has_read_disk)
     }
 
-    /// Whether the node's process has had an answer from the catalog since that last started.
-    pub fn has_tag(&self, node: NodeId) -> bool {
-        self.world.catalog.lock().answered.contains(&self.process(node))
+    /// Whether workers are left to their default number of spare machines.
+    pub fn has_spares(&self) -> bool {
+        self.spare_machines.lock().is_none()
     }
 
     pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {

@@ -6,7 +6,6 @@ use tokio::time::sleep;
 
 use crate::{
     backup::Backup,
-    checks::orders::records_on,
     cluster::Cluster,
     faults::{SLOWEST_START, start_one_by_one},
     run::Run,
@@ -54,13 +53,10 @@ pub fn lose_catalog(world: &World) {
     world.auditor.lock().catalog_went_back();
 }
 
-/// Waits until no disk has anything of the deleted run but its tombstone.
+/// Waits until no disk has a file of the deleted run.
 pub async fn until_files_are_gone(cluster: &Cluster, id: &str) {
     let in_path = format!("/{id}@");
-    let has_more = |drive: &Drive| {
-        drive.files().keys().any(|path| !path.starts_with("records-4/") && path.contains(&in_path))
-            || records_on(drive, id).any(|record| !record.is_deleted())
-    };
+    let has_more = |drive: &Drive| drive.files().keys().any(|path| path.contains(&in_path));
     while cluster.nodes().into_iter().any(|node| has_more(&cluster.world.drives.lock()[node])) {
         sleep(Duration::from_millis(200)).await;
     }

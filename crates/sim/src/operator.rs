@@ -1,27 +1,25 @@
 //! An operator who declares workers gone, but only where no rule could safely do without them.
 //!
-//! Those cases are under "What cannot be had" in `journal/evidence-for-the-catalog.md`, and in
+//! Those cases are the two waits of the fault model in `docs/guarantees.md`, and in
 //! `journal/bugs/N-inputs-a-second-shared-store.md`. In any other, runs must go on by themselves, so
 //! a wait that the code could have avoided is not hidden.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_frontend::Worker;
-use baton_protocol::{
-    copies::Member,
-    standing::{Stage, Standing, Standings},
-    view::WorkerStatus,
-};
+use baton_mirror::{Header, Roster};
+use baton_protocol::copies::Member;
 use tokio::time::sleep;
 
 use crate::{
     clients::ask,
     cluster::{Cluster, Role, name},
+    copies::report_on,
     faults::Fault,
-    world::{MachineId, NodeId},
+    world::NodeId,
 };
 
-/// How long runs wait for the catalog's recovery, or for new witnesses, before an operator looks into it.
+/// How long runs wait for mirrors before an operator looks into it.
 const DELAY: Duration = Duration::from_secs(20);
 
 /// What clients count, and so complain of.
@@ -29,26 +27,24 @@ const TOO_FEW_VOTES: &str = "refusals and statuses which said that too few machi
 
 /// What the operator does, for as long as the story lasts.
 pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
-    let (world, mut waiting_since, mut struck_off) = (&cluster.world, Duration::ZERO, BTreeSet::new());
+    let (world, mut waiting_since) = (&cluster.world, Duration::ZERO);
     loop {
         sleep(Duration::from_secs(1)).await;
-        let (standings, count) = (standings(&cluster), world.drives.lock().len());
-        let gone = Vec::from_iter((0..count).filter(|&node| cluster.role(node) == Role::Gone));
-        // One that was drained, retired or forgotten is never forgotten again, not even after a restore.
-        struck_off.extend(gone.iter().copied().filter(|&node| !standings.is_needed(&name(node))));
-        if is_recovered(&cluster) && !has_applicant(&cluster) {
+        let count = world.drives.lock().len();
+        let absent =
+            Vec::from_iter((0..count).filter(|&node| cluster.role(node) == Role::Gone).chain(cut_off(&cluster)));
+        // One that was drained is never forgotten, whatever the roster says.
+        let lost = absent.iter().filter(|node| !cluster.drained.lock().contains(node));
+        let due = Vec::from_iter(lost.filter_map(|&node| Some((node, necessity(&cluster, node, &absent)?))));
+        if due.is_empty() {
             waiting_since = world.now();
-        } else if world.now() > waiting_since + DELAY {
-            let lost = gone.into_iter().filter(|node| !struck_off.contains(node));
-            let absent = Vec::from_iter(lost.chain(cut_off(&cluster)));
-            for &node in &absent {
-                let Some(why) = necessity(&cluster, cluster.machine(node), &absent) else { continue };
-                let forget = async move |worker: Worker| worker.forget(&name(node)).await;
-                if let Some(Ok(())) = ask(&cluster, world.chance.pick(&cluster.nodes()), forget).await {
-                    let fault = cluster.lasting_fault.lock().filter(|_| cluster.role(node) != Role::Gone);
-                    let trouble = fault.map_or(Fault::Loss, |(fault, _)| fault);
-                    world.count(format!("workers that an operator declared gone: {why} ({trouble:?})"));
-                }
+        }
+        for (node, why) in due.into_iter().filter(|_| world.now() > waiting_since + DELAY) {
+            let forget = async move |worker: Worker| worker.forget(&name(node)).await;
+            if let Some(Ok(())) = ask(&cluster, world.chance.pick(&cluster.nodes()), forget).await {
+                let fault = cluster.lasting_fault.lock().filter(|_| cluster.role(node) != Role::Gone);
+                let trouble = fault.map_or(Fault::Loss, |(fault, _)| fault);
+                world.count(format!("workers that an operator declared gone: {why} ({trouble:?})"));
             }
         }
     }
@@ -90,71 +86,43 @@ pub async fn restore_majority(cluster: Arc<Cluster>) {
     }
 }
 
-/// Declares a worker gone that was lost before it checked in, once the list of workers asks for that. Only the story of that
-/// request does so. The wait is not always necessary, so random seeds must show it.
-pub async fn free_old_files(cluster: Arc<Cluster>) {
-    let world = &cluster.world;
-    loop {
-        sleep(3 * DELAY).await;
-        let count = world.drives.lock().len();
-        for node in (0..count).filter(|&node| cluster.role(node) == Role::Gone && is_unheard(&cluster, node)) {
-            let forget = async move |worker: Worker| match is_awaited(&worker.workers().await?, node) {
-                true => worker.forget(&name(node)).await.map(|()| true),
-                false => Ok(false),
-            };
-            if let Some(Ok(true)) = ask(&cluster, world.chance.pick(&cluster.nodes()), forget).await {
-                world.count("workers that an operator declared gone: it never checked in (Loss)");
-            }
-        }
-    }
-}
-
-/// Whether some worker says that it keeps files for this node's sake, and asks for `baton forget`.
-pub fn is_awaited(workers: &[WorkerStatus], node: NodeId) -> bool {
-    let mut requests = workers.iter().filter_map(|it| it.reason.as_ref()).filter(|it| it.contains("baton forget"));
-    requests.any(|reason| reason.split([' ', ',', '.']).any(|word| word == name(node)))
-}
-
-/// Whether the catalog cannot tell that it has all of this member's records. One that has finished a drain is never such.
-fn is_unheard(cluster: &Cluster, node: NodeId) -> bool {
-    let standing = standings(cluster).of(&name(node));
-    let has_checked_in = checked_in_as(cluster, node).is_some_and(|noted| noted.is_in_turn_of(standing));
-    is_listed(cluster, node) && standing.stage < Stage::Relieved && !has_checked_in
-}
-
-/// The standing in its note, unless that is missing or blank.
-pub fn checked_in_as(cluster: &Cluster, node: NodeId) -> Option<Standing> {
-    let note = cluster.world.catalog.lock().entries.get(&format!("checked-in/{}", name(node))).cloned()?;
-    let (signed, standing): (String, Standing) = serde_json::from_slice(&note.value).expect("it is a note");
-    (signed == name(node)).then_some(standing)
-}
-
 /// Whether the catalog has it as a member that is not gone.
-fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
+pub fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
     let entry = cluster.world.catalog.lock().entries.get(&format!("members/{}", name(node))).map(|it| it.value.clone());
     entry.and_then(|value| serde_json::from_slice::<Member>(&value).ok()).is_some_and(|member| !member.gone)
 }
 
-/// Why nothing can safely go on without word from this machine, which has one of the `absent` witnesses.
-fn necessity(cluster: &Cluster, machine: MachineId, absent: &[NodeId]) -> Option<&'static str> {
-    let is_other = |other: &MachineId| *other != machine;
-    let blank = cluster.machines_with_new_disks();
-    let has_enrolled = |node| cluster.world.catalog.lock().entries.contains_key(&format!("enrolled/{}", name(node)));
-    let present = cluster.staying_machines(|node| !absent.contains(&node));
-    if present.iter().all(|other| blank.contains(other)) {
-        // It might come back to an emptied catalog, and recover that without knowing of the new ones.
-        Some("the last witness")
-    } else if is_recovered(cluster) {
-        // A new worker's name would be on one disk alone.
-        let known = cluster.staying_machines(|node| !absent.contains(&node) && has_enrolled(node));
-        (known.len() < 2).then_some("one of two")
-    } else if absent.iter().any(|&node| is_other(&cluster.machine(node))) {
-        // A change may be on just these two.
-        Some("two are absent")
-    } else {
-        // The other's disk may be an old one, for all that a recovery can tell.
-        cluster.machines_that_lag().iter().any(is_other).then_some("another has only its disk")
+/// Why nothing can safely go on without this one of the `absent` nodes.
+fn necessity(cluster: &Cluster, node: NodeId, absent: &[NodeId]) -> Option<&'static str> {
+    let state = cluster.world.catalog.lock().state()?;
+    let is_absent = |mirror: &String| absent.iter().any(|&node| name(node) == *mirror);
+    let rosters = rosters(cluster);
+    let mut own = rosters
+        .iter()
+        .filter(|it| it.machine_of(&name(node)).is_some() && !state.control.forgotten.contains(&name(node)));
+    if state.control.is_open {
+        return own
+            .any(|it| it.machines_with(|mirror| !is_absent(mirror)) <= it.spares() + 1)
+            .then_some("at most f + 1 are left");
     }
+    let drives = cluster.world.drives.lock();
+    let is_blank = |mirror: &String| {
+        (0..drives.len()).any(|node| name(node) == *mirror && report_on(&drives[node]).noted.is_none())
+    };
+    own.any(|it| it.machines_with(|mirror| is_absent(mirror) || is_blank(mirror)) > it.spares())
+        .then_some("more than f are dead")
+}
+
+/// Those that may be in force.
+pub fn rosters(cluster: &Cluster) -> Vec<Roster<String>> {
+    let control = cluster.world.catalog.lock().state().map(|state| state.control).unwrap_or_default();
+    let copies = Vec::from_iter(
+        cluster.nodes().into_iter().filter_map(|node| report_on(&cluster.world.drives.lock()[node]).copy),
+    );
+    let newest =
+        copies.into_iter().filter(|_| !control.is_open).chain(control.base.clone()).max_by_key(|it| it.position);
+    let Some(Header { roster, outgoing, .. }) = newest else { return Vec::new() };
+    outgoing.into_iter().filter(|_| control.confirmed().is_none()).chain([roster]).collect()
 }
 
 /// The nodes that cannot do what is waited for, for as long as the runs last.
@@ -163,28 +131,16 @@ fn cut_off(cluster: &Cluster) -> Vec<NodeId> {
     let is_unable = |node: &NodeId| match fault {
         // A third machine reaches both ends of a broken path, and a slow disk answers in the end.
         Fault::BrokenPath | Fault::SlowDisk => false,
-        // A recovery needs its writes. A new worker needs only its answer, which takes the catalog's tag.
-        Fault::CatalogOutOfReach => !is_recovered(cluster) || !cluster.has_tag(*node),
-        // A recovery needs only what the disk had. A new worker needs its name written there.
-        Fault::FullDisk => is_recovered(cluster),
-        Fault::StalledDisk => is_recovered(cluster) || !cluster.has_read_disk(*node),
+        // An opening needs its report. A batch needs the catalog's tag, and perhaps a snapshot.
+        Fault::CatalogOutOfReach => true,
+        // An opening needs only what the disk had.
+        Fault::FullDisk => is_open(cluster),
+        Fault::StalledDisk => is_open(cluster) || !cluster.has_read_disk(*node),
         _ => true,
     };
     cluster.nodes_on(machine).into_iter().filter(is_unable).collect()
 }
 
-/// Whether some worker is not a witness yet, and not through a fault of its own machine.
-fn has_applicant(cluster: &Cluster) -> bool {
-    let lasting =
-        cluster.lasting_fault.lock().filter(|(fault, _)| !matches!(fault, Fault::BrokenPath | Fault::SlowDisk));
-    cluster.machines_with_new_disks().into_iter().any(|new| lasting.is_none_or(|(_, machine)| machine != new))
-}
-
-fn is_recovered(cluster: &Cluster) -> bool {
-    cluster.world.catalog.lock().recovered_term().is_some()
-}
-
-pub fn standings(cluster: &Cluster) -> Standings {
-    let entry = cluster.world.catalog.lock().entries.get("standings").map(|entry| entry.value.clone());
-    entry.map(|value| serde_json::from_slice(&value).expect("the entry holds standings")).unwrap_or_default()
+fn is_open(cluster: &Cluster) -> bool {
+    cluster.world.catalog.lock().state().is_some_and(|state| state.control.is_open)
 }

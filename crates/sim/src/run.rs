@@ -99,7 +99,7 @@ impl Run {
         let mut quote = self.quote(0);
         let answer = loop {
             if self.cluster.world.chance.one_in(4) {
-                self.send_late_copy(quote);
+                self.send_late_copy(quote, async {});
             }
             let attempt = |worker: Worker| {
                 let submit = self.submit.clone();
@@ -142,11 +142,12 @@ impl Run {
         ask(&self.cluster, node, cancel).await;
     }
 
-    /// An attempt that its client has given up on, and that some node gets round to.
-    fn send_late_copy(&self, quote: Quote) {
+    /// An attempt that its client has given up on, and that some node gets round to `after` this.
+    fn send_late_copy(&self, quote: Quote, after: impl Future<Output = ()> + Send + 'static) {
         let (cluster, submit) = (self.cluster.clone(), self.submit.clone());
         self.cluster.world.spawn(Owner::Outside, async move {
             let world = &cluster.world;
+            after.await;
             world.dawdle(world.chance.any_scale(LATEST_COPY_MS)).await;
             let attempt = async move |worker: Worker| worker.submit(submit, quote).await;
             let answer = ask(&cluster, world.chance.pick(&cluster.nodes()), attempt).await;
@@ -203,8 +204,9 @@ impl Run {
         world.dawdle(world.chance.any_scale(3000)).await;
         world.count("requests to Delete");
         self.told.lock().has_asked_to_delete = true;
+        // A follower may learn of the delete first, which ends this task.
+        self.send_late_copy(self.quote(0), self.gone.clone().cancelled_owned());
         self.delete().await;
-        self.send_late_copy(self.quote(0));
     }
 
     pub async fn delete(&self) {

@@ -66,7 +66,10 @@ pub fn simulate(seed: u64) -> Outcome {
     tracing::info!(seed, network, compute, disk, catalog, ?tuning);
     let pace = Pace { network, compute, disk, catalog };
     match stories::of_seed(seed) {
-        Some(story) => enact(chance, pace, tuning, |cluster| story(cluster, seed)),
+        Some(story) => enact(chance, pace, tuning, |cluster| {
+            *cluster.spare_machines.lock() = stories::spare_machines(seed);
+            story(cluster, seed)
+        }),
         None => enact(chance, pace, tuning, |cluster| stormy_story(cluster, seed, false)),
     }
 }

@@ -1,12 +1,31 @@
 //! The scripted histories, each with some seeds.
 
-use baton_sim::{first_seed_of, sweep};
+use baton_sim::{TWIN_SEED, first_seed_of, sweep};
 
 /// Fails unless every promise is kept, and the story has come to `what` at least so often.
-fn check(story: &str, seeds: u64, (what, least): (&str, u64)) {
-    let summary = sweep(first_seed_of(story)..first_seed_of(story) + seeds, None);
+fn check(story: &str, seeds: u64, count: (&str, u64)) {
+    check_from(first_seed_of(story), seeds, count);
+}
+
+fn check_from(first: u64, seeds: u64, (what, least): (&str, u64)) {
+    let summary = sweep(first..first + seeds, None);
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.counts.get(what).is_some_and(|&count| count >= least), "too few {what}:\n{summary}");
+}
+
+#[test]
+fn the_stories_of_two_survivors_lose_nothing_with_a_spare_machine() {
+    for (story, what) in [
+        ("restored_backup", "orders that outlived a restored backup"),
+        ("impaired_witness", "orders that only an impaired witness had"),
+        ("drained_witness", "holders that waited for the members that a drained worker knew of"),
+        ("unjoined_witness", "recoveries in which empty disks waited for a witness without the catalog"),
+        ("old_witness", "old disks that waited for a sound one"),
+        ("wiped_witness", "recoveries of the catalog"),
+        ("wiped_newcomer", "recoveries of the catalog"),
+    ] {
+        check_from(first_seed_of(story) + TWIN_SEED, 8, (what, 8));
+    }
 }
 
 #[test]
@@ -158,8 +177,8 @@ fn the_first_files_of_a_worker_with_an_empty_disk_are_not_old() {
 }
 
 #[test]
-fn the_holders_of_old_files_say_whom_they_wait_for_until_it_is_forgotten() {
-    check("awaited_member", 8, ("workers that an operator declared gone: it never checked in (Loss)", 8));
+fn no_file_waits_for_a_worker_that_was_lost_just_after_its_report() {
+    check("awaited_member", 8, ("fleets that freed their disks without an operator", 8));
 }
 
 #[test]
@@ -313,6 +332,11 @@ fn what_the_last_machine_has_shown_is_never_taken_back() {
 }
 
 #[test]
+fn a_run_that_only_new_disks_have_outlives_the_catalog() {
+    check("two_new_disks", 10, ("runs that only new disks had", 10));
+}
+
+#[test]
 fn a_witness_does_not_take_a_failed_read_for_an_empty_disk() {
     check("flaky_witnesses", 60, ("orders that outlived failed reads", 60));
 }
@@ -438,8 +462,8 @@ fn two_drains_at_once_leave_two_machines() {
 }
 
 #[test]
-fn a_record_of_an_unknown_term_begins_a_later_one() {
-    check("stray_record", 5, ("runs that went on from a record of an unknown term", 5));
+fn a_run_goes_on_from_a_record_whose_writer_has_died() {
+    check("stray_record", 5, ("runs that went on from a record that no worker had heard of", 5));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Writing a file to several machines.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_host::Host;
@@ -96,7 +96,7 @@ impl Store {
         }
         let members = self.local_stores.members();
         let staying = members.iter().filter(|member| !member.draining && !self.local_stores.has_left(member));
-        irreplaceable_copies(BTreeSet::from_iter(staying.map(|member| &member.machine)).len())
+        irreplaceable_copies(staying)
     }
 
     /// Returns once the file is durable. The spare copy is finished in the background.

@@ -36,6 +36,8 @@ impl LocalStores for SlowPair {
             draining: false,
             failures: Default::default(),
             gone: false,
+            silent: false,
+            spare_machines: None,
         };
         ["first", "second"].map(member).into()
     }

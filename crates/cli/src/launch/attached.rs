@@ -109,7 +109,7 @@ impl Attached {
     }
 
     /// A client of the first worker, which has begun the dry run, once that knows of all workers, so that all take part in
-    /// the first run. They may not be witnesses yet: the submission is checked meanwhile, and waits for that to be saved.
+    /// the first run. They may not be mirrors yet: the submission is checked meanwhile, and waits for that to be saved.
     pub async fn submitting_client(&self) -> Result<Client> {
         let client = Client::plain(&self.workers[0].address, TIMEOUT)?;
         let all_listed = async {

@@ -210,7 +210,10 @@ impl History {
             false => world.names().filter(|_| random.random_bool(0.7)).collect(),
         };
         let machine = |name| if world.has(Flaw::WorkersCountAsMachines) { name } else { world.worker(name).machine };
-        let roster = Roster::new(chosen.into_iter().map(|name| (machine(name), name)), Some(random.random_range(0..4)));
+        let (workers, wish) = (chosen.into_iter().map(|name| (machine(name), name)), Some(random.random_range(0..4)));
+        // No draw decides this, so that each seed keeps its faults.
+        let roster =
+            if self.steps.len().is_multiple_of(2) { Roster::new(workers, wish) } else { Roster::of_all(workers, wish) };
         self.roster = roster.filter(|_| self.design == Design::Rule).unwrap_or(self.roster.clone());
         Ok(())
     }

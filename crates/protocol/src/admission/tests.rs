@@ -39,6 +39,8 @@ impl Hall {
             draining: false,
             failures: Default::default(),
             gone: false,
+            silent: false,
+            spare_machines: None,
         };
         Self {
             scheduler: Scheduler::new(Policy::default()),

@@ -3,7 +3,6 @@ use crate::{
     checkpoint::{CarriedBatch, Head, VersionOutput},
     delivery::Report,
     record::RunRecord,
-    recovery::WitnessState,
 };
 
 /// Small bytes are valid lengths, flags and variants, so a good part of such strings begin with a value.
@@ -27,7 +26,6 @@ fn reads_every_value_of_format_8<T: Stored + PartialEq + std::fmt::Debug>() {
 #[test]
 fn whatever_format_8_could_store_is_still_read() {
     reads_every_value_of_format_8::<RunRecord>();
-    reads_every_value_of_format_8::<(u64, WitnessState)>();
     reads_every_value_of_format_8::<Head>();
     reads_every_value_of_format_8::<Vec<VersionOutput>>();
     reads_every_value_of_format_8::<Vec<CarriedBatch>>();

@@ -9,7 +9,6 @@ use baton_catalog::Entry;
 use baton_protocol::{
     Digest, Version,
     checkpoint::{FileName, RunKey},
-    codec,
     record::{RunRecord, Saved},
 };
 use baton_store::{parse_path, path_of};
@@ -21,6 +20,7 @@ use super::{
 };
 use crate::{
     cluster::name,
+    copies::record_on,
     world::{Moment, NodeId, World},
 };
 
@@ -40,9 +40,6 @@ pub struct Auditor {
     pub recovery: Option<(Duration, Duration)>,
     /// The ids that a client has been told are deleted, and that none has submitted since.
     pub deleted: BTreeSet<String>,
-    /// The digest of every record that has been written, less its coordinator. One that comes again is a witness's
-    /// copy.
-    written: BTreeSet<Digest>,
     /// By their uids.
     runs: BTreeMap<String, Books>,
     /// The paths of the errors' full messages that were on a disk when a record named them.
@@ -54,6 +51,8 @@ struct Books {
     /// The digest of all output up to each version that a commit has ended with.
     histories: BTreeMap<Version, Digest>,
     heads: BTreeSet<FileName>,
+    /// The newest version in a record that was confirmed.
+    confirmed: Version,
     /// Those of the checkpoint that the catalog names.
     files: BTreeSet<FileName>,
     /// When it last saved a version, or was submitted or resumed.
@@ -61,20 +60,24 @@ struct Books {
 }
 
 impl Auditor {
-    /// The newest version that the catalog has ever been told is saved.
+    /// The newest version that the catalog has ever confirmed.
     pub fn saved_version(&self, uid: &str) -> Version {
-        self.runs.get(uid).and_then(|books| books.histories.keys().next_back().copied()).unwrap_or(0)
+        self.runs.get(uid).map_or(0, |books| books.confirmed)
     }
 
     pub fn catalog_written(&mut self, world: &World, writer: NodeId, old: Option<&Entry>, new: &Entry) -> Verdict {
-        let term = world.catalog.lock().recovered_term();
-        if new.key == "term" && term.is_some() {
+        if new.key == "mirrors/gate" && world.catalog.lock().is_answering() {
             return self.check_recovered(world);
+        } else if new.key == "mirrors/gate" {
+            // An opening drops what was only staged.
+            self.runs.values_mut().for_each(|books| books.files.clear());
+        } else if let Some(confirmed) = record(new) {
+            return self.record_confirmed(world, &confirmed);
         }
-        let Some(new) = record(new) else { return Ok(()) };
-        // Until the catalog has recovered no one goes by it, and a worker that has not noticed its restart may write once.
-        let is_late = term != Some(new.term);
-        let is_copy = !self.written.insert(Digest::of(&codec::encode(&RunRecord { coordinator: None, ..new.clone() })));
+        let Some(key) = new.key.strip_prefix("staged/").filter(|key| key.starts_with("runs/")) else { return Ok(()) };
+        let (new, old) = (parse(new), old.map(parse).or_else(|| world.catalog.lock().entries.get(key).map(parse)));
+        // A worker that has not noticed the catalog's restart may write once.
+        let is_late = !world.catalog.lock().is_answering();
         let RunRecord { run, phase, epoch, reason, missing, workers, .. } = &new;
         let deleted = new.is_deleted();
         let (coordinator, saved) = (new.coordinator.as_ref().map(|coordinator| &coordinator.name), new.saved_version());
@@ -91,25 +94,22 @@ impl Auditor {
             "w{writer} wrote {}",
             run.id
         );
-        let may_live = term.is_none() || !self.deleted.contains(&run.id);
+        let may_live = is_late || !self.deleted.contains(&run.id);
         require!(DELETED_RULE, deleted || may_live, "w{writer} wrote {new:?}");
 
         let is_stored = |path: &String| world.drives.lock().iter().any(|drive| drive.durable(path).is_some());
         self.stored_errors.extend(new.error_file.map(|file| path_of(run, &file)).filter(is_stored));
 
-        let old = old.and_then(record).filter(|old| old.facts == new.facts);
+        let old = old.filter(|old| old.facts == new.facts);
         let fresh = || Books {
             run: run.clone(),
             histories: BTreeMap::new(),
             heads: BTreeSet::new(),
+            confirmed: 0,
             files: BTreeSet::new(),
             moved_at: world.now(),
         };
         let books = self.runs.entry(new.status().uid).or_insert_with(fresh);
-        if is_late && is_copy {
-            books.files.clear();
-            return Ok(());
-        }
         if let Some(old) = &old {
             check_step(old, &new)?;
             note_recovery(world, writer, old, &new);
@@ -156,6 +156,16 @@ impl Auditor {
         Ok(())
     }
 
+    fn record_confirmed(&mut self, world: &World, record: &RunRecord) -> Verdict {
+        let Some(books) = self.runs.get_mut(&record.status().uid) else { return Ok(()) };
+        // A delete confirms the commits that it has followed.
+        let last = books.histories.keys().next_back().copied().filter(|_| record.is_deleted());
+        books.confirmed = books.confirmed.max(last.unwrap_or(record.saved_version()));
+        let is_back = !record.is_deleted() && self.deleted.contains(&record.run.id);
+        require!(DELETED_RULE, !is_back || !world.catalog.lock().is_answering(), "{record:?} was confirmed");
+        Ok(())
+    }
+
     fn check_recovered(&self, world: &World) -> Verdict {
         let is_back = |record: &RunRecord| !record.is_deleted() && self.deleted.contains(&record.run.id);
         let back = world.catalog.lock().entries.values().filter_map(record).find(is_back);
@@ -188,15 +198,20 @@ impl Auditor {
     pub fn check_tidy(world: &World) -> Verdict {
         let (drives, may_have_forgotten) = (world.drives.lock(), world.auditor.lock().may_have_forgotten);
         let (mut named, mut epochs) = (BTreeSet::new(), BTreeMap::new());
-        for record in world.catalog.lock().entries.values().filter_map(record).filter(|record| !record.is_deleted()) {
+        let entries = &world.catalog.lock().entries;
+        for record in entries.values().filter_map(record).filter(|record| !record.is_deleted()) {
             epochs.insert(record.run.clone(), record.epoch);
-            named.insert(path_of(&record.run, &record.submission_file()));
-            durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
-            let on_disks =
-                BTreeSet::from_iter(drives.iter().flat_map(|it| it.files().keys()).flat_map(|it| parse_path(it)));
-            for (run, file) in on_disks.iter().filter(|(run, file)| *run == record.run && file.is_irreplaceable()) {
-                durable::check_copies(&drives, run, file, Destroyed::DoesNotCount)?;
-                named.insert(path_of(run, file));
+            let holders = drives
+                .iter()
+                .filter(|drive| record_on(drive, &record.run.id).is_some_and(|it| it.has_gist_of(&record)));
+            let machines = BTreeSet::from_iter(holders.map(|drive| drive.machine));
+            require!(durable::REPAIR_RULE, machines.len() >= 2, "only the machines {machines:?} have {record:?}");
+            let submission = entries.get(&format!("submissions/{}", record.facts.submission)).map(|it| &it.value);
+            for file in durable::irreplaceable_files(&drives, &record, submission)? {
+                let is_extinct = durable::any_copy(&drives, &record.run, &file).is_none();
+                let destroyed = if is_extinct { Destroyed::Counts } else { Destroyed::DoesNotCount };
+                durable::check_copies(&drives, &record.run, &file, destroyed)?;
+                named.insert(path_of(&record.run, &file));
             }
             if let Some(file) = record.error_file {
                 // An error's full message is not computed again if no disk took it, or a fault destroyed it.
@@ -241,10 +256,11 @@ impl Auditor {
 }
 
 fn record(entry: &Entry) -> Option<RunRecord> {
-    entry
-        .key
-        .starts_with("runs/")
-        .then(|| serde_json::from_slice(&entry.value).expect("a run's entry holds its record"))
+    entry.key.starts_with("runs/").then(|| parse(entry))
+}
+
+fn parse(entry: &Entry) -> RunRecord {
+    serde_json::from_slice(&entry.value).expect("a run's entry holds its record")
 }
 
 /// Of any write to a run's record.

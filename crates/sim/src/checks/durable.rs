@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use baton_protocol::{
     Digest, Version,
     checkpoint::{FileName, Head, RunKey, VersionOutput},
-    stored::decode,
+    record::RunRecord,
+    stored::{Never, Stored, decode},
 };
-use baton_store::path_of;
+use baton_store::{parse_path, path_of};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::{Verdict, Violation, require};
 use crate::world::Drive;
@@ -56,6 +58,54 @@ pub fn files_after(
         files.extend(outputs.iter().flat_map(VersionOutput::files));
     }
     Ok(files.into_iter().chain([head]).collect())
+}
+
+#[derive(Serialize, Deserialize)]
+struct Submission {
+    inputs: Vec<Input>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Input {
+    copy: Option<Digest>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CopyIndex {
+    chunks: Vec<Digest>,
+}
+
+impl Stored for Submission {
+    type Format8 = Never;
+}
+
+impl Stored for CopyIndex {
+    type Format8 = Never;
+}
+
+/// The copies of inputs that a run's submission names, and the submission itself unless it is `in_catalog`. The list must
+/// not come from what workers have kept, or a file that all of them had dropped would not be missed.
+pub fn irreplaceable_files(
+    drives: &[Drive],
+    record: &RunRecord,
+    in_catalog: Option<&Bytes>,
+) -> Result<Vec<FileName>, Violation> {
+    let malformed = |error| Violation::new(RULE, format!("{:?}: {error}", record.run));
+    let on_disk = |digest| any_copy(drives, &record.run, &FileName::irreplaceable(digest));
+    let mut digests = Vec::from_iter(in_catalog.is_none().then_some(record.facts.submission));
+    if let Some(submission) = in_catalog.or_else(|| on_disk(record.facts.submission)) {
+        for copy in decode::<Submission>(submission).map_err(malformed)?.inputs.iter().filter_map(|it| it.copy) {
+            let index = on_disk(copy).map(|index| decode::<CopyIndex>(index)).transpose().map_err(malformed)?;
+            digests.extend(index.into_iter().flat_map(|it| it.chunks).chain([copy]));
+        }
+    }
+    let mut files = Vec::from_iter(digests.iter().copied().map(FileName::irreplaceable));
+    if digests.iter().any(|&digest| on_disk(digest).is_none()) {
+        // With every copy of a list gone, any file may have been on it.
+        let kept = drives.iter().flat_map(|drive| drive.files().keys()).filter_map(|path| parse_path(path));
+        files.extend(kept.filter(|(run, file)| *run == record.run && file.is_irreplaceable()).map(|(_, file)| file));
+    }
+    Ok(files)
 }
 
 /// Whether `file` holds carried rows or the next versions' states, and no disk has it.

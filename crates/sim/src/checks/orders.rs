@@ -1,13 +1,8 @@
 //! An acknowledged order is never undone, whatever becomes of the catalog.
 
-use baton_protocol::{
-    record::RunRecord,
-    stored,
-    view::{Control, Phase, RunStatus},
-};
+use baton_protocol::view::{Control, Phase, RunStatus};
 
 use super::{Verdict, require};
-use crate::world::Drive;
 
 pub const RULE: &str = "an acknowledged order is never undone";
 
@@ -23,10 +18,4 @@ pub fn check(status: &RunStatus, control: Control, order: &RunStatus) -> Verdict
     let has_stood_still = (status.phase, status.saved_version) == (order.phase, order.saved_version);
     require!(RULE, status.orders >= order.orders && (has_stood_still || !still_holds), "{order:?} became {status:?}");
     Ok(())
-}
-
-/// The record that a disk would have of a run after a power cut, in each of its two files.
-pub fn records_on<'a>(drive: &'a Drive, id: &str) -> impl Iterator<Item = RunRecord> + use<'a> {
-    let paths = [0, 1].map(|file| format!("records-4/{id}@{file}"));
-    paths.into_iter().filter_map(|path| stored::unseal(drive.durable(&path)?))
 }

@@ -11,6 +11,7 @@ use crate::{
     checks::durable::REPAIR_RULE,
     clients::{drain, forget},
     cluster::{Cluster, Role},
+    copies::record_on,
     data,
     run::Run,
     scenario::in_time,
@@ -47,9 +48,10 @@ pub async fn and_new_disks(cluster: Arc<Cluster>, seed: u64) {
         sleep(TIME_TO_COPY).await;
     }
     for number in 0..DELETED_RUNS {
-        let has =
-            |node: NodeId, file| world.drives.lock()[node].durable(&format!("records-4/run-{number}@{file}")).is_some();
-        if STAYING.into_iter().filter(|&node| has(node, 0) || has(node, 1)).count() < 2 {
+        let has = |&node: &NodeId| {
+            record_on(&world.drives.lock()[node], &format!("run-{number}")).is_some_and(|it| it.is_deleted())
+        };
+        if STAYING.into_iter().filter(has).count() < 2 {
             world.violate(REPAIR_RULE, "a tombstone is on fewer than two disks");
         }
         world.count("tombstones that outlasted their disks");

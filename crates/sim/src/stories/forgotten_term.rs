@@ -19,7 +19,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let backup = Backup::take(world);
 
     world.catalog.lock().restart();
-    while world.catalog.lock().recovered_term().is_none() {
+    while !world.catalog.lock().is_answering() {
         sleep(Duration::from_millis(1)).await;
     }
     [0, 1].into_iter().for_each(|node| cluster.cut_power(cluster.machine(node)));

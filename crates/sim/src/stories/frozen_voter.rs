@@ -8,8 +8,8 @@ use tokio::time::sleep;
 
 use super::{finish_stream, start_machines, stream_up_to};
 use crate::{
-    checks::orders::records_on,
     cluster::{Cluster, name},
+    copies::record_on,
 };
 
 const SAVED: u64 = 3;
@@ -35,7 +35,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     sleep(A_WHILE).await;
     // A record lists a batch only until its version is saved, which it can be if the run does without the frozen worker.
     let has_batch = |record: RunRecord| record.batches.contains_key(&(SAVED + 1)) || record.saved_version() > SAVED;
-    if world.drives.lock().iter().any(|drive| records_on(drive, "run").any(has_batch)) {
+    if world.drives.lock().iter().any(|drive| record_on(drive, "run").is_some_and(has_batch)) {
         world.count("batches that were pinned beside a frozen worker");
     }
 

@@ -79,7 +79,7 @@ async fn save_versions(cluster: &Arc<Cluster>, seed: u64) -> (Arriving, Backup) 
 async fn forget_versions(cluster: &Cluster, backup: &Backup) {
     let epoch = record(cluster).epoch;
     restore_founders(cluster, backup);
-    until(cluster, "the recovery", || cluster.world.catalog.lock().recovered_term().is_some()).await;
+    until(cluster, "the recovery", || cluster.world.catalog.lock().is_answering()).await;
     loop {
         sleep(AT_REST).await;
         order(cluster, Control::Pause).await;
@@ -121,7 +121,9 @@ async fn order(cluster: &Cluster, control: Control) {
 }
 
 pub fn record(cluster: &Cluster) -> RunRecord {
-    serde_json::from_slice(&cluster.world.catalog.lock().entries["runs/run"].value).expect("it holds a record")
+    let entries = &cluster.world.catalog.lock().entries;
+    serde_json::from_slice(&entries.get("staged/runs/run").unwrap_or_else(|| &entries["runs/run"]).value)
+        .expect("it holds a record")
 }
 
 async fn until(cluster: &Cluster, what: &str, is_met: impl Fn() -> bool) {

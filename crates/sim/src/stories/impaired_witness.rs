@@ -32,7 +32,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 
     let mut others = cluster.nodes();
     let [old, impaired] = [(); 2].map(|()| others.remove(chance.below(others.len())));
-    others.iter().for_each(|&node| cluster.kill(node));
+    // With a spare machine a third has the order, and loses its disk.
+    let third = others.get(2).copied().filter(|_| cluster.has_spares());
+    others.iter().filter(|&&node| Some(node) != third).for_each(|&node| cluster.kill(node));
     in_time(&cluster, "the orders", async {
         insist(&cluster, async |worker| worker.revoke("eve", 1).await).await.expect("two machines are up");
         cancelled.control(Control::Cancel).await;
@@ -43,6 +45,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     backup.restore_catalog(world);
     backup.restore_disk(world, old);
+    third.into_iter().for_each(|node| world.drives.lock()[node].replace(Default::default()));
     let mut saboteur = Saboteur::new(cluster.clone());
     let cut = (!chance.one_in(4)).then(|| saboteur.strike(CatalogOutOfReach, impaired));
     cluster.start(impaired);
@@ -58,7 +61,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         mend(&cluster);
     }
     in_time(&cluster, "the recovery", async {
-        while world.catalog.lock().recovered_term().is_none() {
+        while !world.catalog.lock().is_answering() {
             sleep(Duration::from_millis(1)).await;
         }
     })

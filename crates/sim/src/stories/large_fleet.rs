@@ -8,8 +8,8 @@ use futures::{FutureExt, future::join_all};
 use tokio::time::sleep;
 
 use crate::{
-    backup::Backup, checks::orders, clients::insist, cluster::Cluster, data::Arriving, run::Run, scenario::in_time,
-    workflows,
+    backup::Backup, checks::orders, clients::insist, cluster::Cluster, copies::record_on, data::Arriving, run::Run,
+    scenario::in_time, workflows,
 };
 
 const WORKERS: usize = 66;
@@ -21,9 +21,8 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     join_all(nodes.iter().map(|&node| cluster.request(node, |worker| async move { worker.ready().await }.boxed())))
         .await;
     let until_caught_up = async || {
-        while !cluster.machines_that_lag().is_empty() {
-            sleep(Duration::from_millis(100)).await;
-        }
+        join_all(nodes.iter().map(|&node| cluster.request(node, |worker| async move { worker.ready().await }.boxed())))
+            .await;
     };
     let stream = Arriving::new(seed).expect("/tmp can be written");
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), Some(2));
@@ -37,7 +36,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     }
     sleep(Duration::from_secs(1)).await;
 
-    let has_record = |&node: &usize| world.drives.lock()[node].durable("records-4/run@1").is_some();
+    let has_record = |&node: &usize| record_on(&world.drives.lock()[node], "run").is_some();
     let witnesses = Vec::from_iter(nodes.iter().copied().filter(has_record));
     let dead = cluster.machine(chance.pick(&witnesses));
     for node in witnesses.into_iter().filter(|&node| cluster.machine(node) != dead) {
@@ -50,6 +49,10 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 
     cluster.cut_power(dead);
     backup.restore_catalog(world);
+    // Three machines have no spare.
+    for node in cluster.nodes_on(dead).into_iter().filter(|_| machines == 3) {
+        in_time(&cluster, "the operator's command", crate::clients::forget(&cluster, node)).await;
+    }
     // This asks for no record, as any worker that has seen one would then put it back.
     let recovery = insist(&cluster, async |worker| worker.refresh_revocations().await);
     in_time(&cluster, "a recovery without one machine", recovery).await.expect("it is only refused for a while");

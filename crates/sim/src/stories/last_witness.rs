@@ -1,5 +1,5 @@
-//! Two of three machines lose their disks while the third is down, so neither can become a witness. A new run must pause,
-//! say why, and keep its coordinator. It goes on when the third is back, or when an operator has declared it gone.
+//! Two machines join while one of the two that there were is down, so neither can become a mirror. A new run must pause,
+//! say why, and keep its coordinator. It goes on when that one is back, or when an operator has declared it gone.
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,16 +24,12 @@ const WATCHED_TIME: Duration = Duration::from_secs(30);
 
 pub async fn story(cluster: Arc<Cluster>, _: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
-    start_machines(&cluster, 3).await;
+    start_machines(&cluster, 2).await;
     sleep(chance.millis(3000..=5000)).await;
-    // Until the catalog has restarted, the founders are witnesses by their names alone.
     lose_catalog(world);
     sleep(SETTLING_TIME).await;
-    (0..3).for_each(|node| cluster.kill(node));
-    for node in [1, 2] {
-        world.drives.lock()[node].replace(Default::default());
-        cluster.start(node);
-    }
+    cluster.kill(0);
+    (2..4).for_each(|machine| _ = cluster.add(machine));
 
     let run = Run::new(&cluster, "run".into(), &WORKFLOWS[0], data::complete(), None);
     let watch = async {
@@ -58,4 +54,27 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
     };
     in_time(&cluster, "the submission", join(watch, run.submit())).await;
     in_time(&cluster, "the output", run.follow()).await;
+}
+
+/// Two of three machines lose their disks while the third is down. They are on the roster, so a new run goes on. If the catalog
+/// is then lost and the third returns, which has never heard of the run, that must still be there.
+pub async fn and_two_new_disks(cluster: Arc<Cluster>, _: u64) {
+    let world = &cluster.world;
+    start_machines(&cluster, 3).await;
+    sleep(world.chance.millis(3000..=5000)).await;
+    lose_catalog(world);
+    sleep(SETTLING_TIME).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in [1, 2] {
+        world.drives.lock()[node].replace(Default::default());
+        cluster.start(node);
+    }
+
+    let run = Run::new(&cluster, "run".into(), &WORKFLOWS[0], data::complete(), None);
+    in_time(&cluster, "the submission", run.submit()).await;
+    in_time(&cluster, "the output", run.follow()).await;
+    lose_catalog(world);
+    cluster.start(0);
+    in_time(&cluster, "the output again", run.follow()).await;
+    world.count("runs that only new disks had");
 }

@@ -3,11 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::{
-    record::RunRecord,
-    stored,
-    view::{Control, Refusal},
-};
+use baton_protocol::view::{Control, Refusal};
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -16,6 +12,7 @@ use crate::{
     checks::pauses,
     clients::{ask, forget},
     cluster::{Cluster, Role, name},
+    copies::record_on,
     data::{Arriving, DAYS},
     run::Run,
     scenario::in_time,
@@ -94,7 +91,5 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 
 /// Whether its disk has the order. Those that only hold the run's files have an earlier record, and start early with that.
 fn is_witness(cluster: &Cluster, node: NodeId) -> bool {
-    let drive = &cluster.world.drives.lock()[node];
-    let records = drive.files().iter().filter(|(path, _)| path.starts_with("records-4/"));
-    records.filter_map(|(_, bytes)| stored::unseal::<RunRecord>(bytes)).any(|record| record.orders > record.first_order)
+    record_on(&cluster.world.drives.lock()[node], "run").is_some_and(|record| record.orders > record.first_order)
 }

@@ -50,7 +50,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     }
 
     match (run.status_at(lone).await, run.read_at(lone, NEWEST).await, run.read_at(lone, ALL).await) {
-        (Some(status), Some(_), Some(_)) if status.saved_version < world.auditor.lock().saved_version(&status.uid) => {
+        (Some(status), Some(_), Some(_))
+            if status.saved_version < super::handovers::record(&cluster).saved_version() =>
+        {
             world.count("versions that were withheld for lack of witnesses");
         }
         (Some(_), Some(_), Some(_)) => {}

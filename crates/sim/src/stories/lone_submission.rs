@@ -32,8 +32,8 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     cluster.cut_power(cluster.machine(lone));
     world.auditor.lock().may_have_forgotten = true;
     lose_catalog(world);
-    // One that has only just started may have an old disk, for all that a recovery can tell.
-    if !cluster.machines_that_lag().is_empty() {
+    // Three machines have no spare.
+    if cluster.machines().len() == 3 {
         in_time(&cluster, "the operator's command", forget(&cluster, lone)).await;
     }
     in_time(&cluster, "the output", join(run.follow(), run.watch())).await;

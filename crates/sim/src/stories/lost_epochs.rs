@@ -45,9 +45,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     finish_stream(&cluster, &stream, &run, 3).await;
 }
 
-/// The catalog restarts, and all disks but one stall before the run has a watermark again. It goes through some
+/// The catalog restarts, and all disks but one stall as soon as it answers. The run goes through some
 /// epochs, and then the power fails, and that disk and the catalog are lost.
-pub async fn without_a_watermark(cluster: Arc<Cluster>, seed: u64) {
+pub async fn just_after_an_opening(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     start_machines(&cluster, 3).await;
     let (stream, run) = stream_up_to(&cluster, seed, 2).await;
@@ -57,7 +57,7 @@ pub async fn without_a_watermark(cluster: Arc<Cluster>, seed: u64) {
     let sound = stalled.remove(stalled.iter().position(|&node| Some(name(node)) == coordinator).unwrap_or(0));
     world.catalog.lock().restart();
     in_time(&cluster, "the recovery", async {
-        while world.catalog.lock().recovered_term().is_none() {
+        while !world.catalog.lock().is_answering() {
             sleep(Duration::from_millis(1)).await;
         }
     })
@@ -71,7 +71,7 @@ pub async fn without_a_watermark(cluster: Arc<Cluster>, seed: u64) {
     sleep(Duration::from_secs(15)).await;
     // A refusal would keep the rule too.
     let before = run.status_at(sound).await.map(|status| status.epoch);
-    if before == Some(None) {
+    if before.is_some_and(|shown| shown < Some(super::epochs_begun(&cluster))) {
         world.count("statuses that left out an epoch which was not confirmed");
     }
 

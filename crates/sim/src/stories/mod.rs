@@ -162,7 +162,7 @@ const STORIES: &[(&str, Story)] = &[
     ("new_scheduler", |cluster, seed| new_scheduler::story(cluster, seed).boxed()),
     ("slow_planning", |cluster, seed| slow_planning::story(cluster, seed).boxed()),
     ("drained_witness", |cluster, seed| old_files::beside_a_drained_witness(cluster, seed).boxed()),
-    ("awaited_member", |cluster, seed| old_files::until_a_member_is_forgotten(cluster, seed).boxed()),
+    ("awaited_member", |cluster, seed| old_files::after_a_member_has_reported(cluster, seed).boxed()),
     ("stale_drain_report", |cluster, seed| restarted_drain::during_the_report(cluster, seed).boxed()),
     ("second_drain", |cluster, seed| restarted_drain::and_drained_again(cluster, seed).boxed()),
     ("cancelled_planning", |cluster, seed| cancelled_planning::story(cluster, seed).boxed()),
@@ -175,9 +175,28 @@ const STORIES: &[(&str, Story)] = &[
     ("lost_epochs", |cluster, seed| lost_epochs::story(cluster, seed).boxed()),
     ("former_replicas", |cluster, seed| departed_members::and_new_disks(cluster, seed).boxed()),
     ("former_members", |cluster, seed| departed_members::and_a_power_cut(cluster, seed).boxed()),
-    ("lone_epochs", |cluster, seed| lost_epochs::without_a_watermark(cluster, seed).boxed()),
+    ("lone_epochs", |cluster, seed| lost_epochs::just_after_an_opening(cluster, seed).boxed()),
     ("experiments", |cluster, seed| experiments::story(cluster, seed).boxed()),
+    ("two_new_disks", |cluster, seed| last_witness::and_two_new_disks(cluster, seed).boxed()),
 ];
+
+/// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.
+const OF_TWO_SURVIVORS: [&str; 7] = [
+    "restored_backup",
+    "old_witness",
+    "wiped_witness",
+    "wiped_newcomer",
+    "impaired_witness",
+    "drained_witness",
+    "unjoined_witness",
+];
+/// From this one of its seeds on, such a story is played with the default, and as many machines as that needs.
+pub const TWIN_SEED: u64 = SEEDS_PER_STORY / 2;
+
+/// How many spare machines the workers of this seed are told to have.
+pub(crate) fn spare_machines(seed: u64) -> Option<usize> {
+    OF_TWO_SURVIVORS.map(first_seed_of).iter().any(|&first| (first..first + TWIN_SEED).contains(&seed)).then_some(0)
+}
 
 /// The first seed of the story with this name.
 pub fn first_seed_of(story: &str) -> u64 {
@@ -213,7 +232,7 @@ async fn check_wait_for_cut_off(cluster: &Cluster, node: NodeId) {
     .await;
 }
 
-/// How many epochs the run has begun, by the catalog. A status leaves out those that two witnesses do not have.
+/// How many epochs the run has begun, by the catalog. A status leaves out those that are not confirmed.
 fn epochs_begun(cluster: &Cluster) -> u64 {
     handovers::record(cluster).attempts()
 }

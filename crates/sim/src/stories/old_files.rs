@@ -2,25 +2,22 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::{
-    record::RunRecord,
-    standing::{Stage, Standing},
-};
+use baton_protocol::record::RunRecord;
 use tokio::time::{sleep, timeout};
 
 use super::{start_machines, stream_up_to};
 use crate::{
     backup::Backup,
-    checks::{RUNS_END, durable},
-    clients::{drain, insist},
+    checks::durable,
+    clients::{drain, forget, insist},
     cluster::{Cluster, name},
     faults::start_one_by_one,
     long_after::lose_catalog,
-    operator::{checked_in_as, free_old_files, is_awaited, standings},
+    operator::is_listed,
     run::Run,
     scenario::{in_time, settle},
     workflows,
-    world::{DriveHealth, NodeId, Owner},
+    world::{DriveHealth, NodeId},
 };
 
 const LAST_DAY: u64 = 8;
@@ -86,13 +83,13 @@ pub async fn after_a_lost_note(cluster: Arc<Cluster>, seed: u64) {
     world.count("fleets that freed their disks without a retired worker's note");
 }
 
-/// A worker is lost before it has checked in, and then others join. The files that those are given do not wait for it.
+/// A worker is lost as soon as it has reported, and then others join. The files that those are given do not wait for it.
 pub async fn beside_an_unheard_member(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     start_machines(&cluster, 4).await;
     sleep(AT_REST).await;
     world.catalog.lock().restart();
-    while world.catalog.lock().entries.contains_key(&format!("checked-in/{}", name(3))) {
+    while !has_reported(&cluster, 3) {
         sleep(Duration::from_millis(1)).await;
     }
     cluster.lose(3);
@@ -105,38 +102,30 @@ pub async fn beside_an_unheard_member(cluster: Arc<Cluster>, seed: u64) {
     world.count("newcomers that freed their disks beside an unheard member");
 }
 
-/// A worker is lost before it has checked in. The old files wait for it, their holders say so, and `baton forget` ends that.
-pub async fn until_a_member_is_forgotten(cluster: Arc<Cluster>, seed: u64) {
+/// A worker is lost as soon as it has reported to a catalog that has restarted. No file waits for it.
+pub async fn after_a_member_has_reported(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
     let has_drain = seed.is_multiple_of(2);
     start_machines(&cluster, chance.pick(&[3, 4]) + usize::from(has_drain)).await;
     let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
     sleep(AT_REST).await;
     world.catalog.lock().restart();
-    while world.catalog.lock().entries.contains_key(&format!("checked-in/{}", name(2))) {
+    while !has_reported(&cluster, 2) {
         sleep(Duration::from_millis(1)).await;
     }
     cluster.lose(2);
     sleep(2 * AT_REST).await;
-    let list = async || insist(&cluster, |worker| async move { worker.workers().await }).await.unwrap_or_default();
     if has_drain {
         drain(&cluster, 1);
     } else {
         in_time(&cluster, "the delete", run.delete()).await;
     }
-    sleep(12 * AT_REST).await;
-    if !is_awaited(&list().await, 2) {
-        world.violate(RUNS_END, "no worker says that its files wait for w2");
-    }
-    world.spawn(Owner::Outside, free_old_files(cluster.clone()));
     settle(&cluster).await;
-    if is_awaited(&list().await, 2) {
-        world.violate(RUNS_END, "w2 is forgotten, and still said to be awaited");
-    }
+    world.count("fleets that freed their disks without an operator");
 }
 
-/// After a power cut all are heard, and the catalog has lost nothing. Then a worker is lost before it has checked in. A deleted
-/// run's files should go, and a drain should end, without an operator. They do not, which is a known issue.
+/// After a power cut all are heard, and the catalog has lost nothing. Then a worker is lost. A deleted
+/// run's files should go, and a drain should end, without an operator.
 pub async fn after_a_member_was_heard(cluster: Arc<Cluster>, seed: u64) {
     let (world, has_drain) = (&cluster.world, seed.is_multiple_of(2));
     start_machines(&cluster, 3 + usize::from(has_drain)).await;
@@ -145,7 +134,7 @@ pub async fn after_a_member_was_heard(cluster: Arc<Cluster>, seed: u64) {
     cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
     world.catalog.lock().restart();
     cluster.nodes().into_iter().for_each(|node| cluster.start(node));
-    while world.catalog.lock().recovered_term().is_none() {
+    while !world.catalog.lock().is_answering() {
         sleep(Duration::from_millis(1)).await;
     }
     cluster.lose(2);
@@ -187,7 +176,7 @@ pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the second submission", other.submit()).await;
 
     let set = |health| world.drives.lock()[stale].health = health;
-    let has_checked_in = |node| checked_in_as(&cluster, node).is_some();
+    let has_checked_in = |node| world.catalog.lock().entries.contains_key(&format!("enrolled/{}", name(node)));
     // So it makes its copies after it has listed its old files.
     set(DriveHealth::Slow(200));
     cluster.start(stale);
@@ -216,7 +205,7 @@ pub async fn of_a_record_that_advances(cluster: Arc<Cluster>, seed: u64) {
 }
 
 /// A holder is down while others join, and while the only other witness that it knows of is drained. Then the cluster goes back to
-/// its founders. The drained worker returns, and dies as soon as the catalog has its standing. The files must wait for the others.
+/// its founders. The drained worker returns, and dies as soon as the catalog lists it. The holder must keep its files, under either id.
 pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     start_machines(&cluster, 2).await;
@@ -225,10 +214,13 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     let [holder, drained] = join_two_and_lose_a_founder(&cluster).await;
     let (stream, _run) = stream_up_to(&cluster, seed, 3).await;
     sleep(AT_REST).await;
+    if cluster.has_spares() {
+        in_time(&cluster, "the operator's command", forget(&cluster, 1)).await;
+    }
     cluster.cut_power(cluster.machine(holder));
     (4..7).for_each(|machine| _ = cluster.add(machine));
     sleep(2 * AT_REST).await;
-    let is_gone = || standings(&cluster).of(&name(drained)).stage == Stage::Gone;
+    let is_gone = || !is_listed(&cluster, drained);
     let _ = insist(&cluster, |worker| async move { worker.drain(&name(drained)).await }).await;
     in_time(&cluster, "the drain", until(is_gone)).await;
     sleep(AT_REST).await;
@@ -238,8 +230,11 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     let head = record.saved.expect("it has saved versions").head;
     let files = durable::files_of(&world.drives.lock(), &record.run, head).expect("a head names its files");
     let count_held = || {
-        let drives = world.drives.lock();
-        files.iter().filter(|file| durable::any_copy(&drives[holder..=holder], &record.run, file).is_some()).count()
+        let (runs, drives) =
+            (Vec::from_iter(recovered(&cluster).into_iter().chain([record.clone()])), world.drives.lock());
+        let is_held =
+            |file: &&_| runs.iter().any(|it| durable::any_copy(&drives[holder..=holder], &it.run, file).is_some());
+        files.iter().filter(is_held).count()
     };
     let held = count_held();
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
@@ -249,7 +244,7 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     cluster.start(holder);
     sleep(2 * AT_REST).await;
     cluster.start(drained);
-    in_time(&cluster, "the standings", until(|| standings(&cluster).of(&name(drained)) != Standing::default())).await;
+    in_time(&cluster, "its entry", until(|| is_listed(&cluster, drained))).await;
     cluster.cut_power(cluster.machine(drained));
     sleep(4 * AT_REST).await;
     let left = count_held();
@@ -277,6 +272,11 @@ pub fn restore_founders(cluster: &Cluster, backup: &Backup) {
         backup.restore_disk(&cluster.world, founder);
         cluster.start(founder);
     }
+}
+
+fn has_reported(cluster: &Cluster, node: NodeId) -> bool {
+    let catalog = cluster.world.catalog.lock();
+    catalog.is_answering() || catalog.written_since_restart.contains(&format!("mirrors/reports/{}", name(node)))
 }
 
 fn recovered(cluster: &Cluster) -> Option<RunRecord> {

@@ -1,8 +1,7 @@
 //! A run was deleted months ago, but one disk still has its live record. The power fails just as that worker is getting rid
 //! of it, and the catalog is emptied, or goes back to before the delete. The run must not come back, and its files must go.
 //!
-//! The disk is either one from before the delete, or a current one with the tombstone in one of the record's two files
-//! and the live record in the other.
+//! The disk is either one from before the delete, or a current one with the copy of the catalog from before it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,8 +10,8 @@ use tokio::time::sleep;
 use super::start_machines;
 use crate::{
     backup::Backup,
-    checks::orders::records_on,
     cluster::Cluster,
+    copies::record_on,
     data,
     faults::start_one_by_one,
     long_after::{let_months_pass, lose_catalog, until_files_are_gone},
@@ -32,13 +31,13 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     sleep(SETTLING_TIME).await;
     let (node, before_delete) = (chance.pick(&cluster.nodes()), Backup::take(world));
     let files = || world.drives.lock()[node].files().clone();
+    let mut records = files();
+    records.retain(|path, _| path.starts_with("mirror/"));
 
     run.delete().await;
-    while !records_on(&world.drives.lock()[node], "run").any(|record| record.is_deleted()) {
+    while !record_on(&world.drives.lock()[node], "run").is_some_and(|record| record.is_deleted()) {
         sleep(Duration::from_millis(1)).await;
     }
-    let mut records = files();
-    records.retain(|path, _| path.starts_with("records-4/"));
     let_months_pass(world).await;
 
     cluster.kill(node);
@@ -50,7 +49,7 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     }
     cluster.start(node);
     world.dawdle(chance.any_scale(3000)).await;
-    if records_on(&world.drives.lock()[node], "run").any(|record| !record.is_deleted()) {
+    if record_on(&world.drives.lock()[node], "run").is_some_and(|record| !record.is_deleted()) {
         world.count("power cuts that found a long deleted run on a disk");
     }
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));

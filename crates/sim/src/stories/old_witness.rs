@@ -29,7 +29,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 
     let mut others = cluster.nodes();
     let [old, sound] = [(); 2].map(|()| others.remove(chance.below(others.len())));
-    others.iter().for_each(|&node| cluster.kill(node));
+    // With a spare machine a third has the order, and loses its disk.
+    let third = others.get(2).copied().filter(|_| cluster.has_spares());
+    others.iter().filter(|&&node| Some(node) != third).for_each(|&node| cluster.kill(node));
     let order = chance.pick(&[Some(Control::Pause), Some(Control::Cancel), None]);
     in_time(&cluster, "the orders", async {
         insist(&cluster, async |worker| worker.revoke("eve", 1).await).await.expect("two machines are up");
@@ -43,6 +45,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     backup.restore_catalog(world);
     backup.restore_disk(world, old);
+    third.into_iter().for_each(|node| world.drives.lock()[node].replace(Default::default()));
     others.iter().chain([&old]).for_each(|&node| cluster.start(node));
     sleep(chance.millis(10_000..=120_000)).await;
     match ask(&cluster, old, async |worker| worker.status("run").await).await {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_frontend::Worker;
-use baton_protocol::{standing::Stage, view::WorkerStatus};
+use baton_protocol::view::WorkerStatus;
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -12,7 +12,7 @@ use crate::{
     checks::durable::RULE,
     clients::{ask, drain, insist},
     cluster::{Cluster, name},
-    operator::standings,
+    operator::{is_listed, rosters},
     scenario::{in_time, settle},
     world::{CatalogHealth, NodeId},
 };
@@ -57,9 +57,8 @@ pub async fn and_drained_again(cluster: Arc<Cluster>, _: u64) {
         sleep(chance.millis(0..=3000)).await;
         in_time(&cluster, "another drain", drain_and_keep(&cluster)).await;
         sleep(10 * MOMENT).await;
-        let standing = standings(&cluster).of(&name(DRAINED));
-        if standing.stage != Stage::Gone {
-            world.violate(RULE, format!("a drained worker has {standing:?}"));
+        if is_listed(&cluster, DRAINED) || rosters(&cluster).iter().any(|it| it.machine_of(&name(DRAINED)).is_some()) {
+            world.violate(RULE, "a drained worker still counts");
         }
         world.count("workers that were drained again");
     }

@@ -20,7 +20,7 @@ const SAVED: u64 = 3;
 
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
-    start_machines(&cluster, chance.pick(&[4, 5, 7])).await;
+    start_machines(&cluster, chance.pick(&[4, 5, 7]) + usize::from(cluster.has_spares())).await;
     let stream = Arriving::new(seed).expect("/tmp can be written");
     let deliver = |day| stream.deliver(day).expect("/tmp can be written");
     (2..=SAVED).for_each(deliver);

@@ -1,12 +1,11 @@
-//! The catalog has a record of a term that it has never begun, and that no worker has heard of. Its run must be read, and
-//! go on.
+//! The catalog has a staged record that no worker has heard of, as if its writer had died. Its run must be read, and go on.
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::record::RunRecord;
+use baton_catalog::Entry;
 use tokio::time::sleep;
 
-use super::{finish_stream, start_machines, stream_up_to};
+use super::{finish_stream, handovers, start_machines, stream_up_to};
 use crate::{cluster::Cluster, scenario::in_time};
 
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
@@ -15,13 +14,11 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let (stream, run) = stream_up_to(&cluster, seed, 2).await;
     sleep(Duration::from_secs(5)).await;
 
-    world.catalog.lock().entries.entry("runs/run".into()).and_modify(|entry| {
-        let mut record: RunRecord = serde_json::from_slice(&entry.value).expect("the entry holds a record");
-        record.term += 5 << 32;
-        entry.value = serde_json::to_vec(&record).expect("a record is plain data").into();
-        entry.revision += 1;
-    });
+    let mut record = handovers::record(&cluster);
+    record.sequence += 1;
+    let (key, value) = ("staged/runs/run".to_owned(), serde_json::to_vec(&record).expect("a record is plain data"));
+    world.catalog.lock().entries.insert(key.clone(), Entry { key, value: value.into(), revision: seed });
     in_time(&cluster, "a status", run.status()).await;
     finish_stream(&cluster, &stream, &run, 3).await;
-    world.count("runs that went on from a record of an unknown term");
+    world.count("runs that went on from a record that no worker had heard of");
 }

@@ -27,13 +27,13 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), data::complete(), None);
     let backup = world.catalog.lock().entries.clone();
 
-    // The twin has found the id free, and is writing the workflow, when its process freezes.
+    // The twin has found the id free, and has yet to write, when its process freezes.
     let (node, this, submit) = (chance.pick(&cluster.nodes()), cluster.clone(), run.submit.clone());
     world.spawn(Owner::Outside, async move {
         ask(&this, node, async |worker| worker.submit(submit, NEW_ID).await).await;
     });
     let has = |world: &World, prefix| world.catalog.lock().entries.keys().any(|key| key.starts_with(prefix));
-    while !has(world, "submissions/") {
+    while !world.catalog.lock().has_told_its_size {
         sleep(Duration::from_millis(1)).await;
     }
     world.scheduler.freeze(cluster.process(node));

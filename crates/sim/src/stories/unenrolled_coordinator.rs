@@ -20,7 +20,6 @@ const TIME_TO_GO_ON: Duration = Duration::from_secs(60);
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     start_machines(&cluster, 3).await;
-    // Until the catalog has restarted, the founders are witnesses by their names alone.
     world.catalog.lock().restart();
     sleep(Duration::from_secs(5)).await;
     world.wires.lock().cuts.extend([(0, 1), (1, 0)]);

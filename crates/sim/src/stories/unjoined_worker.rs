@@ -75,7 +75,7 @@ pub async fn in_a_recovery(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the submission", run.submit()).await;
     sleep(Duration::from_secs(5)).await;
     let (backup, unjoined) = (Backup::take(world), machines - 1);
-    (1..unjoined).for_each(|node| cluster.kill(node));
+    (1 + usize::from(is_catalog_lost && cluster.has_spares())..unjoined).for_each(|node| cluster.kill(node));
     in_time(&cluster, "the cancel", run.control(Control::Cancel)).await;
 
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
@@ -97,10 +97,10 @@ pub async fn in_a_recovery(cluster: Arc<Cluster>, seed: u64) {
     world.count("recoveries in which empty disks waited for a witness without the catalog");
 }
 
-/// The same power cut, but it is this worker whose disk is empty. It talks to no one, so the recovery waits: an open bug.
+/// The same power cut, but it is this worker whose disk is empty. It talks to no one, and is the one spare machine.
 pub async fn without_a_disk(cluster: Arc<Cluster>, _: u64) {
     let world = &cluster.world;
-    start_machines(&cluster, 3).await;
+    start_machines(&cluster, 4).await;
     let unjoined = world.chance.pick(&cluster.nodes());
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     world.catalog.lock().restart();

@@ -26,7 +26,6 @@ pub async fn story_of_a_wiped_worker(cluster: Arc<Cluster>, seed: u64) {
 async fn enact(cluster: Arc<Cluster>, seed: u64, machines: usize, has_old_name: bool) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
     start_machines(&cluster, machines).await;
-    // Until the catalog has restarted, the founders are witnesses by their names alone.
     world.catalog.lock().restart();
     let stream = Arriving::new(seed).expect("/tmp can be written");
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), None);

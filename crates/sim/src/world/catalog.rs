@@ -8,7 +8,7 @@ use std::{
 
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Change, Condition, Entry, Era, Range, Revision, Unavailable, Write, transact_on};
-use baton_protocol::recovery::{Term, TermNumber};
+use baton_cluster::CatalogState;
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CATALOG, MachineId, Moment, NodeId, Owner, Process, ProcessId, World};
+use super::{CATALOG, MachineId, Moment, NodeId, Owner, Process, World};
 
 /// How long a client waits for an answer.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,8 +33,10 @@ pub struct Server {
     pub entries: Entries,
     /// How often each node has asked for the list of members.
     pub member_reads: BTreeMap<NodeId, u64>,
-    /// The processes that have had an answer since it last started.
-    pub answered: BTreeSet<ProcessId>,
+    /// Whether it has been asked that, which is the last step before a run is created.
+    pub has_told_its_size: bool,
+    /// The keys that have been written since it last started.
+    pub written_since_restart: BTreeSet<String>,
     restarts: u64,
     /// Wakes the watches.
     changed: Arc<Notify>,
@@ -50,14 +52,20 @@ impl Server {
     /// Starts again from its disk. Requests that were on their way are lost with their connections.
     pub fn restart(&mut self) {
         self.restarts += 1;
-        self.answered.clear();
+        self.written_since_restart.clear();
         self.changed.notify_waiters();
     }
 
-    /// The term of this incarnation, once its recovery is over.
-    pub fn recovered_term(&self) -> Option<TermNumber> {
-        let term: Term = serde_json::from_slice(&self.entries.get("term")?.value).expect("the entry holds a term");
-        (term.is_recovered && term.incarnation == self.restarts + 1).then_some(term.number)
+    /// Its entry about itself, once it has been closed since it started.
+    pub fn state(&self) -> Option<CatalogState> {
+        let state =
+            CatalogState::decode(&self.entries.get(CatalogState::KEY)?.value).expect("the entry holds the state");
+        (state.incarnation == self.restarts + 1).then_some(state)
+    }
+
+    /// Whether it has confirmed a batch since then.
+    pub fn is_answering(&self) -> bool {
+        self.state().is_some_and(|state| state.control.confirmed().is_some())
     }
 }
 
@@ -113,10 +121,6 @@ impl Process {
             Ok(Some(Some(answer))) => {
                 // As with a real catalog, a process learns of a restart only from an answer.
                 self.era.lock().note(restarts + 1);
-                let mut catalog = self.world.catalog.lock();
-                if catalog.restarts == restarts {
-                    catalog.answered.insert(self.id);
-                }
                 return Ok(answer);
             }
             Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), TIMEOUT / 10, TIMEOUT])).await,
@@ -182,6 +186,7 @@ impl Catalog for Process {
             let changes = transact_on(&mut world.catalog.lock().entries, &conditions, &writes);
             for (change, old) in changes.iter().flatten() {
                 if let Change::Put(entry) = change {
+                    world.catalog.lock().written_since_restart.insert(entry.key.clone());
                     world.report(world.auditor.lock().catalog_written(world, node, old.as_ref(), entry));
                 }
             }
@@ -200,6 +205,11 @@ impl Catalog for Process {
 
     fn new_revision(&self) -> Revision {
         self.world.chance.bits()
+    }
+
+    async fn used_bytes(&self) -> Result<u64, Unavailable> {
+        self.world.catalog.lock().has_told_its_size = true;
+        self.call(|_| 0).await
     }
 
     fn era(&self) -> Era {

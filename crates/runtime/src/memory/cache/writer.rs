@@ -49,7 +49,7 @@ pub(crate) async fn write_when_idle(executors: Arc<Executors>, registry: Arc<Reg
         }
         let wait = if executors.count() == 0 || now < hurried_until { Duration::ZERO } else { LONGEST_WAIT };
         let Some(key) = cache.next_to_write(wait).filter(|_| now >= paused_until) else {
-            forget_deleted_runs(&executors, &registry).await;
+            forget_deleted_runs(&executors, &registry);
             let _ = timeout(LOOK_GAP, memory.spilling.notified()).await;
             continue;
         };
@@ -62,10 +62,10 @@ pub(crate) async fn write_when_idle(executors: Arc<Executors>, registry: Arc<Reg
 }
 
 /// A file that another run's plan has a use for stays until that epoch ends, as its coordinator may count on it.
-async fn forget_deleted_runs(executors: &Executors, registry: &Registry) {
+fn forget_deleted_runs(executors: &Executors, registry: &Registry) {
     let files = &executors.memory.cache.files;
     for run in files.runs() {
-        let record = registry.witness.recall(&run.id).await;
+        let record = registry.seen.newest(&run.id);
         if record.is_some_and(|record| record.run > run || (record.run == run && record.is_deleted())) {
             let running = executors.all();
             let tables = running.iter().flat_map(|executor| &executor.plan.tables);

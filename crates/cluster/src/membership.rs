@@ -1,0 +1,44 @@
+//! This worker's place in its cluster, and an operator's word on that of others.
+
+use std::sync::Arc;
+
+use baton_catalog::Unavailable;
+use baton_host::Shared;
+use baton_protocol::access::Revocations;
+use parking_lot::Mutex;
+
+use crate::{
+    mirrors::{enrolment, follow::Follower},
+    registry::Registry,
+};
+
+/// See the module.
+pub struct Membership {
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) follower: Arc<Follower>,
+    pub(crate) has_joined: Arc<Shared<bool>>,
+    pub(crate) revoked: Mutex<Revocations>,
+}
+
+impl Membership {
+    /// The random number that the cluster got when it was founded, if this worker knows it. It does once the catalog has answered.
+    pub fn identity(&self) -> Option<u64> {
+        self.registry.gate.last_pass().and_then(|pass| pass.cluster).or_else(|| self.follower.local.cluster())
+    }
+
+    /// Waits until this worker is enrolled, and its disk counts when the catalog restarts.
+    pub async fn until_joined(&self) {
+        self.has_joined.until(|has| *has).await;
+    }
+
+    /// Whether it has anything to tell a catalog that has restarted.
+    pub fn has_read_disk(&self) -> bool {
+        self.follower.local.has_read_disk()
+    }
+
+    /// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog is closed, in which case
+    /// it may not list the worker.
+    pub async fn forget(&self, name: &str) -> Result<bool, Unavailable> {
+        enrolment::forget(&self.registry.fleet, &self.registry.confirmer, name).await
+    }
+}

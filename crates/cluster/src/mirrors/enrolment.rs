@@ -1,0 +1,66 @@
+//! Makes a member's entry last. A worker lists itself before the catalog is open, so the list is not mirrored. Each entry is
+//! copied to a key that is, and the roster follows from those.
+
+use baton_catalog::{Catalog, Range, Unavailable, Write};
+use baton_protocol::copies::Member;
+use bytes::Bytes;
+
+use super::{
+    confirm::Confirmer,
+    layout::{ENROLLED, overlay, stage, staged_key},
+    message::Need,
+    reports::report_key,
+    roster::members,
+    state::{GATE, Look, Swaps, is_overtaken, restarted},
+};
+use crate::fleet::{Fleet, member_key};
+
+/// The key and the value of a member's copy. Its failures are not worth a batch.
+pub(crate) fn enrolment(member: &Member) -> (String, Bytes) {
+    let value = serde_json::to_vec(&Member { failures: Default::default(), ..member.clone() });
+    (format!("{ENROLLED}{}", member.name), value.expect("a member is plain data").into())
+}
+
+/// Returns once the entry that this worker has now is confirmed, by a batch that was cut after the call.
+pub(crate) async fn enrol(catalog: &dyn Catalog, confirmer: &Confirmer, name: &str) -> Result<(), Unavailable> {
+    let key = format!("{ENROLLED}{name}");
+    loop {
+        let ranges = [&member_key(name), &key, &staged_key(&key)].map(|key| Range::key(key));
+        let (look, [listed, confirmed, staged]) = Look::with(catalog, ranges).await?;
+        let Some(listed) = listed.first().filter(|_| look.is_open()) else { return Err(restarted()) };
+        let value = members([&listed.value]).first().map(|member| enrolment(member).1);
+        let conditions = [(listed.key.clone(), Some(listed.revision)), (GATE.into(), look.gate)];
+        if overlay(&confirmed, &staged).get(&key) == value.as_ref()
+            || catalog.transact(&conditions, &[stage(&key, value, catalog.new_revision())]).await?
+        {
+            return confirmer.confirm(look.state.control.term, Need::new()).await;
+        }
+    }
+}
+
+/// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog is closed, in which case
+/// only a copy may know the name.
+pub(crate) async fn forget(fleet: &Fleet, confirmer: &Confirmer, name: &str) -> Result<bool, Unavailable> {
+    let catalog = &*fleet.catalog;
+    if let Some(member) = fleet.named(name) {
+        fleet.forget(&member).await?;
+    }
+    let look = loop {
+        let look = Look::at(catalog).await?;
+        let (mut swaps, mut state) = (Swaps::after(catalog, &look), look.state.clone());
+        if !look.is_current() {
+            return Err(restarted());
+        }
+        state.control.forgotten.insert(name.into());
+        swaps.push(Write::Remove(report_key(name))).await?;
+        match swaps.commit(state).await {
+            Err(error) if is_overtaken(&error) => {}
+            outcome => break outcome?,
+        }
+    };
+    if look.is_open() {
+        // It may be the lack of mirrors that the operator is mending. The entry is then part of the next batch.
+        let _ = enrol(catalog, confirmer, name).await;
+    }
+    Ok(!look.is_open())
+}

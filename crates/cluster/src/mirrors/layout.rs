@@ -1,0 +1,59 @@
+//! Where things are in the catalog.
+//!
+//! A **mirrored** key holds only confirmed values. A write goes to `staged/KEY`, a batch is all that is staged at one moment, and
+//! the transaction that confirms the batch moves its values to their keys. Any other key is lost with the catalog.
+
+use std::collections::BTreeMap;
+
+use baton_catalog::{Entry, Range, Revision, Write};
+use bytes::Bytes;
+
+/// The runs' records.
+pub(crate) const RUNS: &str = "runs/";
+/// Their submissions, if those are small.
+pub(crate) const SUBMISSIONS: &str = "submissions/";
+/// The lasting copy of each member's entry.
+pub(crate) const ENROLLED: &str = "enrolled/";
+/// The revoked tokens.
+pub(crate) const REVOKED: &str = "revoked";
+/// See [`Lineage`](super::lineage::Lineage).
+pub(crate) const LINEAGE: &str = "lineage";
+/// How the mirrored keys begin.
+pub const MIRRORED: [&str; 5] = [RUNS, SUBMISSIONS, ENROLLED, REVOKED, LINEAGE];
+
+pub(crate) const STAGED: &str = "staged/";
+
+/// By key, the new value, or none if it is removed.
+pub(crate) type Changes = BTreeMap<String, Option<Bytes>>;
+
+pub(crate) fn bytes_of(changes: &Changes) -> usize {
+    changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
+}
+
+pub(crate) fn staged_key(key: &str) -> String {
+    format!("{STAGED}{key}")
+}
+
+/// What is staged for the keys of `range`.
+pub(crate) fn staged_range(range: &Range) -> Range {
+    Range { start: staged_key(&range.start), end: [STAGED.as_bytes(), &range.end].concat(), ..Range::prefix("") }
+}
+
+/// Stages a value, or a removal. An empty value stands for the latter, so no mirrored key has one.
+pub(crate) fn stage(key: &str, value: Option<Bytes>, revision: Revision) -> Write {
+    assert!(MIRRORED.iter().any(|prefix| key.starts_with(prefix)), "{key} is not mirrored");
+    assert!(value.as_ref().is_none_or(|value| !value.is_empty()), "the value of {key} is empty");
+    Write::put(staged_key(key), value.unwrap_or_default(), revision)
+}
+
+/// The key and the value that a staged entry stands for.
+pub(crate) fn unstage(entry: &Entry) -> (String, Option<Bytes>) {
+    (entry.key[STAGED.len()..].to_owned(), Some(entry.value.clone()).filter(|value| !value.is_empty()))
+}
+
+/// What the keys will hold once all that is `staged` has been confirmed.
+pub(crate) fn overlay<'a>(confirmed: &[Entry], staged: impl IntoIterator<Item = &'a Entry>) -> BTreeMap<String, Bytes> {
+    let confirmed = confirmed.iter().map(|entry| (entry.key.clone(), Some(entry.value.clone())));
+    let newest = Changes::from_iter(confirmed.chain(staged.into_iter().map(unstage)));
+    newest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+}

@@ -1,0 +1,171 @@
+//! One attempt to open a closed catalog, or to found a cluster in it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use baton_catalog::{Catalog, Range, Unavailable};
+use baton_mirror::{Obstacle, Position, Reports, Source};
+use baton_protocol::{copies::Member, visible::TOO_FEW_WORKERS};
+
+use super::{
+    enrolment::enrolment,
+    layout::{ENROLLED, LINEAGE, overlay, stage, staged_range},
+    lineage::Lineage,
+    load::load,
+    local::LocalMirror,
+    migration,
+    reports::{Published, REPORTS},
+    roster,
+    state::{Look, State, Swaps, pack, unpack},
+};
+use crate::fleet::{Fleet, MEMBERS, MEMBERS_CHANGED, machines, member_key, name_some};
+
+/// What has come of it.
+pub(crate) enum Attempt {
+    /// The catalog is worth another look.
+    Over,
+    /// Clients are told this.
+    Waits(String),
+    /// This other worker has the newest copy, so it or one with the same must open.
+    LeftTo(String, Position),
+}
+
+/// Begins a term that is above all in these reports.
+pub(crate) async fn close(catalog: &dyn Catalog, look: &Look, reports: &Reports<String>) -> Result<(), Unavailable> {
+    let mut state = State { incarnation: look.era.incarnation, ..look.state.clone() };
+    state.control.close(catalog.new_revision(), reports);
+    Swaps::after(catalog, look).commit(state).await.map(drop)
+}
+
+pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<Attempt, Unavailable> {
+    let catalog = &*fleet.catalog;
+    let (mut look, [entries, witnesses]) = Look::with(catalog, [Range::prefix(REPORTS), migration::marker()]).await?;
+    if !look.is_current() || look.is_open() {
+        return Ok(Attempt::Over);
+    }
+    let mut heard = Vec::from_iter(entries.iter().filter_map(|entry| unpack::<Published>(&entry.value).ok()));
+    let reports = Reports::from_iter(heard.iter().map(|it| (it.member.name.clone(), it.report.clone())));
+    let mut state = State { is_loading: false, confirmer: fleet.me.name.clone(), ..look.state.clone() };
+    heard.retain(|it| it.report.promised == state.control.term);
+    let members = Vec::from_iter(heard.iter().map(|it| it.member.clone()));
+    fleet.remember(&Vec::from_iter(heard.iter().flat_map(|it| it.others.clone())));
+
+    // A catalog that has confirmed a batch knows that its founding was not replaced by another.
+    let mut founders = if state.has_confirmed { Some(0) } else { heard.iter().filter_map(|it| it.founders).max() };
+    if !witnesses.is_empty() && !state.has_confirmed && heard.iter().all(|it| it.report.noted.is_none()) {
+        let unheard = migration::unheard(fleet, &members, &state.control.forgotten).await?;
+        if !unheard.is_empty() && !state.control.is_outbid(&reports) {
+            return Ok(Attempt::Waits(unheard_reason(fleet, unheard.iter()).await));
+        }
+        if migration::has_heard_a_witness(&witnesses) {
+            founders = Some(0);
+        }
+    }
+    let opened = state.control.open(&reports, founders.unwrap_or(usize::MAX));
+    let (mut founded, base) = (Vec::new(), state.control.base.as_ref().map(|base| base.position));
+    match opened {
+        Err(Obstacle::Outbid) => return close(catalog, &look, &reports).await.map(|()| Attempt::Over),
+        Err(Obstacle::Unheard(names)) => return Ok(Attempt::Waits(unheard_reason(fleet, names.iter()).await)),
+        Err(Obstacle::TooFewFounders) => {
+            let more =
+                founders.map(|founders| founders.saturating_sub(members.len() + state.control.forgotten.len()).max(1));
+            return Ok(Attempt::Waits(founders_reason(more)));
+        }
+        Err(Obstacle::NoCopyOf(_)) => {
+            let mut names = BTreeSet::from_iter(heard.iter().flat_map(|it| &it.others).map(|it| &it.name));
+            members.iter().for_each(|member| _ = names.remove(&member.name));
+            let reason = format!("{NO_COPY}, such as {}", name_some(names.iter().copied()));
+            return Ok(Attempt::Waits(with_outsiders(fleet, reason, names.into_iter()).await));
+        }
+        _ if machines(&members) < 2 => return Ok(Attempt::Waits(format!("{TOO_FEW_WORKERS}: {ONE_MACHINE}"))),
+        Ok(Source::Catalog) => {}
+        Ok(Source::Mirror(holder)) => {
+            let newest = base.expect("it has opened");
+            if local.head().await.report.position() != base {
+                return Ok(Attempt::LeftTo(holder, newest));
+            }
+            look = load(catalog, &look, local, newest).await?;
+        }
+        Err(Obstacle::NoCluster) => {
+            let roster = roster::wanted(None, members.clone()).expect("there are two machines");
+            state.control.found(catalog.new_revision(), roster);
+            founded = [migration::former_members(fleet, &witnesses, &members).await?, members.clone()].concat();
+        }
+        Err(Obstacle::SeveralClusters) => return Ok(Attempt::Waits(SEVERAL_CLUSTERS.into())),
+    }
+
+    let mut swaps = Swaps::after(catalog, &look);
+    if founded.is_empty() {
+        relist(fleet, &mut swaps, &state, &members).await?;
+        let has_base = |it: &&Published| it.report.position() == base;
+        state.holders = heard.iter().filter(has_base).map(|it| it.member.name.clone()).collect();
+    }
+    for (key, value) in founded.iter().map(enrolment) {
+        swaps.put(key, value).await?;
+    }
+    swaps.commit(state).await?;
+    tracing::info!(workers = members.len(), "the catalog has started, and enough of its mirrors have been heard");
+    Ok(Attempt::Over)
+}
+
+/// Lists those that were not `heard` as they were enrolled, as the list may be old. Stages what this opening has to record.
+async fn relist(fleet: &Fleet, swaps: &mut Swaps<'_>, state: &State, heard: &[Member]) -> Result<(), Unavailable> {
+    let (catalog, enrolled, [lineage, staged_lineage]) = (&*fleet.catalog, Range::prefix(ENROLLED), Lineage::ranges());
+    let ranges = [Range::prefix(MEMBERS), staged_range(&enrolled), enrolled, lineage, staged_lineage];
+    let (_, [listed, staged, enrolled, lineage @ ..]) = Look::with(catalog, ranges).await?;
+    let listed = roster::members(listed.iter().map(|entry| &entry.value));
+    for mut member in roster::members(overlay(&enrolled, &staged).values()) {
+        if heard.iter().any(|it| it.name == member.name) {
+            continue;
+        } else if state.control.forgotten.contains(&member.name) {
+            member.gone = true;
+            let (key, value) = enrolment(&member);
+            swaps.push(stage(&key, Some(value), catalog.new_revision())).await?;
+        }
+        let listed = listed.iter().find(|it| it.name == member.name);
+        member.failures = listed.map(|it| it.failures).unwrap_or_default();
+        if listed != Some(&member) {
+            swaps.put(member_key(&member.name), serde_json::to_vec(&member).expect("a member is plain data")).await?;
+        }
+    }
+    swaps.put(MEMBERS_CHANGED, Vec::new()).await?;
+    let mut lineage = Lineage::of(&lineage)?;
+    lineage.forgotten.extend(state.control.forgotten.iter().map(|name| (name.clone(), state.control.term)));
+    lineage.forgotten.retain(|name, _| heard.iter().all(|it| it.name != *name));
+    lineage.opened_at.extend(state.control.base.as_ref().map(|base| base.position));
+    swaps.push(stage(LINEAGE, Some(pack(&lineage)), catalog.new_revision())).await
+}
+
+const ONE_MACHINE: &str =
+    "a cluster needs two machines, and answers nothing before it has them. Start a worker with another --machine";
+const SEVERAL_CLUSTERS: &str = "the workers of this catalog have the disks of more than one cluster. Stop those that do not \
+                                belong here, and restart the catalog";
+const NO_COPY: &str = "the catalog has restarted and has lost writes, so runs wait for a worker that has a copy of them. \
+                       Start those that are down";
+
+async fn unheard_reason(fleet: &Arc<Fleet>, names: impl Iterator<Item = &String> + Clone) -> String {
+    let reason = format!(
+        "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {}. \
+         Start them, or run `baton forget WORKER` for each that is gone for good",
+        name_some(names.clone())
+    );
+    with_outsiders(fleet, reason, names).await
+}
+
+async fn with_outsiders(fleet: &Arc<Fleet>, mut reason: String, names: impl Iterator<Item = &String>) -> String {
+    let _ = fleet.refresh().await;
+    let outsiders = name_some(fleet.outsiders(names).iter());
+    if !outsiders.is_empty() {
+        reason += &format!(". These are running, but cannot reach this catalog or were given another: {outsiders}");
+    }
+    reason
+}
+
+fn founders_reason(more: Option<usize>) -> String {
+    let remedy = match more {
+        Some(more) => format!("Start at least {more} more, or give the workers a lower --bootstrap-expect"),
+        None => "Start those, or give the workers of a new cluster --bootstrap-expect with their number".into(),
+    };
+    format!(
+        "{TOO_FEW_WORKERS}: all that answer have empty disks, so this is a new cluster or one whose other machines have its data. {remedy}"
+    )
+}

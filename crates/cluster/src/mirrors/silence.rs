@@ -1,0 +1,94 @@
+//! Takes a worker that has long been silent off the roster, so that it uses up no spare machine.
+//!
+//! Each worker watches those after it by name, up to the first that answers. The timer decides only when that is tried. It is just
+//! as safe if the worker is alive, which then enrols again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_catalog::Unavailable;
+use baton_protocol::copies::{Member, WANTED_COPIES};
+use baton_store::LocalStores;
+use tokio::time::{Instant, sleep};
+
+use super::{confirm::Confirmer, enrolment::enrol};
+use crate::{
+    fleet::Fleet,
+    message::{Reply, Request},
+};
+
+const PAUSE: Duration = Duration::from_secs(2);
+/// A worker that is only being restarted is back sooner.
+const LONG_SILENCE: Duration = Duration::from_secs(30);
+/// A longer row of silent workers is struck off in several steps.
+const MAX_WATCHED: usize = 32;
+
+pub(crate) async fn run(fleet: Arc<Fleet>, confirmer: Arc<Confirmer>) {
+    let (mut silent_since, mut unconfirmed) = (BTreeMap::new(), BTreeSet::new());
+    loop {
+        sleep(PAUSE).await;
+        let since = |member: Member| {
+            let process = (member.name.clone(), member.life);
+            let since = silent_since.get(&process).map_or_else(Instant::now, |(_, since)| *since);
+            (process, (member, since))
+        };
+        silent_since = BTreeMap::from_iter(silent_successors(&fleet).await.into_iter().map(since));
+        let overdue = silent_since.values().filter(|(_, since)| since.elapsed() > LONG_SILENCE);
+        let overdue = Vec::from_iter(overdue.map(|(member, _)| member));
+        let _ = strike_off(&fleet, &confirmer, overdue, &mut unconfirmed).await;
+    }
+}
+
+async fn silent_successors(fleet: &Fleet) -> Vec<Member> {
+    let members = fleet.known();
+    let (before, after) = members.split_at(members.partition_point(|member| member.name <= fleet.me.name));
+    let mut silent = Vec::new();
+    for member in after.iter().chain(before).filter(|member| !member.has_left()).take(MAX_WATCHED) {
+        if member.name == fleet.me.name || matches!(fleet.call(member, &Request::Ping).await, Ok(Reply::Alive { .. })) {
+            break;
+        }
+        silent.push(member.clone());
+    }
+    silent
+}
+
+async fn strike_off(
+    fleet: &Fleet,
+    confirmer: &Confirmer,
+    overdue: Vec<&Member>,
+    unconfirmed: &mut BTreeSet<String>,
+) -> Result<(), Unavailable> {
+    if !overdue.is_empty() && can_spare(fleet).await {
+        // Only a worker that can have a batch confirmed knows that it is not the one who is cut off.
+        enrol(&*fleet.catalog, confirmer, &fleet.me.name).await?;
+        for member in overdue {
+            let (listed, revision) = fleet.entry(member).await?;
+            if listed.life == member.life && fleet.swap_entry(&Member { silent: true, ..listed }, revision).await? {
+                tracing::info!(worker = member.name, "a worker has long been silent, and no longer counts");
+                unconfirmed.insert(member.name.clone());
+            }
+        }
+        fleet.refresh().await?;
+    }
+    while let Some(name) = unconfirmed.first() {
+        enrol(&*fleet.catalog, confirmer, name).await?;
+        unconfirmed.pop_first();
+    }
+    Ok(())
+}
+
+/// A worker needs the roster's machines to return, and should find enough even if another has failed by then.
+async fn can_spare(fleet: &Fleet) -> bool {
+    let (members, mut machines) = (fleet.known(), BTreeSet::new());
+    let mut members = Vec::from_iter(members.iter().filter(|member| !member.has_left()));
+    members.sort_by_cached_key(|member| fleet.is_suspect(member));
+    for member in members {
+        if machines.len() < WANTED_COPIES && !machines.contains(&member.machine) && fleet.is_available(member).await {
+            machines.insert(&member.machine);
+        }
+    }
+    machines.len() == WANTED_COPIES
+}

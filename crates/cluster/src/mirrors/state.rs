@@ -1,0 +1,189 @@
+//! The catalog's entry about itself, and the transactions that depend on it.
+
+use baton_catalog::{Catalog, Entry, Era, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Range, Revision, Unavailable, Write};
+use baton_mirror::{Control, Term};
+use baton_protocol::{
+    bounds::MAX_ENTRY_BYTES,
+    stored::{self, Never, Stored},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// An empty entry that is written whenever the catalog closes, opens or begins to answer. All workers watch it, and each
+/// write depends on it. Neither would do with the state, which changes with every batch.
+pub(crate) const GATE: &str = "mirrors/gate";
+/// A page of the largest submissions then has 16 MiB.
+const PAGE_ENTRIES: usize = 256;
+
+/// The rule's [`Control`], with what only its users need.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// What the rule goes by.
+    pub control: Control<String>,
+    /// The incarnation of the catalog that began the term. Any other must close first.
+    pub incarnation: u64,
+    /// Whether this catalog has ever confirmed a batch of its cluster.
+    pub(crate) has_confirmed: bool,
+    /// Whether the mirrored keys are being replaced with a copy.
+    pub(crate) is_loading: bool,
+    /// Who has cut the last batch. Others leave the next to it, so that they share batches and spoil none.
+    pub(crate) confirmer: String,
+    /// The mirrors that were sent the last batch, and so need only the next.
+    pub holders: Vec<String>,
+}
+
+impl Stored for State {
+    type Format8 = Never;
+}
+
+impl State {
+    /// Where it is.
+    pub const KEY: &str = "mirrors/state";
+
+    /// Reads the value of its entry.
+    pub fn decode(value: &[u8]) -> Result<Self, Unavailable> {
+        unpack(value)
+    }
+
+    fn gate(&self) -> (Term, bool, bool, bool) {
+        (self.control.term, self.control.is_open, self.control.confirmed().is_some(), self.is_loading)
+    }
+}
+
+/// Rosters name every machine, and a value may have several.
+pub(crate) fn pack(value: &impl Stored) -> Bytes {
+    snap::raw::Encoder::new().compress_vec(&stored::encode(value)).expect("it is far below 4 GiB").into()
+}
+
+pub(crate) fn unpack<T: Stored>(value: &[u8]) -> Result<T, Unavailable> {
+    stored::decode(&snap::raw::Decoder::new().decompress_vec(value).unwrap_or_default())
+        .map_err(|error| Unavailable(format!("the catalog was written by another release of Baton ({error})")))
+}
+
+/// One read of the state.
+#[derive(Clone)]
+pub(crate) struct Look {
+    pub state: State,
+    pub revision: Option<Revision>,
+    /// That of the [`GATE`].
+    pub gate: Option<Revision>,
+    pub era: Era,
+}
+
+impl Look {
+    /// Reads the state and these ranges, as of one moment.
+    pub async fn with<const N: usize>(
+        catalog: &dyn Catalog,
+        ranges: [Range; N],
+    ) -> Result<(Self, [Vec<Entry>; N]), Unavailable> {
+        let ranges = [&ranges[..], &[Range::key(State::KEY), Range::key(GATE)]].concat();
+        loop {
+            let era = catalog.era();
+            let mut found = catalog.read(&ranges).await?;
+            if catalog.era() == era {
+                let [gate, entry] = [(); 2].map(|()| found.pop().and_then(|mut entries| entries.pop()));
+                let state = entry.as_ref().map(|entry| State::decode(&entry.value)).transpose()?.unwrap_or_default();
+                let look = Self { state, revision: entry.map(|it| it.revision), gate: gate.map(|it| it.revision), era };
+                return Ok((look, found.try_into().expect("there is an answer for each range")));
+            }
+        }
+    }
+
+    pub async fn at(catalog: &dyn Catalog) -> Result<Self, Unavailable> {
+        Ok(Self::with(catalog, []).await?.0)
+    }
+
+    /// Whether the catalog has been closed since it last started from its disks.
+    pub fn is_current(&self) -> bool {
+        self.revision.is_some() && self.state.incarnation == self.era.incarnation
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_current() && self.state.control.is_open
+    }
+}
+
+/// Any number of writes, in as many transactions as they need. Each also swaps the state, so it takes effect only on a catalog
+/// that has all earlier ones, and whose state no one else has changed.
+pub(crate) struct Swaps<'a> {
+    catalog: &'a dyn Catalog,
+    look: Look,
+    writes: Vec<Write>,
+    bytes: usize,
+}
+
+impl<'a> Swaps<'a> {
+    pub fn after(catalog: &'a dyn Catalog, look: &Look) -> Self {
+        Self { catalog, look: look.clone(), writes: Vec::new(), bytes: 0 }
+    }
+
+    /// Whether so many more small writes go into the present transaction.
+    pub fn has_room_for(&self, writes: usize) -> bool {
+        self.writes.len() + writes + 2 <= MAX_OPERATIONS && self.bytes + 2 * MAX_ENTRY_BYTES < MAX_TRANSACTION_BYTES
+    }
+
+    pub async fn push(&mut self, write: Write) -> Result<(), Unavailable> {
+        if !self.has_room_for(1) {
+            self.commit(self.look.state.clone()).await?;
+        }
+        self.bytes += write.entry().map_or(0, |entry| entry.key.len() + entry.value.len());
+        self.writes.push(write);
+        Ok(())
+    }
+
+    pub async fn put(&mut self, key: impl Into<String>, value: impl Into<Bytes>) -> Result<(), Unavailable> {
+        self.push(Write::put(key, value, self.catalog.new_revision())).await
+    }
+
+    /// Makes the writes that are left, together with this state.
+    pub async fn commit(&mut self, state: State) -> Result<Look, Unavailable> {
+        let (Self { catalog, look, writes, bytes }, mut all) = (self, Vec::new());
+        let revision = catalog.new_revision();
+        let gate = if state.gate() == look.state.gate() { look.gate } else { Some(revision) };
+        all.append(writes);
+        all.push(Write::put(State::KEY, pack(&state), revision));
+        all.extend((gate != look.gate).then(|| Write::put(GATE, Bytes::new(), revision)));
+        if !catalog.transact(&[(State::KEY.into(), look.revision)], &all).await? {
+            return Err(Unavailable(OVERTAKEN.into()));
+        } else if catalog.era() != look.era {
+            return Err(restarted());
+        }
+        (*look, *bytes) = (Look { state, revision: Some(revision), gate, era: look.era }, 0);
+        Ok(look.clone())
+    }
+}
+
+const OVERTAKEN: &str = "another worker was writing to the catalog at the same moment; ask again";
+
+/// Whether [`Swaps`] have failed as someone else has changed the state.
+pub(crate) fn is_overtaken(error: &Unavailable) -> bool {
+    error.0 == OVERTAKEN
+}
+
+pub(crate) fn has_restarted(error: &Unavailable) -> bool {
+    error.0 == restarted().0
+}
+
+pub(crate) fn restarted() -> Unavailable {
+    Unavailable("the catalog has just restarted; ask again".into())
+}
+
+/// Reads all that is under some prefixes, a page of each at a time. The pages are as of different moments.
+pub(crate) struct Pages<'a>(&'a dyn Catalog, Vec<Range>);
+
+impl<'a> Pages<'a> {
+    pub fn of(catalog: &'a dyn Catalog, prefixes: &[&str]) -> Self {
+        Self(catalog, prefixes.iter().map(|prefix| Range::prefix(prefix).limit(PAGE_ENTRIES)).collect())
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Vec<Entry>>, Unavailable> {
+        let Self(catalog, ranges) = self;
+        if ranges.is_empty() {
+            return Ok(None);
+        }
+        let pages = catalog.read(ranges).await?;
+        let rest = |(range, page): (Range, &Vec<Entry>)| Some(range.after(&page.get(PAGE_ENTRIES - 1)?.key));
+        *ranges = ranges.drain(..).zip(&pages).filter_map(rest).collect();
+        Ok(Some(pages.concat()))
+    }
+}

@@ -1,0 +1,260 @@
+//! Gives the catalog the runs that it has gone on without. That takes more faults than the rule allows for, such as backups of the
+//! catalog and of every machine that it then listed. So nothing is promised here, but that saved versions are not thrown away.
+//!
+//! A worker whose disk knows of such a batch removes no file, and is no mirror, until some copy that has the batch was rescued.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_mirror::Position;
+use baton_protocol::{
+    checkpoint::{FileName, RunKey},
+    record::RunRecord,
+    view::{Control, Phase},
+};
+use baton_store::{LocalStore, Reply, Request};
+use bytes::Bytes;
+use tokio::time::sleep;
+
+use crate::{
+    membership::Membership,
+    mirrors::{
+        layout::{Changes, LINEAGE, RUNS},
+        lineage::{Lineage, covers},
+        state::{pack, restarted, unpack},
+    },
+    registry::{Registry, parse, submission_key},
+};
+
+const RETRY: Duration = Duration::from_millis(250);
+/// So much of an id leaves room for what a run gets if its own has been taken.
+const KEPT_ID_BYTES: usize = 100;
+/// Is in the id of such a run. A later copy may yet give it more versions.
+pub(crate) const RECOVERED: &str = "-recovered-";
+
+pub(crate) async fn run(membership: Arc<Membership>, store: Arc<LocalStore>) {
+    let follower = &membership.follower;
+    loop {
+        let overlooked = follower.overlooked.wait(|it| *it).await;
+        while store.discover().await.is_err() {
+            sleep(RETRY).await;
+        }
+        let old = store.inventory();
+        while follower.overlooked.peek(|it| *it == Some(overlooked)) {
+            if rescue(&membership, &store, &old, overlooked).await.is_ok() && follower.local.wipe().await.is_ok() {
+                follower.overlooked.update(|it| *it = None);
+                follower.gate.doubts.notify_one();
+            }
+            sleep(RETRY).await;
+        }
+    }
+}
+
+async fn rescue(
+    membership: &Membership,
+    store: &LocalStore,
+    old: &[(RunKey, Vec<FileName>)],
+    overlooked: Position,
+) -> Result<(), Unavailable> {
+    let (registry, local) = (&membership.registry, &membership.follower.local);
+    let entry = registry.catalog.get(LINEAGE).await?.ok_or_else(restarted)?;
+    let mut lineage: Lineage = unpack(&entry.value)?;
+    if let Some(own) = local.head().await.report.position()
+        && !covers(&lineage.rescued, own)
+        && !covers(&lineage.opened_at, own)
+    {
+        tracing::warn!("this worker has what the catalog had lost; putting it back");
+        let mut copy = Changes::new();
+        local.replay(own, |changes| copy.extend(changes)).await?;
+        for (key, value) in copy.iter().filter(|(key, _)| key.starts_with(RUNS)) {
+            if let Some(Ok(lost)) = value.as_ref().map(|value| parse::<RunRecord>(key, value)) {
+                let submission = copy.get(&submission_key(lost.facts.submission)).cloned().flatten();
+                put_back(registry, lost, &submission.unwrap_or_default()).await?;
+            }
+        }
+        if let Some((name, up_to_ms)) = membership.known_revocations().await.pop_first() {
+            membership.revoke(&name, up_to_ms).await?;
+        }
+        lineage.rescued.insert(own);
+        registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or_else(restarted)?;
+    }
+    for (run, files) in old.iter().filter(|_| !lineage.rescued.is_empty()) {
+        move_files(registry, store, run, files).await?;
+    }
+    covers(&lineage.rescued, overlooked).then_some(()).ok_or_else(restarted)
+}
+
+async fn put_back(registry: &Registry, mut lost: RunRecord, submission: &Bytes) -> Result<(), Unavailable> {
+    lost.coordinator = None;
+    // An older copy may have brought back a run that this one knows to be deleted.
+    for earlier in registry.list_prefixed(&recovered_prefix(&lost.run.id)).await? {
+        let entry = registry.get(&earlier.run.id).await?;
+        if let Some(mut deleted) = entry.live().filter(|it| follows(&lost, it)).cloned() {
+            deleted.delete(lost.facts.submitted_at_ms);
+            registry.swap(&entry, deleted).await?.ok_or_else(restarted)?;
+        }
+    }
+    loop {
+        let entry = registry.get(&lost.run.id).await?;
+        match &entry.record {
+            Some(now) if now.facts.submission == lost.facts.submission => match merged(now, &lost) {
+                Some(record) => registry.swap(&entry, record).await?,
+                None => return Ok(()),
+            },
+            Some(now) if !follows(&lost, now) => {
+                set_aside(&mut lost);
+                continue;
+            }
+            _ => registry.create(&entry, lost.clone(), submission).await?,
+        };
+    }
+}
+
+/// Whether one run has taken the id after the other's delete.
+fn follows(later: &RunRecord, earlier: &RunRecord) -> bool {
+    later.first_order > earlier.orders
+        && later.run.generation > earlier.run.generation
+        && later.facts.submitted_at_ms > earlier.facts.submitted_at_ms
+}
+
+/// The most versions and the last order that either record of a run has, unless `now` has both.
+fn merged(now: &RunRecord, lost: &RunRecord) -> Option<RunRecord> {
+    if now.is_deleted() || lost.is_deleted() {
+        return (!now.is_deleted()).then(|| lost.clone());
+    } else if lost.saved_version() <= now.saved_version() && lost.orders <= now.orders {
+        return None;
+    }
+    let furthest = if lost.saved_version() > now.saved_version() { lost } else { now };
+    let steered = if lost.orders > now.orders { lost } else { now };
+    let (epoch, orders, commands) = (now.epoch.max(lost.epoch), steered.orders, steered.commands.clone());
+    let mut record = RunRecord { epoch, orders, commands, coordinator: None, ..furthest.clone() };
+    // If this is refused, the run had ended before.
+    let _ = record.control(match (now.phase, steered.phase) {
+        (Phase::Cancelled, _) | (_, Phase::Cancelled) => Control::Cancel,
+        _ if steered.held => Control::Pause,
+        _ => Control::Resume,
+    });
+    Some(record)
+}
+
+/// Gives an id of its own to a run whose id has been taken. It does not go on by itself, as the other mostly does the same work.
+fn set_aside(record: &mut RunRecord) {
+    let id = std::mem::take(&mut record.run.id);
+    record.run.id = format!("{}{:.8}", recovered_prefix(&id), record.facts.submission.to_string());
+    if !record.is_stopped() && record.control(Control::Pause).is_ok() {
+        let cause = format!("the catalog had lost this run, and another has taken its id {id}");
+        record.reason = Some(format!("recovered: {cause}. `baton resume` goes on").into());
+    }
+}
+
+fn recovered_prefix(id: &str) -> String {
+    format!("{id:.KEPT_ID_BYTES$}{RECOVERED}")
+}
+
+/// Copies a run's files to those that were set aside from its name. Repair removes the ones that a record does not need, but
+/// for originals that look as if they were still to be committed.
+async fn move_files(
+    registry: &Registry,
+    store: &LocalStore,
+    run: &RunKey,
+    files: &[FileName],
+) -> Result<(), Unavailable> {
+    let recovered = registry.list_prefixed(&recovered_prefix(&run.id)).await?.into_iter();
+    let recovered = Vec::from_iter(recovered.filter(|it| !it.is_deleted() && it.run.generation == run.generation));
+    let Some(now) = registry.get(&run.id).await?.record.filter(|_| !recovered.is_empty()) else { return Ok(()) };
+    for file in files {
+        for record in &recovered {
+            let outcome = match store.handle(Request::Get(run.clone(), *file)).await {
+                _ if store.lists(&record.run, file) => continue,
+                Reply::Contents(bytes) => store.handle(Request::Put(record.run.clone(), *file, bytes)).await,
+                other => other,
+            };
+            if !matches!(outcome, Reply::Fsynced(_) | Reply::Lacking) {
+                return Err(Unavailable(format!("{file} cannot be copied: {outcome:?}")));
+            }
+        }
+        if now.run < *run
+            || (now.run == *run && !file.is_irreplaceable() && now.saved.is_none_or(|it| file.is_after(&it.head)))
+        {
+            store.remove(run, file).await;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{
+        Digest,
+        checkpoint::is_valid_id,
+        record::{Facts, Saved},
+    };
+
+    use super::*;
+
+    fn submitted(at_ms: u64, deleted: Option<&RunRecord>) -> RunRecord {
+        let (name, owner, destinations, sources, settings) = Default::default();
+        let (submission, request, parent, stops_after) = (Digest(at_ms.into()), Digest(0), None, None);
+        let (iterations, submitted_at_ms) = (9, at_ms);
+        let facts = Facts {
+            name,
+            owner,
+            iterations,
+            submitted_at_ms,
+            submission,
+            request,
+            destinations,
+            sources,
+            settings,
+            parent,
+            stops_after,
+        };
+        RunRecord::new("x".repeat(128), facts, deleted)
+    }
+
+    fn run(version: u64, orders: &[Control]) -> RunRecord {
+        let mut record = submitted(1, None);
+        record.commit(Saved { head: FileName { group: 0, epoch: 1, version, digest: Digest(2) }, history: Digest(3) });
+        for &order in orders {
+            record.take_order(Default::default()).and_then(|()| record.control(order)).unwrap();
+        }
+        record
+    }
+
+    #[test]
+    fn a_missed_order_is_carried_out_once_unless_more_were_given_since() {
+        let lost = run(1, &[Control::Pause]);
+        let paused = merged(&run(2, &[]), &lost).unwrap();
+        assert!(paused.held && paused.saved_version() == 2 && merged(&paused, &lost).is_none());
+        assert_eq!(merged(&run(2, &[Control::Pause, Control::Resume]), &lost), None);
+    }
+
+    #[test]
+    fn a_delete_counts_whichever_record_has_it() {
+        let mut deleted = run(1, &[]);
+        deleted.delete(1);
+        assert!(merged(&run(2, &[]), &deleted).unwrap().is_deleted());
+        assert_eq!(merged(&deleted, &run(2, &[Control::Pause])), None);
+    }
+
+    #[test]
+    fn lost_versions_return_after_a_cancel_and_the_cancel_stands() {
+        for orders in [&[][..], &[Control::Pause], &[Control::Pause, Control::Resume]] {
+            let lost = run(3, orders);
+            let record = merged(&run(2, &[Control::Cancel]), &lost).unwrap();
+            assert_eq!((record.phase, record.saved_version()), (Phase::Cancelled, 3));
+            assert_eq!(merged(&record, &lost), None);
+        }
+    }
+
+    #[test]
+    fn a_run_gives_way_only_to_one_that_followed_its_delete() {
+        let mut lost = run(3, &[]);
+        let (twin, successor) = (submitted(2, None), submitted(2, Some(&lost)));
+        assert!(follows(&successor, &lost) && !follows(&twin, &lost) && !follows(&lost, &successor));
+        assert!(!follows(&successor, &run(3, &[Control::Pause])), "it has had an order since");
+        assert!(!follows(&successor, &submitted(3, None)), "the delete was that of another run");
+        set_aside(&mut lost);
+        assert!(lost.held && is_valid_id(&lost.run.id) && lost.run.id.contains(RECOVERED));
+    }
+}
