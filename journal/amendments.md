@@ -38,6 +38,12 @@ The coordinator keeps its fence. Taking that away, as a pause does, would be one
 - **CSV is sent as text**, and is cast by the cluster. Inferring types first would make 7 of the code `007`. It was first read as an input is, and an independent check found
   that an unedited download then changed the state: `-a > 5` kept the apostrophe that guards it in a spreadsheet, and the empty text became NULL. The reader is now the writer's inverse.
 
+## In the simulator
+
+The story `experiments` amends and forks runs through a storm, and compares every row with a model. Before there were mirrors, 2 of 800 seeds tripped the check that a version is never saved with other rows. In both,
+a commit was lost with the catalog before it was confirmed, and an amendment then changed those versions. Readers and databases get only confirmed versions, so the check was wrong: it took the output for a function of workflow and input alone.
+It now forgets such a commit once the amendments differ. With mirrors, 820 seeds from 3086000000 pass, with 7,390 amendments and 3,052 forks.
+
 ## Limits
 
 An amendment waits up to 0.4 s for the run to save a version after the one before. A slower loop saves nothing for as long as they follow each other

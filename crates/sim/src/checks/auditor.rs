@@ -8,6 +8,7 @@ use std::{
 use baton_catalog::Entry;
 use baton_protocol::{
     Digest, Version,
+    amendments::Amendments,
     checkpoint::{FileName, RunKey},
     record::{RunRecord, Saved},
 };
@@ -53,6 +54,8 @@ struct Books {
     heads: BTreeSet<FileName>,
     /// The newest version in a record that was confirmed.
     confirmed: Version,
+    /// Those of the record that was written last.
+    amendments: Amendments,
     /// Those of the checkpoint that the catalog names.
     files: BTreeSet<FileName>,
     /// When it last saved a version, or was submitted or resumed.
@@ -106,10 +109,15 @@ impl Auditor {
             histories: BTreeMap::new(),
             heads: BTreeSet::new(),
             confirmed: 0,
+            amendments: Amendments::default(),
             files: BTreeSet::new(),
             moved_at: world.now(),
         };
         let books = self.runs.entry(new.status().uid).or_insert_with(fresh);
+        if std::mem::replace(&mut books.amendments, new.amendments.clone()) != new.amendments {
+            // No one has seen a commit that was lost before it was confirmed, so its versions may still be amended.
+            books.histories.retain(|&version, _| version <= books.confirmed.max(new.saved_version()));
+        }
         if let Some(old) = &old {
             check_step(old, &new)?;
             note_recovery(world, writer, old, &new);
