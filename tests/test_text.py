@@ -243,7 +243,8 @@ def test_the_greatest_value_stays_out_of_the_catalog_though_there_are_more_rows(
     fleet.wait_for_phase(fleet.submit(workflow, tmp_path), "finished")
     disk = catalog_disk(fleet)
     # The input's rows, and a list with a number of values for its one column.
-    before = packed(rows) + b"\xa7variety\x91"
+    before = b"\xa7variety\x91"
+    assert b"\xa4rows" + packed(rows) in disk
     assert before + b"\xce" in disk and before + packed(greatest) not in disk
 
 
