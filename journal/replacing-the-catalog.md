@@ -27,10 +27,12 @@ waits for every witness, or for `forget`. Each step may be repeated, and a worke
 | | fc3fce1 | now |
 | --- | --- | --- |
 | every node is killed, and one machine of 20 stays dead: the time until eight streams have all saved again | until `baton forget` | 3.2 to 3.5 s |
+| the same with two of 40 dead; and with the catalog's disks emptied too | until `baton forget` | 3.4 to 4.0 s; 2.4 to 5.0 s |
 | lines of Rust in `cluster`, `catalog` and `protocol`, with tests | 19,015 | 20,243, and 1,896 in `mirror` |
 | the largest circle of files that use each other, in `cluster` and in all three | 23 and 23 | 3 and 6 |
 
 The times are three runs of `bench/power_cut.py`, with three etcd members and the workers on ten cores of a busy host. They count from the start of the processes.
+One more run was stopped before its power cut, as etcd had been losing its quorum for a minute. The host's disk had stalled at other times; this was not traced.
 
 **The aim of 2,000 lines fewer is missed.** `cluster` has as many as it had. `protocol` has lost 1,000, and gained more for other features.
 
