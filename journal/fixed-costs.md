@@ -10,7 +10,9 @@ These were not timed one by one.
 - Followers slept for 100 ms when a run had no coordinator yet, and `wait()` looked every 50 ms. Both now learn of the end at once.
 - A small run's workers plan while its epoch is claimed, and a run that ends within 25 ms has one checkpoint instead of two.
 - A lane without rows is not set up, a single lane compiles its own rules, and a stage's outline is read off the plan once.
-- The log's registry kept every span of HTTP/2, though no layer wanted them. This came after the figures were taken.
+- The log's registry kept every span of HTTP/2, though no layer wanted them.
+
+With the first three, a tiny run by HTTP took 0.8 of fc3fce1's time. With the last, and with mirrors and watches in the catalog, it takes 0.7.
 
 ## Where the rest goes
 
@@ -22,6 +24,7 @@ The shares are from `perf` on a busy host.
 - **An iteration has a flat profile.** Binding the rules, which change in every version, is a quarter of the compute threads' time: half to
   build their graph, once for each scope, and 40% to parse new predicates. No operator has more than 5%. With three in flight an iteration takes half as long, so about
   half of the time is waiting for the next thread or worker.
+- **On 500 workers a tiny run takes 0.2 s more, and we do not know why.** Each of those runs came through a worker without a sandbox or links to the others.
 
 ## What did not help
 

@@ -44,6 +44,9 @@ scheduler was killed at the peak. Every run's digest was the same in both. The t
 The aims were 4, and 6 with the kill. The second row also has checkpoints that grow rarer as an epoch ages, since they outrank every run; the two
 were not timed apart. Arrivals are spaced by each build's own processor time, and fc3fce1's turn was the noisier. **No fleet was measured.**
 
+[The current figures](../docs/performance.md#sharing-a-fleet-and-fixed-costs) are from a later sitting, after mirrors had replaced witnesses, with the first seed and a third. There
+all had ended after 85 and 96 s. One small run came just at the kill and took 1.3 s, which the 99th percentile of 200 leaves out.
+
 ## A machine's death
 
 A machine's workers are neighbours by name. So they were the first to watch its coordinator, and the first in line to replace its scheduler, and each
@@ -63,4 +66,4 @@ so this leaves out the time to rebuild a large run's lost shards.
 - **Fixed placements forgot slow workers.** With 12 of 20 slow, nearly every cut of the fleet had one. The test for that had been replaced by an
   easier one. The fast workers are now also cut apart. Ordering the whole ring by speed would make every placement cold whenever one worker's speed changes.
 - **The order held only for threads.** Room in memory was kept by arrival, so an independent check saw a run of 0.2 s wait 93 to 159 s, for the turns
-  of four endless ones. A brief run now goes first. Keeping room by backlog alone would starve an analyst's long run behind their own short ones.
+  of four endless ones. A brief run now goes first, and waits 16 to 30 s there, for the rest of one turn. Keeping room by backlog alone would starve an analyst's long run behind their own short ones.
