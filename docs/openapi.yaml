@@ -65,7 +65,15 @@ paths:
   /v1/runs:
     get:
       operationId: runs
-      summary: "Every run that the caller may read, by id."
+      summary: "The runs that the caller may read, the newest first. With no parameter it gives all, by id."
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "Only so many. A page that has fewer is the last."}
+        - {name: after, in: query, schema: {type: string}, description: "`SUBMITTED_AT_MS:ID` of the last run of the page before."}
+        - {name: owner, in: query, schema: {type: string}, description: "Only this person's."}
+        - {name: name, in: query, schema: {type: string}, description: "Only those of the workflow with this name."}
+        - {name: phase, in: query, schema: {enum: [queued, running, paused, finished, failed, cancelled]}, description: "Only those in this phase."}
+        - {name: active, in: query, schema: {type: boolean}, description: "Only those that have not ended."}
+        - {name: ended_before_ms, in: query, schema: {type: integer}, description: "Only those that ended before this moment."}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RunStatus"}}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -365,12 +373,104 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/tokens/scope:
+    get:
+      operationId: tokenScope
+      summary: "What a new token must name. For `baton token`, or an admin."
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}, description: "Whose token."}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Scope"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/backup:
+    get:
+      operationId: backupFacts
+      summary: "What a backup has beside the runs. All requests of backups and restores are for an admin."
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/ClusterFacts"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/backup/runs:
+    get:
+      operationId: backupRuns
+      summary: "Some runs with the names of their files, by id."
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The `next_after` of the page before."}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/BackupPage"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/backup/runs/{id}/pin:
+    post:
+      operationId: pin
+      summary: "Keeps the files of a run's newest saved version, in place of any that were pinned before."
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunBackup"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: unpin
+      summary: "Lets them go."
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/backup/runs/{id}/file:
+    get:
+      operationId: backupFile
+      summary: "One of a run's files."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/generation"
+        - $ref: "#/components/parameters/file"
+      responses:
+        "200": {description: Done., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore:
+    post:
+      operationId: beginRestore
+      summary: "Stops the deliveries of a new cluster, and gives it the revocations."
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterFacts"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore/runs/{id}/file:
+    put:
+      operationId: restoreFile
+      summary: "At most 1 MiB of a file. Send all parts to one worker, in order."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/generation"
+        - $ref: "#/components/parameters/file"
+        - {name: offset, in: query, schema: {type: integer}, description: "Where the part begins."}
+        - {name: bytes, in: query, schema: {type: integer}, description: "The file's size."}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore/runs:
+    post:
+      operationId: restoreRun
+      summary: "Adds a run whose files have been restored. The body is its `record`."
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore/allow-delivery:
+    post:
+      operationId: allowDelivery
+      summary: "Lets a restored cluster deliver to databases."
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
 
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: From `baton token`.}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}}
+    generation: {name: generation, in: query, required: true, schema: {type: integer}, description: "That of the backup's `run`."}
+    file: {name: file, in: query, required: true, schema: {type: string}, description: "`GROUP-EPOCH-VERSION-DIGEST`, of one of its `files`."}
     sink: {name: sink, in: path, required: true, schema: {type: string}}
     from: {name: from, in: query, schema: {type: integer, minimum: 1}, description: "The first version. Left out, the newest that is saved."}
     key: {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: "`VALUE` or `COLUMN=VALUE`."}
@@ -388,6 +488,28 @@ components:
       description: Not done; but after 503, a change may or may not have been made.
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
   schemas:
+    Scope:
+      type: object
+      properties:
+        cluster: {type: string, description: The cluster's identity.}
+        revocation: {type: integer, description: "The number of the name's last revocation, or 0."}
+    ClusterFacts:
+      type: object
+      properties:
+        cluster: {type: string, description: The cluster's identity.}
+        revoked: {type: object, description: "By name, the number of its last revocation."}
+    BackupPage:
+      type: object
+      properties:
+        runs: {type: array, items: {$ref: "#/components/schemas/RunBackup"}}
+        unlisted: {type: array, items: {type: string}, description: "The ids of further runs, which must be pinned first."}
+        next_after: {type: [string, "null"], description: Null on the last page.}
+    RunBackup:
+      type: object
+      properties:
+        run: {type: object, description: Its `id` and `generation`.}
+        record: {type: object, description: To be passed on as it is.}
+        files: {type: array, items: {type: object}}
     Refusal:
       type: object
       minProperties: 1

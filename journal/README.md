@@ -41,6 +41,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [evidence-for-the-catalog](evidence-for-the-catalog.md): The second rule, since replaced; why tombstones stay.
 - [the-catalogs-rule](the-catalogs-rule.md): Whole copies on `f + 2` machines; the model, what it found, and a fixed panel as the rival.
 - [replacing-the-catalog](replacing-the-catalog.md): Staged and confirmed keys, who cuts batches, the migration, and the time after a power cut.
+- [a-catalog-over-the-years](a-catalog-over-the-years.md): An index of the active runs, repair by an agenda, watches in an idle fleet, and a feature level.
+- [backups](backups.md): A client copies each run at a saved version, and a receipt in the database shows whether a restored run differs.
+- [tokens-without-clocks](tokens-without-clocks.md): A token names its cluster and its last revocation.
 - [stored-types](stored-types.md): A version and named fields; format 8 is frozen, and upgraded as it is read.
 - [copies-of-a-cluster](copies-of-a-cluster.md): Workers talk only to those with their catalog's tag, and etcd never runs on another cluster's data.
 - [two-machines-found-a-cluster](two-machines-found-a-cluster.md): One machine answers nothing, so no backup of one is believed.

@@ -114,6 +114,17 @@ def test_every_answer_is_as_described(secured, claims):
     ask("delete", id="b")
     again = submission | {"id": "b", "workflow": "loop: {iterations: 1}"}
     ask("submit", again, orders=ask("submit", again, orders=0, status=409)["outdated"])
+    ask("runs", limit=1, after="9999999999999:a", owner="root", phase="finished", ended_before_ms=2**60)
+    ask("tokenScope", name="ann")
+    assert ask("backupRuns", after="")["runs"]
+    pinned = ask("pin", id="a")
+    file = pinned["run"] | {"file": "{group}-{epoch}-{version}-{digest}".format(**pinned["files"][0])}
+    assert ask("backupFile", **file)
+    ask("unpin", id="a")
+    ask("beginRestore", ask("backupFacts"), status=400)
+    ask("restoreFile", **file, offset=0, bytes=0, status=400)
+    ask("restoreRun", pinned["record"], status=400)
+    ask("allowDelivery", status=400)
     ask("revoke", {"name": "ann", "up_to_ms": 1})
     ask("drain", name="worker-2")
     ask("forget", name="worker-0", status=400)
@@ -181,6 +192,6 @@ def test_bash_completes_commands_and_options():
         script = f'{baton("completions", "bash").stdout}\n{call}; echo "${{COMPREPLY[@]}}"'
         return subprocess.run(["bash"], input=script, capture_output=True, text=True, check=True).stdout.split()
 
-    assert set(complete("baton", "res")) == {"results", "resume"}
+    assert set(complete("baton", "res")) == {"restore", "results", "resume"}
     assert complete("baton", "worker", "--allow-d") == ["--allow-data"]
     assert all("allow-data" in baton("completions", shell).stdout for shell in ("zsh", "fish"))

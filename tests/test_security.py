@@ -156,9 +156,6 @@ def test_a_token_that_was_made_by_a_fast_clock_is_revoked_too(secured, cache):
     assert secured.request("DELETE", "/v1/runs/x", token).status == 401
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="a known issue: N-api-a-token-from-a-fast-clock-is-not-revoked"
-)
 def test_nor_does_it_come_to_life_at_its_date(secured, cache):
     admin = secured.analyst("root", "--admin")
     env = os.environ | on_host(cache, "laptop", 8)
@@ -264,13 +261,13 @@ def test_every_port_between_nodes_takes_only_the_fleets_machines(secured, strang
 
     hello = b"\xb7baton\xff\xff\0\0"
     with SecuredCluster(tmp_path, 2) as embedded:
-        member, read = secured.nodes("catalog")[0]["address"], b"\r\nContent-Length: 3\r\n\r\n\0\1x"
+        member, read = secured.nodes("catalog")[0]["address"], b"\r\nContent-Length: 7\r\n\r\n\0\1\0\1\xff\0\0"
         for cluster, address, offset, greeting, protocol in [
             (secured, secured.workers()[0], 0, hello, "baton-peer"),
             (secured, member, 0, get("/version"), None),
             (secured, member, 1, get("/version"), None),
             (secured, member, 2, get("/member"), None),
-            (embedded, embedded.nodes("catalog")[0]["address"], 0, b"POST /catalog/v2 HTTP/1.1" + read, None),
+            (embedded, embedded.nodes("catalog")[0]["address"], 0, b"POST /catalog/v3 HTTP/1.1" + read, None),
         ]:
             own = cluster.authority / "machines/127.0.0.1"
             assert is_heard(address, offset, greeting, cluster.ca, own, protocol)
@@ -384,7 +381,6 @@ def test_an_authority_that_lacks_its_certificate_keeps_its_keys(tmp_path):
         assert "remove both" in baton("certs", "--dir", cluster.authority, "another.example", check=False).stderr
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-security-empty-folders-lift-every-revocation")
 def test_a_token_stays_revoked_on_empty_folders_under_the_same_authority(tmp_path):
     with SecuredCluster(tmp_path, 2) as cluster:
         eve = cluster.analyst("eve")

@@ -1,4 +1,4 @@
-// All runs, and all workers.
+// The active and the newest runs, and all workers.
 
 import { get, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
@@ -15,13 +15,17 @@ const NAMED_WORKERS = 12;
 const choice = { search: "", ticked: new Set() };
 
 export async function overview({ signal, draw }) {
-  let runs, workers;
+  let runs, workers, searched;
   const redraw = () =>
     runs &&
     draw(h("div", workers && downWorkers(workers)), listRuns(runs, redraw), workers && listWorkers(workers, runs));
   await Promise.all([
     poll(RUNS_GAP_MS, signal, async () => {
-      runs = await get(["runs"], {}, signal);
+      const newest = await get(["runs"], { limit: MAX_RUNS + 1 }, signal);
+      const active = newest.length > MAX_RUNS ? await get(["runs"], { active: true }, signal) : [];
+      // The older runs are read once for a search, as they may be very many.
+      searched = choice.search && newest.length > MAX_RUNS ? (searched ?? (await get(["runs"], {}, signal))) : null;
+      runs = [...new Map([...(searched ?? []), ...newest, ...active].map((run) => [run.id, run])).values()];
       redraw();
     }),
     poll(WORKERS_GAP_MS, signal, async () => {
@@ -77,7 +81,8 @@ function listRuns(runs, redraw) {
     ["Reason", (run) => run.reason?.split("\n")[0], "quiet prose"],
   ];
   const more = found.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
-  const summary = h("span.quiet.now", `${runs.filter(isActive).length} active of ${runs.length}${more}`);
+  const total = runs.length > MAX_RUNS ? "" : ` of ${runs.length}`;
+  const summary = h("span.quiet.now", `${runs.filter(isActive).length} active${total}${more}`);
   const oninput = ({ target }) => redraw(Object.assign(choice, { search: target.value }));
   const [first, ...others] = shown.map((run) => run.id).filter((id) => choice.ticked.has(id));
   const onclick = () => new Place(first, "compare", { with: others.join(",") }).go();

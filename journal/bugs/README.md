@@ -250,7 +250,7 @@ Independent checks tried to break the fixes:
 | api | [A worker whose log gave errors served tokens without a trace](N-api-a-log-with-errors-hid-requests.md) | fixed |
 | api | [A revoked admin could forget the workers that knew of the revocation](N-api-a-revoked-admin-forgets-the-witnesses.md) | fixed |
 | api | [Without a catalog quorum, a revoked token can still read a run's status](N-api-a-revoked-token-reads-without-a-quorum.md) | fixed |
-| api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | **open** |
+| api | [A token that was made by a fast clock outlives its revocation](N-api-a-token-from-a-fast-clock-is-not-revoked.md) | fixed |
 | api | [Without a quorum, a worker with an old disk vouched for a revoked token](N-api-an-old-disk-vouches-for-a-revoked-token.md) | fixed |
 | api | [Any change whose path ended in `/forget` did without a fresh list of revocations](N-api-any-path-ending-in-forget.md) | fixed |
 | api | [A revocation went by the admin's clock alone](N-api-revocation-by-a-slow-clock.md) | fixed |
@@ -509,7 +509,7 @@ Independent checks tried to break the fixes:
 | scheduler | [A queued run did not say that too few disks answer](N-scheduler-a-queued-run-hides-stalled-disks.md) | fixed |
 | scheduler | [A run whose turn comes stops naming the stalled disks for a second or two](N-scheduler-a-run-whose-turn-comes-forgets-stalled-disks.md) | fixed |
 | security | [`baton certs` wrote over the authority's keys if `ca.pem` was missing](N-security-certs-wrote-over-the-authoritys-keys.md) | fixed |
-| security | [A fleet that starts anew on empty folders takes the tokens that it had revoked](N-security-empty-folders-lift-every-revocation.md) | **open** |
+| security | [A fleet that starts anew on empty folders takes the tokens that it had revoked](N-security-empty-folders-lift-every-revocation.md) | fixed |
 | skipping | [A proof does not count its bitmaps for each rule, or its boxes](N-skipping-bitmaps-and-boxes-are-not-counted.md) | fixed |
 | sql | [A struct's cast by name is refused for what its positions would pair](N-sql-a-cast-by-name-is-refused-for-its-positions.md) | fixed |
 | sql | [A column called `user` was taken from the outer query](N-sql-a-column-called-user.md) | fixed |

@@ -87,9 +87,19 @@ class Cluster:
         """A run that was submitted earlier."""
         return Run(self._caller, Status.parse(self._caller.answer("status", "--", id)))
 
-    def runs(self) -> list[Status]:
-        """Every run, the oldest first."""
-        return [Status.parse(answer) for answer in self._caller.answers("status")]
+    def runs(
+        self,
+        *,
+        limit: int | None = None,
+        owner: str | None = None,
+        name: str | None = None,
+        phase: str | None = None,
+        active: bool = False,
+    ) -> list[Status]:
+        """The runs, the oldest first. `limit` keeps the newest so many, and `active` those that have not ended."""
+        given = {"limit": limit, "owner": owner, "name": name, "phase": phase}
+        options = [f"--{key}={value}" for key, value in given.items() if value is not None] + ["--active"] * active
+        return [Status.parse(answer) for answer in self._caller.answers("status", *options)]
 
 
 @contextlib.contextmanager

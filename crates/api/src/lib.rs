@@ -5,6 +5,7 @@
 
 mod answer;
 mod audit;
+mod backup;
 mod console;
 pub mod csv;
 mod describe;

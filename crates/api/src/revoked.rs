@@ -9,7 +9,7 @@ use baton_protocol::{
     access::Revocations,
     view::{Refusal, Revoke},
 };
-use baton_security::{Bearer, is_valid_name, now_ms};
+use baton_security::{Bearer, Scope, is_valid_name, now_ms};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -36,12 +36,19 @@ impl Revoked {
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<(), Refusal> {
-        match self.list.lock().get(&bearer.name) {
-            Some(&up_to_ms) if bearer.issued_at_ms <= up_to_ms => {
-                Err(Refusal::Unauthenticated("the token has been revoked; ask the operator for a new one".into()))
-            }
-            _ => Ok(()),
+        let refuse = |why| Err(Refusal::Unauthenticated(format!("the token {why}; ask the operator for a new one")));
+        // A worker that does not know its cluster yet has no fresh list either, and so answers nothing.
+        if bearer.scope.as_ref().is_some_and(|scope| self.worker.identity().is_ok_and(|own| own != scope.cluster)) {
+            return refuse("was made for another cluster");
         }
+        let is_revoked = self.list.lock().get(&bearer.name).is_some_and(|&last| bearer.is_revoked_by(last));
+        if is_revoked { refuse("has been revoked") } else { Ok(()) }
+    }
+
+    /// What a new token for this name must say.
+    pub async fn scope(&self, name: &str) -> Result<Scope, Refusal> {
+        self.refresh().await?;
+        Ok(Scope { cluster: self.worker.identity()?, revocation: self.list.lock().get(name).copied().unwrap_or(0) })
     }
 
     /// Returns once the catalog and two machines have it.
@@ -56,6 +63,9 @@ impl Revoked {
         if self.list.lock().keys().filter(|other| **other != name).count() >= MAX_NAMES {
             return Err(Refusal::Invalid(format!("the tokens of {MAX_NAMES} names are revoked; make a new authority")));
         }
+        // The last one may have been dated by a fast clock. With the very same moment, this is a copy of that request.
+        let last = self.scope(&name).await?.revocation;
+        let up_to_ms = if up_to_ms < last { last + 1 } else { up_to_ms };
         tracing::info!(target: crate::AUDIT_TARGET, name, up_to_ms, "revoking tokens");
         let revoked = self.worker.revoke(&name, up_to_ms).await;
         self.copy_list().await;

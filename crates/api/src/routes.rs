@@ -21,11 +21,12 @@ use baton_protocol::{
     checkpoint::{Place, SinkBatch},
     codec,
     explanation::Explanation,
+    listing::RunQuery,
     orders::{CommandId, Quote},
     provenance::{FileList, Provenance},
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
-use baton_security::now_ms;
+use baton_security::{ISSUER, Scope, now_ms};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -88,9 +89,11 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/workers/{name}/forget", post(forget))
         .route("/v1/whoami", get(whoami).layer(without_catalog))
+        .route("/v1/tokens/scope", get(scope).with_state(guard.clone()))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard))
         .merge(crate::experiments::routes())
         .merge(crate::review::routes())
+        .merge(crate::backup::routes())
         .fallback(unknown)
 }
 
@@ -114,8 +117,12 @@ pub(crate) fn own_run(caller: &Caller, status: RunStatus) -> Answer<Json<RunStat
     Ok(Json(status))
 }
 
-async fn runs(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<RunStatus>>> {
-    Ok(Json(worker.runs().await?))
+async fn runs(
+    Extension(worker): Extension<Worker>,
+    query: Result<Query<RunQuery>, QueryRejection>,
+) -> Answer<Json<Vec<RunStatus>>> {
+    let query = query?.0;
+    Ok(Json(if query == RunQuery::default() { worker.runs().await? } else { worker.list(&query).await? }))
 }
 
 async fn status(
@@ -235,9 +242,28 @@ async fn revoke(
     body: Result<Json<Revoke>, JsonRejection>,
 ) -> Answer<Json<()>> {
     caller.must_be_admin("revoke tokens")?;
-    let guard =
-        guard.ok_or_else(|| Refusal::Invalid("this cluster is not secured, so it asks for no tokens".into()))?;
-    Ok(Json(guard.revoked.add(body?.0).await?))
+    Ok(Json(guard.ok_or_else(not_secured)?.revoked.add(body?.0).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ScopeQuery {
+    name: String,
+}
+
+async fn scope(
+    State(guard): State<Option<Arc<Guard>>>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<ScopeQuery>, QueryRejection>,
+) -> Answer<Json<Scope>> {
+    if caller.name() != Some(ISSUER) {
+        caller.must_be_admin("make tokens")?;
+    }
+    Ok(Json(guard.ok_or_else(not_secured)?.revoked.scope(&query?.name).await?))
+}
+
+fn not_secured() -> Refusal {
+    Refusal::Invalid("this cluster is not secured, so it asks for no tokens".into())
 }
 
 async fn unknown(uri: Uri) -> Refused {

@@ -118,6 +118,14 @@ pub fn parse_id(text: &str) -> Result<String, String> {
     if is_valid_id(text) { Ok(text.to_owned()) } else { Err(ID_RULE.into()) }
 }
 
+/// A time with its unit.
+pub fn parse_seconds(text: &str) -> Result<u64, &'static str> {
+    let seconds = [("s", 1), ("m", 60), ("h", 3600), ("d", 86_400)].into_iter().find_map(|(unit, seconds)| {
+        text.strip_suffix(unit)?.parse::<u64>().ok().filter(|&count| count > 0)?.checked_mul(seconds)
+    });
+    seconds.ok_or("give a time such as 90s, 30m, 2h or 1d")
+}
+
 /// A number of workers, machines or threads.
 pub fn parse_count(text: &str) -> Result<usize, String> {
     text.parse().ok().filter(|count| (1..=10_000).contains(count)).ok_or("give a number from 1 to 10000".into())

@@ -26,8 +26,8 @@ use baton_host::STACK_BYTES;
 use baton_protocol::view::Control;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    check, control, demo, describe, digest, explain, generate, provenance, results, run, state, status, submit, table,
-    trust, up, why,
+    backup, check, control, delete, demo, describe, digest, explain, generate, provenance, results, run, state, status,
+    submit, table, trust, up, why,
 };
 use show::Format;
 
@@ -89,8 +89,8 @@ enum Command {
     Resume(control::OrderArgs),
     /// End a run at a saved version; what it released stays
     Cancel(control::OrderArgs),
-    /// Remove a run and all that it released
-    Delete(control::DeleteArgs),
+    /// Remove a run, or all old ones, and all that they released
+    Delete(delete::Args),
     /// Start a cluster on this host, or restart those of its nodes that are down
     Up(up::UpArgs),
     /// Stop a cluster that `up` started
@@ -99,6 +99,12 @@ enum Command {
     Drain(control::DrainArgs),
     /// Declare a dead worker gone for good, so that runs do not wait for it when the catalog restarts
     Forget(control::ForgetArgs),
+    /// Copy all runs, with what they have saved, to a folder or to S3, while the cluster works
+    Backup(backup::BackupArgs),
+    /// Put the runs of a backup into a new cluster
+    Restore(backup::RestoreArgs),
+    /// Let a restored cluster deliver to databases
+    AllowDelivery(args::ClusterArgs),
     /// Make a fleet's certificate authority, and the certificates of its machines
     Certs(trust::CertsArgs),
     /// Print a new token for an analyst or an admin
@@ -170,13 +176,16 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),
         Command::Resume(args) => block_on(control::control(args, Control::Resume, format)),
         Command::Cancel(args) => block_on(control::control(args, Control::Cancel, format)),
-        Command::Delete(args) => block_on(control::delete(args, format)),
+        Command::Delete(args) => block_on(delete::delete(args, format)),
         Command::Up(args) => block_on(up::up(args, format)),
         Command::Down(args) => up::down(args, format),
         Command::Forget(args) => block_on(control::forget(args, format)),
         Command::Drain(args) => block_on(control::drain(args, format)),
+        Command::Backup(args) => block_on(backup::backup(args, format)),
+        Command::Restore(args) => block_on(backup::restore(args, format)),
+        Command::AllowDelivery(args) => block_on(backup::allow_delivery(args, format)),
         Command::Certs(args) => trust::certs(args, format),
-        Command::Token(args) => trust::token(args, format),
+        Command::Token(args) => block_on(trust::token(args, format)),
         Command::Revoke(args) => block_on(trust::revoke(args, format)),
         Command::Worker(args) => node::worker(*args),
         Command::Catalog(args) => node::catalog(args),

@@ -182,7 +182,10 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
             None => None,
         };
         baton_delivery::start(&worker, &catalog, connections);
-        Ok(tokio::spawn(baton_api::serve(worker, guard, host_names, clients)).await?)
+        tokio::select! {
+            served = tokio::spawn(baton_api::serve(worker.clone(), guard, host_names, clients)) => Ok(served?),
+            reason = worker.until_unfit() => anyhow::bail!(reason),
+        }
     })
 }
 

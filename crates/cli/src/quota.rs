@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::quota::Quota;
 use serde::{Deserialize, Serialize};
 
-use crate::args::parse_size;
+use crate::args::{parse_seconds, parse_size};
 
 /// What an option is given to say that there is no limit, and what stands for that.
 const NONE: &str = "none";
@@ -55,10 +55,8 @@ fn parse_size_limit(text: &str) -> Result<u64, String> {
 }
 
 fn parse_time_limit(text: &str) -> Result<u64, String> {
-    let seconds = [("s", 1), ("m", 60), ("h", 3600), ("d", 86_400)].into_iter().find_map(|(unit, seconds)| {
-        text.strip_suffix(unit)?.parse::<u64>().ok().filter(|&count| count > 0)?.checked_mul(seconds)
-    });
-    seconds.or((text == NONE).then_some(UNLIMITED)).ok_or("give a time such as 90s, 30m, 2h or 1d, or `none`".into())
+    let seconds = if text == NONE { Some(UNLIMITED) } else { parse_seconds(text).ok() };
+    seconds.ok_or("give a time such as 90s, 30m, 2h or 1d, or `none`".into())
 }
 
 #[test]

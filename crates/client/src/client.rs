@@ -45,6 +45,17 @@ pub struct Client {
     give_up_after: Duration,
 }
 
+/// See [`Client::whoami`].
+#[derive(serde::Deserialize)]
+pub struct Whoami {
+    /// The name in its token, if the cluster is secured.
+    pub name: Option<String>,
+    /// Whether it may steer anyone's runs.
+    pub admin: bool,
+    /// A worker's time of day, in milliseconds since 1970.
+    pub now_ms: u64,
+}
+
 impl Client {
     /// `cluster` is `host:port,host:port` or the path of a `cluster.json`. No attempt begins after `give_up_after`.
     pub fn new(cluster: &str, identity: Identity, give_up_after: Duration) -> Result<Self, Error> {
@@ -123,11 +134,6 @@ impl Client {
         self.call(request).await
     }
 
-    /// Every run.
-    pub async fn runs(&self) -> Result<Vec<RunStatus>, Error> {
-        self.call(Request::new(Method::GET, &["v1", "runs"])).await
-    }
-
     /// Every worker.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Error> {
         self.call(Request::new(Method::GET, &["v1", "workers"])).await
@@ -172,13 +178,18 @@ impl Client {
         self.call(Request::new(Method::POST, &["v1", "workers", worker, "forget"])).await
     }
 
-    /// A worker's time of day, in milliseconds since 1970.
-    pub async fn now_ms(&self) -> Result<u64, Error> {
-        #[derive(serde::Deserialize)]
-        struct Caller {
-            now_ms: u64,
-        }
-        self.call(Request::new(Method::GET, &["v1", "whoami"])).await.map(|Caller { now_ms }| now_ms)
+    /// Who this client is to the cluster.
+    pub async fn whoami(&self) -> Result<Whoami, Error> {
+        self.call(Request::new(Method::GET, &["v1", "whoami"])).await
+    }
+
+    /// What a new token for `name` must say.
+    pub async fn token_scope(&self, name: &str) -> Result<baton_security::Scope, Error> {
+        self.call(Request {
+            query: vec![("name", name.into())],
+            ..Request::new(Method::GET, &["v1", "tokens", "scope"])
+        })
+        .await
     }
 
     /// Revokes the tokens that were made for `name` up to a moment.
@@ -400,7 +411,7 @@ impl Client {
     }
 
     /// The node to send a request to.
-    async fn choose(&self, request: &Request, failures: u32) -> Result<String, Error> {
+    pub(crate) async fn choose(&self, request: &Request, failures: u32) -> Result<String, Error> {
         let addresses = self.back_off(failures).await;
         // A change is never sent blind: a frozen node would carry it out on waking, long after we had moved on.
         if failures == 0 && request.method == Method::GET {
@@ -409,14 +420,24 @@ impl Client {
         self.transport.first_alive(&addresses, time_limit(failures)).await.map(str::to_owned)
     }
 
-    async fn send_json<T: DeserializeOwned>(
+    pub(crate) async fn send_json<T: DeserializeOwned>(
         &self,
         address: &str,
         request: &Request,
         failures: u32,
     ) -> Result<T, Error> {
+        self.send(address, request, failures, |body| serde_json::from_slice(body).ok()).await
+    }
+
+    pub(crate) async fn send<T>(
+        &self,
+        address: &str,
+        request: &Request,
+        failures: u32,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> Result<T, Error> {
         let body = self.transport.send(address, request, time_limit(failures), || ()).await;
-        self.settle(address, body, |body| serde_json::from_slice(body).ok()).await
+        self.settle(address, body, decode).await
     }
 
     /// Waits before an attempt that follows several failures. Gives the addresses, best first.

@@ -7,12 +7,14 @@
 //! `output` folder.
 
 mod access;
+mod backup;
 mod client;
 mod clocks;
 mod download;
 mod error;
 mod experiments;
 mod hedge;
+mod list;
 mod nodes;
 mod origins;
 mod output;
@@ -22,7 +24,7 @@ mod versions;
 mod watch;
 
 pub use access::{Access, Identity};
-pub use client::Client;
+pub use client::{Client, Whoami};
 pub use download::Download;
 pub use error::Error;
 pub use experiments::Past;

@@ -30,6 +30,8 @@ pub(crate) struct Request {
     pub path: Vec<String>,
     pub query: Vec<(&'static str, String)>,
     pub json: Option<serde_json::Value>,
+    /// In place of `json`.
+    pub body: Option<bytes::Bytes>,
     /// How long even a healthy node may send nothing.
     pub limit: Duration,
 }
@@ -37,7 +39,12 @@ pub(crate) struct Request {
 impl Request {
     pub fn new(method: Method, path: &[&str]) -> Self {
         let path = path.iter().map(|&part| part.to_owned()).collect();
-        Self { method, path, query: Vec::new(), json: None, limit: Duration::from_secs(30) }
+        Self { method, path, query: Vec::new(), json: None, body: None, limit: Duration::from_secs(30) }
+    }
+
+    /// One that may rightly take minutes.
+    pub fn patient(method: Method, path: &[&str]) -> Self {
+        Self { limit: Duration::from_secs(900), ..Self::new(method, path) }
     }
 
     fn url(&self, scheme: &str, address: &str) -> Result<Url, Error> {
@@ -176,6 +183,8 @@ impl Transport {
         let mut builder = self.http.request(request.method.clone(), request.url(self.scheme, address)?);
         if let Some(json) = &request.json {
             builder = builder.json(json);
+        } else if let Some(body) = &request.body {
+            builder = builder.body(body.clone());
         }
         let mut response = builder.send().await.map_err(|error| broken(address, &error))?;
         if let Some(version) = response.headers().get(API_HEADER).filter(|version| *version != API_VERSION) {

@@ -44,6 +44,7 @@ impl Cluster {
             Request::IsOutreached(others) => yes_or_no(partial_partitions::is_outreached(fleet, &others).await),
             Request::ReachesAny(members) => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
             Request::CanKeepFiles => yes_or_no(partial_partitions::can_keep_files(fleet).await),
+            Request::HasLevel(level) => yes_or_no(level <= baton_net::PROTOCOL_VERSION),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),
             Request::Process if !fleet.is_listed() => Reply::No,
@@ -51,7 +52,8 @@ impl Cluster {
             Request::CanMirror => yes_or_no(mirror.has_sound_disk().await && fleet.refresh().await.is_ok()),
             Request::Revocations(members) if !mirror.has_caught_up() || fleet.known().len() > members => Reply::No,
             Request::Revocations(_) => Reply::Revocations(membership.known_revocations().await),
-            Request::Canvass(_, members) if !seen.has_all() || fleet.known().len() > members => Reply::No,
+            Request::Canvass(_, members) if fleet.known().len() > members => Reply::No,
+            Request::Canvass(id, _) if !seen.has_all() && seen.newest(&id).is_none() => Reply::No,
             Request::Canvass(id, _) => {
                 Reply::Records(seen.newest(&id).as_deref().map(sent), seen.confirmed(&id).as_deref().map(sent))
             }

@@ -46,16 +46,17 @@ impl Registry {
             return None;
         }
         let ask = |member| timeout(ANSWER_TIMEOUT, self.fleet.call(member, &request));
-        let mut departed = Vec::new();
+        let (mut departed, mut heard) = (Vec::new(), Vec::new());
         for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
             match reply.ok()? {
-                Ok(Reply::Records(newest, confirmed)) => {
-                    newest.into_iter().for_each(|record| self.seen.see(&received(record), false));
-                    confirmed.into_iter().for_each(|record| self.seen.see(&received(record), true));
-                }
+                Ok(Reply::Records(newest, confirmed)) => heard.extend([(newest, false), (confirmed, true)]),
                 Err(error) if error.is_gone() && member.draining => departed.push(member),
                 _ => return None,
             }
+        }
+        // Only now, as this worker vouches for whatever it has seen.
+        for (record, is_confirmed) in heard {
+            record.into_iter().for_each(|record| self.seen.see(&received(record), is_confirmed));
         }
         // These may have died before they had handed over, and have been the only mirrors with the newest record.
         if machines(departed.iter().copied().filter(|member| !member.gone)) >= DURABLE_COPIES {

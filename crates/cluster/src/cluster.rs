@@ -56,11 +56,16 @@ impl Cluster {
         let (gate, confirmer) = (Arc::new(Gate::new(catalog)), Arc::new(Confirmer::new(fleet.clone())));
         let local = Arc::new(LocalMirror::new(host.clone(), fleet.me.machine.clone(), gate.clone()));
         let registry = Registry::new(fleet.clone(), gate.clone(), confirmer.clone());
-        let (overlooked, progress, has_joined, revoked) = Default::default();
+        let (overlooked, progress, has_joined, feature_level, revoked) = Default::default();
         let follower =
             Follower { fleet: fleet.clone(), gate, local, confirmer, founders: bootstrap_expect, overlooked, progress };
-        let membership =
-            Arc::new(Membership { registry: registry.clone(), follower: follower.into(), has_joined, revoked });
+        let membership = Arc::new(Membership {
+            registry: registry.clone(),
+            follower: follower.into(),
+            has_joined,
+            feature_level,
+            revoked,
+        });
         let room = Room::new(registry.clone(), catalog_bytes);
         let submissions = Arc::new(SubmissionStore::new(registry.clone(), store.clone(), room));
         let (tag_reads, orphans) = (SharedReads::new(), Orphans::default());

@@ -11,23 +11,29 @@
 //! | `sound_disks` | whether enough machines have disks that answer |
 //! | `mirrors/` | when a write is confirmed, and when a catalog that has restarted is believed |
 //! | `registry`, `seen`, `event_log` | the runs' records in the catalog, and in memory; the log of changes |
+//! | `index`, `lists` | which runs are active, and in what order all are listed; reading many records |
 //! | `canvass` | what can be said of a run without the catalog |
 //! | `membership`, `identity`, `drains` | which cluster this worker belongs to; who may leave it |
+//! | `feature_level` | how neighbouring releases work together |
 //! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `pieces` | the large submissions of disk format 8 |
-//! | `repair`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
+//! | `repair`, `agenda`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
 //! | `rescue` | what is saved after more faults than the mirrors allow for |
 
+mod agenda;
 mod answer;
 mod canvass;
 mod cluster;
 mod crash_log;
 mod drains;
 mod event_log;
+mod feature_level;
 mod fleet;
 mod identity;
+mod index;
 mod leftovers;
+mod lists;
 mod membership;
 mod message;
 mod mirrors;
@@ -54,10 +60,11 @@ pub use crate::{
     cluster::Cluster,
     crash_log::report_crash,
     fleet::{Fleet, machines},
+    lists::Cursor,
     membership::Membership,
     message::{Reply, Request},
     mirrors::{
-        layout::MIRRORED,
+        layout::{MIRRORED, RESTORED},
         message::{MirrorReply, MirrorRequest},
         state::State as CatalogState,
     },

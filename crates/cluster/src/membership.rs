@@ -1,6 +1,6 @@
 //! This worker's place in its cluster, and an operator's word on that of others.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU16};
 
 use baton_catalog::Unavailable;
 use baton_host::Shared;
@@ -17,6 +17,7 @@ pub struct Membership {
     pub(crate) registry: Arc<Registry>,
     pub(crate) follower: Arc<Follower>,
     pub(crate) has_joined: Arc<Shared<bool>>,
+    pub(crate) feature_level: AtomicU16,
     pub(crate) revoked: Mutex<Revocations>,
 }
 

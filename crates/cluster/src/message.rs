@@ -27,6 +27,8 @@ pub enum Request {
     ReachesAny(Vec<Member>),
     /// Gets [`Reply::Yes`] from a worker whose disk has just taken a file.
     CanKeepFiles,
+    /// Can you work at this [feature level](crate::Membership::feature_level)?
+    HasLevel(u16),
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
     /// Gets [`Reply::Yes`] from a worker that reaches the catalog and can use its disk, as a mirror must.

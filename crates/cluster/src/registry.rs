@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     event_log::EventLog,
     fleet::Fleet,
+    index,
     mirrors::{
         confirm::Confirmer,
         confirmed::Confirmed,
@@ -89,11 +90,9 @@ impl Registry {
         self.entry(&key, slots.remove(&key).unwrap_or_default(), pass)
     }
 
-    /// All records, those of deleted runs too. One of another release is left out.
-    pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
-        let records = self.list_from("").await?.into_iter().flatten().collect();
-        self.seen.note_all();
-        Ok(records)
+    /// The records whose ids begin so, or why they cannot be read.
+    pub async fn list_from(&self, prefix: &str) -> Result<Vec<Result<RunRecord, Unavailable>>, Unavailable> {
+        self.read_records(&[Range::prefix(&format!("{RUNS}{prefix}"))]).await
     }
 
     /// Those whose ids begin so.
@@ -101,8 +100,11 @@ impl Registry {
         self.list_from(prefix).await?.into_iter().collect()
     }
 
-    async fn list_from(&self, prefix: &str) -> Result<Vec<Result<RunRecord, Unavailable>>, Unavailable> {
-        let (pass, slots) = self.gate.read_slots(&[Range::prefix(&format!("{RUNS}{prefix}"))]).await?;
+    pub(crate) async fn read_records(
+        &self,
+        ranges: &[Range],
+    ) -> Result<Vec<Result<RunRecord, Unavailable>>, Unavailable> {
+        let (pass, slots) = self.gate.read_slots(ranges).await?;
         Ok(slots
             .into_iter()
             .filter_map(|(key, slot)| self.entry(&key, slot, pass).map(|it| it.record).transpose())
@@ -196,6 +198,8 @@ impl Registry {
         if submission.is_some() || record.is_deleted() {
             writes.push(stage(&submission_key(record.facts.submission), submission, revision));
         }
+        let indexed = index::changes(entry.record.as_ref(), &record);
+        writes.extend(indexed.into_iter().map(|(key, value)| stage(&key, value, revision)));
         // To look for a write on the stage that has left it takes one transaction more.
         let has_left =
             self.seen.confirmed(&id).zip(entry.record.as_ref()).is_some_and(|(it, old)| it.age() >= old.age());

@@ -15,18 +15,23 @@ use baton_store::{LocalStores, Purpose};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{cluster::Cluster, rescue::RECOVERED};
+use crate::{
+    agenda::{Agenda, Finding, has_ended},
+    cluster::Cluster,
+    rescue::RECOVERED,
+};
 
 const PAUSE: Duration = Duration::from_secs(1);
-/// A local store with many runs is gone through more slowly, so that repair stays cheap.
-const PAUSE_PER_RUN: Duration = Duration::from_millis(20);
-const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
+/// After each [`RUNS_AT_ONCE`].
+const PAUSE_WITHIN_ROUND: Duration = Duration::from_millis(80);
+/// A disk with many runs is listed more rarely, so that this stays cheap.
+const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(40);
+const SCRUB_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
+const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(8);
 /// So that a run whose replicas are slow holds up no other.
 const RUNS_AT_ONCE: usize = 8;
 /// A search waits for every member that is alive, however slow. The next round tries again.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each member lengthens the time between one worker's reads of its runs' records by this.
-const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 /// How much is read back in one round, to find damage before a reader does.
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_FILES: usize = 32;
@@ -46,54 +51,54 @@ pub(crate) async fn watch_disk(cluster: Arc<Cluster>) {
             tracing::warn!(%error, "cannot list the checkpoint files");
         }
         let inventory = cluster.local_store.inventory();
-        sleep(PAUSE + LISTING_PAUSE_PER_RUN * inventory.len() as u32).await;
-        scrub(&cluster, &inventory, &mut scrubbed).await;
-        cluster.membership.follower.local.maintain().await;
+        let listed_at = Instant::now();
+        while listed_at.elapsed() < PAUSE.max(LISTING_PAUSE_PER_RUN * inventory.len() as u32) {
+            sleep(LONGEST_SCRUB_PAUSE.min(PAUSE + SCRUB_PAUSE_PER_RUN * inventory.len() as u32)).await;
+            scrub(&cluster, &inventory, &mut scrubbed).await;
+            cluster.membership.follower.local.maintain().await;
+        }
     }
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
-    let (mut known, mut inquired_at) = (BTreeMap::<RunKey, Option<KnownHead>>::new(), Instant::now());
+    let (mut agenda, mut heads) = (Agenda::new(&cluster), BTreeMap::<RunKey, KnownHead>::new());
     loop {
-        sleep(PAUSE).await;
-        let inventory = cluster.local_store.inventory();
-        if !inventory.is_empty() {
+        agenda.rest(&cluster, PAUSE).await;
+        if cluster.local_store.run_count() > 0 {
             recheck_suspects(&cluster).await;
-        }
-        if inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * cluster.fleet.size() as u32 {
-            inquire(&cluster, &inventory).await;
-            inquired_at = Instant::now();
-        }
-        if inventory.is_empty() && cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
+        } else if cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
             cluster.fleet.leave();
         }
-        let (began, mut rounds) = (Instant::now(), Vec::new());
-        for ((run, files), place) in inventory.into_iter().zip(0..) {
-            let head = known.remove(&run).flatten();
-            rounds.push(look_after(&cluster, run, files, head, began + PAUSE_PER_RUN * place));
+        let (runs, began) = (agenda.next_round(&cluster).await, Instant::now());
+        let look = |(run, place): (RunKey, u32)| {
+            let (cluster, mut head) = (&*cluster, heads.remove(&run));
+            async move {
+                sleep_until(began + PAUSE_WITHIN_ROUND * (place / RUNS_AT_ONCE as u32)).await;
+                (look_after(cluster, &run, &mut head).await, run, head)
+            }
+        };
+        let looks = Vec::from_iter(runs.into_iter().zip(0..).map(look));
+        heads.clear();
+        for (finding, run, head) in stream::iter(looks).buffer_unordered(RUNS_AT_ONCE).collect::<Vec<_>>().await {
+            heads.extend(head.map(|head| (run.clone(), head)));
+            agenda.note(&cluster, run, finding);
         }
-        known = stream::iter(rounds).buffer_unordered(RUNS_AT_ONCE).collect().await;
     }
 }
 
-/// One run's part of a round, which begins no sooner than `due`.
-async fn look_after(
-    cluster: &Cluster,
-    run: RunKey,
-    files: Vec<FileName>,
-    mut head: Option<KnownHead>,
-    due: Instant,
-) -> (RunKey, Option<KnownHead>) {
-    sleep_until(due).await;
-    if !cluster.awaits_rescue() {
-        let (files, garbage) = find_garbage(cluster, &run, files, &mut head).await;
-        for file in &garbage {
-            cluster.local_store.remove(&run, file).await;
-        }
-        cluster.orphans.sweep(&cluster.registry, &cluster.local_store, &run, &files).await;
-        repair(cluster, &run, &files).await;
+/// One run's part of a round.
+async fn look_after(cluster: &Cluster, run: &RunKey, head: &mut Option<KnownHead>) -> Finding {
+    let files = cluster.local_store.files_of(run);
+    if files.is_empty() || cluster.awaits_rescue() {
+        return Finding { is_settled: files.is_empty(), lacks_copies: false };
     }
-    (run, head)
+    let had_ended = has_ended(cluster, run);
+    let (files, garbage) = find_garbage(cluster, run, files, head).await;
+    for file in garbage.iter().flatten() {
+        cluster.local_store.remove(run, file).await;
+    }
+    cluster.orphans.sweep(&cluster.registry, &cluster.local_store, run, &files).await;
+    Finding { is_settled: had_ended && garbage.is_some(), lacks_copies: repair(cluster, run, &files).await }
 }
 
 async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], position: &mut usize) {
@@ -112,17 +117,6 @@ async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], positio
     }
 }
 
-/// In a large cluster a worker seldom reads every record. Yet many of its files are soon garbage, so it asks how far their
-/// runs have come.
-async fn inquire(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)]) {
-    for (run, _) in inventory {
-        let is_due = cluster.registry.seen.confirmed(&run.id).is_none_or(|it| it.wants_coordinator() || it.run < *run);
-        if is_due && cluster.registry.get(&run.id).await.is_err() {
-            return;
-        }
-    }
-}
-
 /// Repair passes over suspects, so those that are back must be cleared.
 async fn recheck_suspects(cluster: &Cluster) {
     let members = cluster.fleet.known();
@@ -130,37 +124,41 @@ async fn recheck_suspects(cluster: &Cluster) {
     join_all(suspects.map(|member| cluster.fleet.is_available(member)).collect::<Vec<_>>()).await;
 }
 
-/// Gives the files that are worth keeping, and the garbage. An out-of-date record only keeps more.
+/// Gives the files that are worth keeping, and the garbage if it is certain. An out-of-date record only keeps more.
 async fn find_garbage(
     cluster: &Cluster,
     run: &RunKey,
     files: Vec<FileName>,
     newest: &mut Option<KnownHead>,
-) -> (Vec<FileName>, Vec<FileName>) {
+) -> (Vec<FileName>, Option<Vec<FileName>>) {
     let Some(record) = cluster.registry.seen.confirmed(&run.id).filter(|it| it.run >= *run) else {
-        return (files, Vec::new());
+        return (files, None);
     };
     let is_deleted = record.is_deleted() || record.run != *run;
     let mut known = None;
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
         if newest.as_ref().is_none_or(|known| known.name != saved.head) {
             let Ok(Ok(head)) = timeout(LOAD_TIMEOUT, cluster.store.load::<Head>(run, &[saved.head])).await else {
-                return (files, Vec::new());
+                return (files, None);
             };
             *newest = Some(KnownHead { name: saved.head, files: head.files(), head });
         }
         known = newest.as_ref();
     }
     let is_named = |file: &_| known.is_some_and(|known| known.files.contains(file) || known.head.has_sink_file(file));
-    let (kept, garbage): (Vec<_>, Vec<_>) =
+    let (kept, mut garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (is_named(file) || may_be_needed(&record, file)));
+    if !is_deleted && !garbage.is_empty() {
+        let Ok(pinned) = cluster.registry.pinned(&run.id).await else { return (kept, None) };
+        garbage.retain(|file| pinned.is_none_or(|head| file.is_after(&head)));
+    }
     // A rescue may have given versions to a run that had stopped.
     let is_current = async || {
         cluster.registry.get(&run.id).await.is_ok()
             && cluster.registry.seen.confirmed(&run.id).is_some_and(|now| now.saved == record.saved)
     };
     let may_go = garbage.is_empty() || record.wants_coordinator() || (is_current().await && !cluster.awaits_rescue());
-    (kept, if may_go { garbage } else { Vec::new() })
+    (kept, may_go.then_some(garbage))
 }
 
 /// Whether a file that the committed head does not name must stay all the same.
@@ -176,7 +174,9 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
 
 /// A replica may lack a file because it has heard that the run is deleted. In a large fleet this worker may not hear
 /// that for many minutes, and would send the file again in every round. So it reads the record before it sends any.
-async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
+/// Gives whether any copy was lacking.
+async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> bool {
+    let mut has_too_few = false;
     let is_deleted = |record: Arc<RunRecord>| record.run > *run || (record.run == *run && record.is_deleted());
     let (registry, id) = (&cluster.registry, &run.id);
     let is_wanted = async {
@@ -190,10 +190,12 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
         let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
+        has_too_few |= machines < cluster.store.needed_copies(&group[0]);
         if machines >= cluster.store.needed_copies(&group[0]) && purpose == Purpose::Handover {
             for file in group {
                 cluster.local_store.remove(run, file).await;
             }
         }
     }
+    has_too_few || is_wanted.peek().is_some()
 }

@@ -61,7 +61,7 @@ impl Room {
 
     async fn tidy(&self) -> Result<(), Unavailable> {
         let Ok(_turn) = self.tidying.try_lock() else { return Ok(()) };
-        let records = self.registry.list().await?;
+        let records = Vec::from_iter(self.registry.list_from("").await?.into_iter().flatten());
         let lengths =
             records.iter().filter(|it| it.is_deleted()).flat_map(serde_json::to_vec).map(|it| it.len() as u64);
         // etcd's pages may be half empty.

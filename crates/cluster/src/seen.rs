@@ -1,22 +1,21 @@
 //! The records that this worker has come across. They may be out of date, so they decide only when to look again.
 
 use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
 };
 
 use baton_host::Shared;
 use baton_protocol::record::RunRecord;
+use parking_lot::Mutex;
 
 /// See the module.
 #[derive(Default)]
 pub struct Seen {
     /// By id, the newest record, and the newest that is known to be confirmed.
     records: Shared<BTreeMap<String, [Option<Arc<RunRecord>>; 2]>>,
-    has_all: AtomicBool,
+    active: Mutex<BTreeSet<String>>,
+    has_all: OnceLock<bool>,
 }
 
 impl Seen {
@@ -45,16 +44,29 @@ impl Seen {
             self.records.update(|records| {
                 let known = &mut records.entry(record.run.id.clone()).or_default()[..=last];
                 known.iter_mut().filter(|known| is_news(known)).for_each(|known| *known = Some(shared.clone()));
+                match known[0].as_ref().is_some_and(|newest| !newest.is_deleted() && !newest.phase.has_ended()) {
+                    true => self.active.lock().insert(record.run.id.clone()),
+                    false => self.active.lock().remove(&record.run.id),
+                };
             });
         }
     }
 
     /// Whether this process has listed all records, and so knows what any earlier one may have told a client.
     pub(crate) fn has_all(&self) -> bool {
-        self.has_all.load(Relaxed)
+        self.has_all.get() == Some(&true)
     }
 
-    pub(crate) fn note_all(&self) {
-        self.has_all.store(true, Relaxed);
+    pub(crate) fn is_first_look(&self) -> bool {
+        self.has_all.get().is_none()
+    }
+
+    pub(crate) fn note_first_look(&self, has_all: bool) {
+        let _ = self.has_all.set(has_all);
+    }
+
+    /// The ids of the runs that had not ended when they were last seen.
+    pub(crate) fn active_ids(&self) -> Vec<String> {
+        self.active.lock().iter().cloned().collect()
     }
 }

@@ -55,7 +55,8 @@ impl SubmissionStore {
         }
     }
 
-    async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
+    /// The submission, if the catalog has it.
+    pub async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
         let (_, mut slots) = self.registry.gate.read_slots(&[Range::key(&submission_key(digest))]).await?;
         let bytes = match slots.pop_first().and_then(|(_, slot)| slot.newest.or(slot.confirmed)) {
             Some(whole) => whole,

@@ -38,13 +38,31 @@ impl Replacements {
 
 /// All of a run's amendments, the oldest first.
 pub async fn amendments_of(store: &Store, record: &RunRecord) -> Result<Vec<Amendment>, Missing> {
-    let Amendments { mut earlier, recent: mut all } = record.amendments.clone();
-    while let Some(file) = earlier {
-        let older: Amendments = store.load(&record.run, &[FileName::irreplaceable(file)]).await?;
-        all.splice(..0, older.recent);
-        earlier = older.earlier;
+    Ok(amendment_lists(store, record).await?.into_iter().rev().flat_map(|list| list.recent).collect())
+}
+
+/// The record's own list, and then those in files.
+async fn amendment_lists(store: &Store, record: &RunRecord) -> Result<Vec<Amendments>, Missing> {
+    let mut lists = vec![record.amendments.clone()];
+    while let Some(file) = lists.last().and_then(|list| list.earlier) {
+        lists.push(store.load(&record.run, &[FileName::irreplaceable(file)]).await?);
     }
-    Ok(all)
+    Ok(lists)
+}
+
+/// The files of all that a run was given, and of the copies of its inputs.
+pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submission) -> Result<Vec<FileName>, Missing> {
+    let mut files = Vec::new();
+    for Amendments { earlier, recent } in amendment_lists(store, record).await? {
+        files.extend(recent.iter().map(|amendment| amendment.rows).chain(earlier).map(FileName::irreplaceable));
+    }
+    if let Some(head) = submission.inheritance.head {
+        files.extend(store.files_of(&record.run, FileName::irreplaceable(head)).await?);
+    }
+    for copy in Vec::from_iter(submission.inputs.iter().filter_map(|input| input.copy)) {
+        files.extend(baton_inputs::files_of_copy(store, &record.run, copy).await?);
+    }
+    Ok(files)
 }
 
 /// The back edge of the run's checkpoint `head`, as its next epoch will see it.

@@ -66,7 +66,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     forecast::{compile_ahead, plan_ahead},
-    given::{amended_back_edge, amendments_of, first_checkpoint},
+    given::{amended_back_edge, amendments_of, first_checkpoint, given_files},
     offer::Offer,
     quarantine::UnreportedCrash,
     readings::Readings,

@@ -57,7 +57,7 @@ pub(crate) async fn follow_up(service: Arc<CoordinatorService>) {
 async fn report_and_review(service: &Arc<CoordinatorService>, crash: &Crash) -> Result<(), Unavailable> {
     service.registry.report_crash(crash).await?;
     service.unreported_crash.0.update(Option::take);
-    for record in service.registry.list().await?.iter().filter(|record| crash.runs.contains(&record.tag())) {
+    for record in service.registry.active().await?.iter().filter(|record| crash.runs.contains(&record.tag())) {
         review(service, &record.run.id, &service.registry.crash_log().await?).await?;
     }
     Ok(())

@@ -19,7 +19,7 @@ const GLANCE_GAP: Duration = Duration::from_secs(1);
 /// fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 /// Records are read more rarely still: each entry read, times the members, lengthens the pause by this. So all
-/// workers together read about 2,000 entries a second, however many workers and finished runs there are.
+/// workers together read about 2,000 entries a second, however many workers and active runs there are.
 const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
 /// In a fleet of at most so many, every worker reads the records as soon as it starts.
 const EAGER_MEMBERS: usize = 64;
@@ -28,7 +28,7 @@ const QUICK_MEMBERS: usize = 8;
 /// A worker looks for a roll call this often. In a large fleet they take turns, and about so many look each time.
 const ROLL_CALL_GAP: Duration = Duration::from_millis(500);
 const LOOKING_MEMBERS: usize = 10;
-const GUESSED_ENTRIES: usize = 10_000;
+const GUESSED_ENTRIES: usize = 500;
 const RETRY: Duration = Duration::from_millis(200);
 
 pub(crate) async fn run(service: Arc<CoordinatorService>) {
@@ -120,7 +120,7 @@ async fn must_look(fleet: &Fleet) -> bool {
     }
 }
 
-/// When this worker next reads every record.
+/// When this worker next reads the records of the active runs.
 struct Rounds {
     due: Option<Instant>,
     has_begun: bool,
@@ -151,7 +151,8 @@ async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailab
     let members = service.fleet.read_all().await?;
     let (mut entries, mut renewals) = (members.len(), BTreeMap::new());
     for is_first in [true, false] {
-        let mut records = service.registry.list().await?;
+        let mut records = service.registry.active().await?;
+        service.registry.catch_up(&records).await?;
         entries += records.len();
         records.retain(|record| record.wants_coordinator() && record.may_go_on(&members));
         if records.iter().any(|record| record.needs_admission()) {

@@ -15,6 +15,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
 
 use crate::{
+    restored::HELD,
     sink::{Result, RetryableFailure, Run},
     sink_writer::SinkWriter,
 };
@@ -27,7 +28,7 @@ const TRIAL_TIME: Duration = Duration::from_secs(3);
 impl SinkWriter {
     /// Whether this worker can do something that the writer of the `report` cannot, and all else that the job needs.
     pub async fn does_better_than(&self, report: &Report) -> bool {
-        if !is_hindered(report) {
+        if !is_hindered(report) || self.is_held().await {
             return false;
         }
         let Ok(Ok(runs)) = timeout(TRIAL_TIME, self.worker.runs_to_deliver()).await else { return false };
@@ -47,12 +48,22 @@ impl SinkWriter {
         self.worker.on_behalf_of(&run.id, &run.uid, read).await == Ok(true)
     }
 
-    /// The runs that have sinks in a database, unless this worker cannot tell.
-    pub async fn list_runs(&self) -> Option<Vec<RunStatus>> {
+    /// The runs that have sinks in a database, and whether the cluster was restored. Nothing if this worker cannot tell, or may not deliver.
+    pub async fn list_runs(&self) -> Option<(Vec<RunStatus>, bool)> {
         let name = self.worker.name();
         let slow = || self.note_retry_status(format!("{name} is slow to list the runs"));
         let runs = watch(self.worker.runs_to_deliver(), slow).await;
-        runs.map_err(|refusal| self.note_retry_status(format!("{name} cannot list the runs: {refusal}"))).ok()
+        // Afterwards, as a restore says so before it adds a run.
+        match async { Ok::<_, Refusal>((runs?, self.worker.restoration().await?)) }.await {
+            Ok((_, Some(restoration))) if !restoration.may_deliver => self.note_retry_status(HELD.into()),
+            Ok((runs, restoration)) => return Some((runs, restoration.is_some())),
+            Err(refusal) => self.note_retry_status(format!("{name} cannot list the runs: {refusal}")),
+        }
+        None
+    }
+
+    async fn is_held(&self) -> bool {
+        matches!(self.worker.restoration().await, Ok(Some(restoration)) if !restoration.may_deliver)
     }
 
     /// Waits for `reading`, which gives what is `wanted` of the run.
@@ -73,18 +84,18 @@ impl SinkWriter {
     }
 
     /// Waits for `writing`, which gives the database some of this version.
-    pub async fn write(&self, run: &Run, version: u64, writing: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn write<T>(&self, run: &Run, version: u64, writing: impl Future<Output = Result<T>>) -> Result<T> {
         let mut was_slow = false;
         let slow = || {
             was_slow = true;
             let reason = format!("the database is slow to take version {version}");
             self.note_failure(run, Some(&RetryableFailure::Other(reason)), true);
         };
-        watch(writing, slow).await?;
+        let written = watch(writing, slow).await?;
         if was_slow {
             self.note_failure(run, None, false);
         }
-        Ok(())
+        Ok(written)
     }
 
     /// Notes what holds up all runs.

@@ -33,6 +33,7 @@ mod hindrances;
 mod lease;
 mod pool;
 mod postgres;
+mod restored;
 mod restraint;
 mod sandboxed;
 mod sink;

@@ -30,6 +30,8 @@ pub struct Kind {
     pub parse: fn(url: &str) -> Result<Box<dyn Sink>, String>,
     /// Turns rows into the pieces that [`Session::append`] gets, and hands each to `emit`. It runs in a sandbox.
     pub encode: Encode,
+    /// The exclusive or of a hash of each row in such a piece. So it does not depend on where the pieces are cut.
+    pub digest: fn(&[u8]) -> u64,
 }
 
 type Encode = fn(&RecordBatch, &Origin, emit: fn(&[u8])) -> Result<(), ArrowError>;
@@ -60,11 +62,14 @@ pub trait Session: Send + Sync {
     async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool>;
 
     /// Adds rows to a table, within the transaction. It fails if the table would change a value. Rows that the table
-    /// silently does not take are counted in the run's progress.
-    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<()>;
+    /// silently does not take are counted in the run's progress. Gives their [`Kind::digest`].
+    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<u64>;
 
-    /// Makes the rows and the progress visible and durable, all or none.
-    async fn commit(&self) -> Result<()>;
+    /// Adds the transaction's receipt to the run's. Then makes that, the rows and the progress visible and durable, all or none.
+    async fn commit(&self, run: &Run, receipt: &Receipt) -> Result<()>;
+
+    /// The sum of the run's latest receipts, as far back as each has followed the one before.
+    async fn receipt(&self, run: &Run) -> Result<Option<Receipt>>;
 
     /// Ends the run's transactions in other sessions. It is called after [`RetryableFailure::Locked`], which a sink
     /// writer that has frozen or been cut off may cause.
@@ -77,6 +82,18 @@ pub struct Run {
     pub uid: String,
     pub connection: String,
     pub sinks: Vec<Delivery>,
+}
+
+/// What a database has got of some versions of a run.
+#[derive(Clone)]
+pub struct Receipt {
+    /// The version before the first of them.
+    pub after: Version,
+    pub last: Version,
+    /// The [`Kind::digest`] of their rows.
+    pub digest: u64,
+    /// The identity of the cluster that has delivered the last.
+    pub cluster: String,
 }
 
 /// Which version of which run some rows are of.
@@ -108,6 +125,13 @@ impl From<ArrowError> for RetryableFailure {
     /// The error's message may quote the value.
     fn from(_: ArrowError) -> Self {
         Self::Other("a value has no form in the database".into())
+    }
+}
+
+impl From<Refusal> for RetryableFailure {
+    /// Not for a read of rows: see [`RetryableFailure::unread`].
+    fn from(refusal: Refusal) -> Self {
+        Self::Other(refusal.to_string())
     }
 }
 

@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 use baton_digest::Digest;
 use baton_frontend::{Database, Worker};
 use baton_protocol::{
+    Version,
     bounds::MAX_REPORTED_RUNS,
     delivery::{Progress, Report, Wanted},
     view::{Refusal, RunStatus},
@@ -21,6 +22,7 @@ use crate::{
     Connection,
     hindrances::page_from,
     pool::Pool,
+    restored::Comparisons,
     restraint::OpenTransactions,
     sink::{Result, RetryableFailure, Run, Session},
     transaction,
@@ -51,6 +53,7 @@ pub struct SinkWriter {
     /// When an echo last came back from the database.
     echoed_at: Mutex<Option<Instant>>,
     pub open_transactions: OpenTransactions,
+    pub comparisons: Comparisons,
 }
 
 impl SinkWriter {
@@ -64,6 +67,7 @@ impl SinkWriter {
             writers,
             echoed_at: Mutex::default(),
             open_transactions: OpenTransactions::default(),
+            comparisons: Comparisons::default(),
             last_failure: Default::default(),
         })
     }
@@ -73,13 +77,13 @@ impl SinkWriter {
         let mut tasks = JoinSet::new();
         let mut under_way = BTreeMap::<String, AbortHandle>::new();
         loop {
-            let Some(mut runs) = self.list_runs().await else {
+            let Some((mut runs, is_restored)) = self.list_runs().await else {
                 sleep(IDLE_PAUSE).await;
                 continue;
             };
             runs.iter_mut().for_each(|run| run.deliveries.retain(|it| it.connection == self.connection.name));
             runs.retain(|run| !run.deliveries.is_empty());
-            let behind = self.find_behind(&runs).await;
+            let behind = self.find_behind(&runs, is_restored).await;
 
             while let Some(ended) = tasks.try_join_next() {
                 assert!(!ended.is_err_and(|error| error.is_panic()), "a delivery has broken an invariant");
@@ -117,13 +121,8 @@ impl SinkWriter {
     }
 
     /// Asks the database, and reports what it says.
-    async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
-        let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
-        let found = if runs.is_empty() {
-            Ok(BTreeMap::new())
-        } else {
-            self.progress(&uids, None).await.map(|found| Progress::versions(&found))
-        };
+    async fn find_behind<'a>(&self, runs: &'a [RunStatus], is_restored: bool) -> Vec<&'a RunStatus> {
+        let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.delivered(runs, is_restored).await };
         let Ok(mut delivered) = found.map_err(|failure| self.note_retry_status(failure.to_string())) else {
             return Vec::new();
         };
@@ -144,6 +143,25 @@ impl SinkWriter {
             std::mem::replace(report, now) != *report
         });
         behind
+    }
+
+    /// How far each run is delivered. What the original of a restored cluster has added does not count until it has been compared.
+    async fn delivered(&self, runs: &[RunStatus], is_restored: bool) -> Result<BTreeMap<String, Version>> {
+        let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
+        let mut versions = Progress::versions(&self.progress(&uids, None).await?);
+        for run in if is_restored { runs } else { &[] } {
+            let run = &self.run_of(run);
+            let ask = |session: Box<dyn Session>| async move {
+                self.foreign_receipt(&*session, run).await.map(|it| (session, it))
+            };
+            if let Some(version) = versions.get_mut(&run.uid)
+                && let Some(restored_at) = self.restored_before(run, *version).await?
+                && self.monitor.lend(&*self.connection.sink, None, ask).await?.is_some()
+            {
+                *version = restored_at;
+            }
+        }
+        Ok(versions)
     }
 
     fn run_of(&self, run: &RunStatus) -> Run {
@@ -186,6 +204,11 @@ impl SinkWriter {
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
         let delivered = session.progress(&run.connection, &[&run.uid]).await?.get(&run.uid).map_or(0, |it| it.version);
+        if self.restored_before(run, delivered).await?.is_some()
+            && let Some(theirs) = self.foreign_receipt(&*session, run).await?
+        {
+            return self.take_over(&*session, run, theirs).await.map(|()| (session, true));
+        }
         let wanted = Wanted::Page(delivered + 1);
         let page = match self.read(run, &wanted, self.worker.read(&run.id, page_from(delivered + 1))).await {
             Ok(page) if page.status.uid == run.uid => page,

@@ -5,13 +5,15 @@
 use baton_frontend::schema_of;
 use baton_protocol::{
     Version,
+    checkpoint::SinkBatch,
     delivery::{Delivery, Wanted},
-    view::Page,
+    view::{Page, SavedVersion},
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     sandboxed::Encoded,
-    sink::{Origin, Result, RetryableFailure, Run, Session},
+    sink::{KINDS, Origin, Receipt, Result, RetryableFailure, Run, Session},
     sink_writer::SinkWriter,
 };
 
@@ -24,8 +26,7 @@ pub async fn write(
     mut delivered: Version,
     page: &Page,
 ) -> Result<()> {
-    let position = |sink: &Delivery| page.columns.sinks.iter().position(|table| table.name == sink.sink);
-    let positions = Vec::from_iter(run.sinks.iter().map(|sink| position(sink).expect("a page has each sink")));
+    let positions = positions(run, page);
     let table = |(sink, &position): (_, &usize)| Ok((sink, schema_of(&page.columns.sinks[position].arrow)?));
     let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
     // Each time, as a table may have been dropped.
@@ -40,22 +41,59 @@ pub async fn write(
             return Err(RetryableFailure::Fenced);
         }
         let _open = writer.open_transactions.add(&run.uid, delivered);
+        let mut receipt =
+            Receipt { after: delivered, last: saved.version, digest: 0, cluster: writer.worker.identity()? };
         for ((sink, schema), &position) in tables.iter().zip(&positions) {
+            let mut of_rows = 0;
             for batch in &saved.sinks[position] {
-                let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);
-                // Rows that are in the page must stay out of the report.
-                let wanted =
-                    batch.file().map_or(Wanted::Page(saved.version), |_| Wanted::Rows(position, batch.clone()));
-                let rows =
-                    writer.read(run, &wanted, reading).await.map_err(|it| RetryableFailure::unread(it, wanted))?;
-                let (id, uid, columns) = (run.id.clone(), run.uid.clone(), page.columns.sinks[position].arrow.clone());
-                let origin = Origin { id, uid, version: saved.version, offset: batch.offset };
-                let rows = Encoded::start(writer.connection.kind, columns, rows, origin).await?;
-                writer.write(run, saved.version, session.append(run, sink, schema, rows)).await?;
+                let rows = encode(writer, run, page, (saved.version, position, batch)).await?;
+                of_rows ^= writer.write(run, saved.version, session.append(run, sink, schema, rows)).await?;
             }
+            receipt.digest ^= in_sink(position, saved.version, of_rows);
         }
-        writer.write(run, saved.version, session.commit()).await?;
+        writer.write(run, saved.version, session.commit(run, &receipt)).await?;
         delivered = saved.version;
     }
     Ok(())
+}
+
+/// What the receipt for one version of the page would have.
+pub async fn digest(writer: &SinkWriter, run: &Run, page: &Page, saved: &SavedVersion) -> Result<u64> {
+    let mut digest = 0;
+    for position in positions(run, page) {
+        let mut of_rows = 0;
+        for batch in &saved.sinks[position] {
+            let mut rows = encode(writer, run, page, (saved.version, position, batch)).await?;
+            while let Some((piece, rest)) = rows.next().await? {
+                (rows, of_rows) = (rest, of_rows ^ (KINDS[writer.connection.kind].digest)(&piece));
+            }
+        }
+        digest ^= in_sink(position, saved.version, of_rows);
+    }
+    Ok(digest)
+}
+
+/// Digests are combined by XOR, so two sinks with the same rows must have different ones. It leaves the sign's bit free.
+fn in_sink(position: usize, version: Version, of_rows: u64) -> u64 {
+    xxh3_64([position as u64, version, of_rows].map(u64::to_le_bytes).as_flattened()) >> 1
+}
+
+/// Where the page has each of the run's sinks.
+fn positions(run: &Run, page: &Page) -> Vec<usize> {
+    let position = |sink: &Delivery| page.columns.sinks.iter().position(|table| table.name == sink.sink);
+    run.sinks.iter().map(|sink| position(sink).expect("a page has each sink")).collect()
+}
+
+async fn encode(
+    writer: &SinkWriter,
+    run: &Run,
+    page: &Page,
+    (version, position, batch): (Version, usize, &SinkBatch),
+) -> Result<Encoded> {
+    let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);
+    // Rows that are in the page must stay out of the report.
+    let wanted = batch.file().map_or(Wanted::Page(version), |_| Wanted::Rows(position, batch.clone()));
+    let rows = writer.read(run, &wanted, reading).await.map_err(|it| RetryableFailure::unread(it, wanted))?;
+    let (id, uid, columns) = (run.id.clone(), run.uid.clone(), page.columns.sinks[position].arrow.clone());
+    Encoded::start(writer.connection.kind, columns, rows, Origin { id, uid, version, offset: batch.offset }).await
 }

@@ -9,6 +9,7 @@
 //! | `sweep`, `amend` | accepting a run for each of many settings; giving a live run new rows for its state |
 //! | `forks/` | runs that go on from a saved version of another, and the questions that such runs answer |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
+//! | `list` | the runs, filtered and in pages |
 //! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
 //! | `provenance` | a run's workflow, parameters and pinned files |
@@ -16,17 +17,21 @@
 //! | `deliveries`, `sink_writers` | how far sinks have been delivered to a database; having it asked anew |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
+//! | `backup`, `restore` | handing out all runs with their files, and taking them in |
 
 mod amend;
+mod backup;
 mod capture;
 mod deliveries;
 mod explain;
 mod forks;
+mod list;
 mod metrics;
 mod outline;
 mod pages;
 mod provenance;
 mod request;
+mod restore;
 mod revocations;
 mod room;
 mod runs;
@@ -40,7 +45,7 @@ mod workers;
 use std::sync::Arc;
 
 use baton_catalog::{Catalog, Unavailable};
-use baton_cluster::{Entry, Fleet, Membership, Registry};
+use baton_cluster::{Entry, Fleet, Membership, Registry, SubmissionStore};
 use baton_coordinator::CoordinatorService;
 use baton_inputs::Inputs;
 use baton_protocol::{access::Clearance, record::RunRecord, view::Refusal};
@@ -49,7 +54,7 @@ use baton_store::{LocalStore, Store};
 use baton_submission::{Plans, Submissions};
 use futures::future::BoxFuture;
 
-use crate::{pages::Misses, request::Request, room::Room};
+use crate::{pages::Misses, request::Request, restore::Uploads, room::Room};
 
 pub use baton_columns::ipc::{
     arrow_bytes, decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
@@ -59,6 +64,7 @@ pub use crate::{
     capture::{Decode, Readable, Reading},
     forks::{KeyPath, Question},
     metrics::WorkerMetrics,
+    restore::Part,
     room::Reservation,
     runs::Terms,
     sink_writers::{Database, ProgressReply, ProgressRequest, SinkWriters},
@@ -72,6 +78,7 @@ pub struct Worker {
     clearance: Clearance,
     permission: Option<Arc<Permission>>,
     misses: Arc<Misses>,
+    uploads: Arc<Uploads>,
     room: Arc<Room>,
     /// The databases that inputs can be read from, by connection.
     readables: Arc<parking_lot::Mutex<std::collections::BTreeMap<String, Arc<dyn Readable>>>>,
@@ -105,6 +112,8 @@ pub struct Parts {
     pub plans: Arc<Plans>,
     /// The accepted submissions.
     pub submissions: Arc<Submissions>,
+    /// The same, as they are stored.
+    pub stored_submissions: Arc<SubmissionStore>,
     /// What this worker is running.
     pub executors: Arc<Executors>,
     /// It is told of each run that needs a coordinator.
@@ -124,6 +133,7 @@ impl Worker {
             clearance: Clearance::default(),
             permission: None,
             misses: Arc::default(),
+            uploads: Arc::default(),
             room,
             readables: Arc::default(),
             planning: Arc::default(),

@@ -9,12 +9,8 @@ use baton_protocol::{
     record::RunRecord,
     view::{Control, Phase, Refusal, Role, RunStatus},
 };
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Worker, deliveries, unavailable};
-
-/// So many runs of a list wait for the mirrors at a time.
-const SHOWN_AT_ONCE: usize = 64;
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
 #[derive(Clone, Debug, Default)]
@@ -101,42 +97,6 @@ impl Worker {
         let own = executors.iter().filter(|executor| executor.start.run.id == id && !executor.doubts_coordinator());
         let roles = own.map(|executor| if executor.loop_end.is_some() { Role::Coordinator } else { Role::Worker });
         Ok(roles.max().unwrap_or(at_rest))
-    }
-
-    /// Every run that the client may read, by id. A failed one has only the summary of its error.
-    pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
-        let mut runs = self.visible_runs(|record| self.may_read(record) && record.facts.stops_after.is_none()).await?;
-        deliveries::describe(&self.parts, &mut runs).await;
-        baton_scheduler::add_places(&self.parts.fleet, &mut runs).await;
-        Ok(runs)
-    }
-
-    /// The runs that have sinks in a database, as the catalog has them. This waits for no mirror, so it may be ahead of
-    /// what can be read, and is not for clients.
-    pub async fn runs_to_deliver(&self) -> Result<Vec<RunStatus>, Refusal> {
-        let records = self.parts.registry.list().await.map_err(unavailable)?;
-        let is_delivered = |record: &&RunRecord| !record.is_deleted() && !record.facts.destinations.is_empty();
-        Ok(records.iter().filter(is_delivered).map(RunRecord::status).collect())
-    }
-
-    /// The phase of every run, whoever may read it, in no order that would tell which run has which.
-    pub async fn phases(&self) -> Result<Vec<Phase>, Refusal> {
-        let mut phases = Vec::from_iter(self.visible_runs(|_| true).await?.iter().map(|run| run.phase));
-        phases.sort_by_key(|&phase| phase as u8);
-        Ok(phases)
-    }
-
-    /// Some of the runs, each as far as [`Worker::status`] would show it.
-    async fn visible_runs(&self, is_wanted: impl Fn(&RunRecord) -> bool) -> Result<Vec<RunStatus>, Refusal> {
-        let registry = &self.parts.registry;
-        let show =
-            async |record: RunRecord| registry.visible(&record).await.map(|visible| record.status().up_to(&visible));
-        let mut records = registry.list().await.map_err(unavailable)?;
-        records.retain(|record| !record.is_deleted() && is_wanted(record));
-        let shown = stream::iter(Vec::from_iter(records.into_iter().map(show))).buffer_unordered(SHOWN_AT_ONCE);
-        let mut runs = shown.try_collect::<Vec<_>>().await.map_err(unavailable)?;
-        runs.sort_by(|one, other| one.id.cmp(&other.id));
-        Ok(runs)
     }
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.

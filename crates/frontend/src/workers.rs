@@ -23,9 +23,20 @@ impl Worker {
         self.parts.fleet.me.life
     }
 
+    /// See [`Membership::until_unfit`](baton_cluster::Membership::until_unfit).
+    pub async fn until_unfit(&self) -> String {
+        self.parts.membership.until_unfit().await
+    }
+
     /// See [`Membership::identity`](baton_cluster::Membership::identity).
     pub fn cluster_identity(&self) -> Option<u64> {
         self.parts.membership.identity()
+    }
+
+    /// The same, as tokens, backups and databases have it.
+    pub fn identity(&self) -> Result<String, Refusal> {
+        let unknown = || Refusal::Unavailable("this worker has not joined the cluster yet".into());
+        self.cluster_identity().map(|number| number.to_string()).ok_or_else(unknown)
     }
 
     /// How many workers this one has heard of that have not left. It asks no one.

@@ -13,8 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Tag;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
-/// Goes up with any change to what nodes send each other, also inside messages.
-pub(crate) const PROTOCOL_VERSION: u16 = 11;
+/// Goes up with each release that changes what nodes send each other. Neighbouring versions talk, by the cluster's feature level.
+pub const PROTOCOL_VERSION: u16 = 11;
+const FIRST_WITH_NEIGHBOURS: u16 = 11;
 /// More than any two ids, and the numbers.
 const MAX_HELLO_BYTES: u16 = 4096;
 const CHECKSUM_BYTES: u16 = 8;
@@ -45,6 +46,10 @@ impl Hello {
     }
 }
 
+pub(crate) fn is_understood(version: u16) -> bool {
+    version.abs_diff(PROTOCOL_VERSION) <= 1 && version >= FIRST_WITH_NEIGHBOURS
+}
+
 /// Reads a hello. An error is the reason for hanging up, in words for the other end's operator.
 pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<Hello, String> {
     let cut_short = |error| format!("the hello was cut short: {error}");
@@ -54,7 +59,7 @@ pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<Hel
         return Err("the connection does not begin with Baton's hello".into());
     }
     let version = u16::from_le_bytes([fixed[6], fixed[7]]);
-    if version != PROTOCOL_VERSION {
+    if !is_understood(version) {
         return Err(format!(
             "{own_address} speaks protocol version {PROTOCOL_VERSION} and its caller version {version}; \
              run the same release of Baton on every node"

@@ -43,6 +43,7 @@ use baton_host::Host;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+pub use crate::hello::PROTOCOL_VERSION;
 use crate::{connection::Connection, failure_detector::FailureDetector, identity::Identity, pacer::Pacer};
 pub use crate::{
     error::{Cause, NetError},

@@ -144,6 +144,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         inputs,
         plans,
         submissions,
+        stored_submissions: cluster.submissions.clone(),
         executors,
         coordinator,
         connections,

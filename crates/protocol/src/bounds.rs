@@ -166,6 +166,7 @@ mod tests {
             began_at_ms: Some(MOST),
             expected_end_ms: Some(MOST),
             ended_at_ms: Some(MOST),
+            restored_at: Some(MOST),
             deleted_at_ms: Some(MOST),
         };
         let bytes = serde_json::to_vec(&record).unwrap().len();

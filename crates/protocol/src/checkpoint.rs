@@ -331,6 +331,11 @@ impl FromStr for FileName {
 }
 
 impl FileName {
+    /// Of a submission in a backup, or of its spare copy in disk format 8.
+    pub fn of_submission(digest: Digest) -> Self {
+        Self { group: 0, epoch: 0, version: 0, digest }
+    }
+
     /// Of a file that cannot be computed again: a large submission, a copied input, an amendment, or where a fork begins.
     /// It stays for as long as its run, on [more machines](crate::copies::irreplaceable_copies) than other files.
     pub fn irreplaceable(digest: Digest) -> Self {

@@ -127,6 +127,9 @@ pub struct RunRecord {
     /// When its last coordinator expected it to finish.
     #[serde(default)]
     pub expected_end_ms: Option<u64>,
+    /// If it was restored from a backup: the version that it had saved in that.
+    #[serde(default)]
+    pub restored_at: Option<Version>,
     /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
     /// were away that the files may go. It stays for good, as a disk of any age may come back with the live record.
     pub deleted_at_ms: Option<u64>,
@@ -237,6 +240,7 @@ impl RunRecord {
             began_at_ms: None,
             ended_at_ms: None,
             expected_end_ms: None,
+            restored_at: None,
             deleted_at_ms: None,
         }
     }
@@ -268,7 +272,7 @@ impl RunRecord {
 
     /// The name of the submission's spare copy, if the run is from disk format 8.
     pub fn submission_file(&self) -> FileName {
-        FileName { group: 0, epoch: 0, version: 0, digest: self.facts.submission }
+        FileName::of_submission(self.facts.submission)
     }
 
     /// Its name instead, if it is too large for the catalog.
@@ -279,6 +283,11 @@ impl RunRecord {
     /// Whether this is a tombstone.
     pub fn is_deleted(&self) -> bool {
         self.deleted_at_ms.is_some()
+    }
+
+    /// Whether users know of it: it is neither deleted, nor a fork that only serves one request.
+    pub fn is_listed(&self) -> bool {
+        !self.is_deleted() && self.facts.stops_after.is_none()
     }
 
     /// Whether no further version may be saved, for now or for good.

@@ -94,7 +94,7 @@ impl AdmissionQueue {
     /// Tells the scheduler which runs another may have known of.
     async fn reconcile(self: Arc<Self>) {
         // Without the catalog no run can begin anyway.
-        let records = self.registry.list().await.unwrap_or_default();
+        let records = self.registry.active().await.unwrap_or_default();
         let holds = |record: &RunRecord| {
             record.wants_coordinator() && (record.coordinator.is_some() || record.phase == Phase::Queued)
         };

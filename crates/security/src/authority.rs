@@ -23,7 +23,7 @@ use rcgen::{
 use ring::signature::Ed25519KeyPair;
 use rustls::pki_types::DnsName;
 
-use crate::{Bearer, Files, is_valid_name, now_ms};
+use crate::{Bearer, Files, ISSUER, Scope, is_valid_name, now_ms};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -107,20 +107,36 @@ impl Authority {
     }
 
     /// A new token.
-    pub fn token(&self, name: &str, admin: bool, groups: &[String], days: u32) -> Result<String> {
+    pub fn token(&self, name: &str, admin: bool, groups: &[String], days: u32, scope: Option<Scope>) -> Result<String> {
         let are_valid = is_valid_name(name) && groups.iter().all(|group| is_valid_name(group));
         ensure!(are_valid, "a name is 1 to 64 letters, digits, `-`, `_`, `.` or `@`");
         ensure!(groups.len() <= MAX_GROUPS, "a token can be in at most {MAX_GROUPS} groups");
-        let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(self.key(TOKEN_KEY)?.serialized_der());
-        let key = key.map_err(|_| anyhow!("{} is not an Ed25519 key", self.dir.join(TOKEN_KEY).display()))?;
         let issued_at_ms = now_ms();
         let expires_at_ms = issued_at_ms + (DAY * days).as_millis() as u64;
-        Ok(Bearer { name: name.into(), admin, groups: groups.into(), issued_at_ms, expires_at_ms }.sign(&key))
+        self.sign(&Bearer { name: name.into(), admin, groups: groups.into(), issued_at_ms, expires_at_ms, scope })
+    }
+
+    /// The token with which to ask a cluster for a [`Scope`]. It allows for clocks that are hours apart.
+    pub fn own_token(&self) -> Result<String> {
+        let expires_at_ms = now_ms() + DAY.as_millis() as u64;
+        self.sign(&Bearer {
+            name: ISSUER.into(),
+            admin: false,
+            groups: Vec::new(),
+            issued_at_ms: 0,
+            expires_at_ms,
+            scope: None,
+        })
+    }
+
+    fn sign(&self, bearer: &Bearer) -> Result<String> {
+        let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(self.key(TOKEN_KEY)?.serialized_der());
+        Ok(bearer.sign(&key.map_err(|_| anyhow!("{} is not an Ed25519 key", self.dir.join(TOKEN_KEY).display()))?))
     }
 
     /// Writes a new admin's token to a file that only its owner can read.
     pub fn write_admin_token(&self, path: &Path, days: u32) -> Result<()> {
-        write(path, &(self.token("admin", true, &[], days)? + "\n"), SECRET)
+        write(path, &(self.token("admin", true, &[], days, None)? + "\n"), SECRET)
     }
 
     fn key(&self, name: &str) -> Result<KeyPair> {

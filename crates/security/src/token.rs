@@ -26,7 +26,22 @@ pub struct Bearer {
     pub issued_at_ms: u64,
     /// When it stops working.
     pub expires_at_ms: u64,
+    /// A token that was made without asking a cluster has none. It works in all of the authority's, and is revoked by its date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<Scope>,
 }
+
+/// What a cluster has said when a token was made for it. With this, no clock decides whether the token is revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// The identity of the only cluster that takes the token.
+    pub cluster: String,
+    /// The number of the last revocation of its name, or 0. Each has a higher one, and so ends the token.
+    pub revocation: u64,
+}
+
+/// The name under which an authority asks for a [`Scope`]. No person can have it, and no one can revoke it.
+pub const ISSUER: &str = "baton token";
 
 /// Why a token is refused. None of these quotes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +90,11 @@ impl Bearer {
         bearer.check_expiry(now_ms).map(|()| bearer)
     }
 
+    /// Whether the last revocation of its name covers it. A revocation's number is also a moment, in milliseconds since 1970.
+    pub fn is_revoked_by(&self, revocation: u64) -> bool {
+        self.scope.as_ref().map_or(self.issued_at_ms <= revocation, |scope| scope.revocation < revocation)
+    }
+
     /// Refuses a token that has stopped working by that moment.
     pub fn check_expiry(&self, now_ms: u64) -> Result<(), BadToken> {
         if now_ms < self.expires_at_ms { Ok(()) } else { Err(BadToken::Expired) }
@@ -100,8 +120,14 @@ mod tests {
     #[test]
     fn a_token_is_good_only_unchanged_in_time_and_under_its_own_key() {
         let [key, other] = [1, 2].map(|seed| Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap());
-        let bearer =
-            Bearer { name: "ann".into(), admin: false, groups: vec!["siu".into()], issued_at_ms: 5, expires_at_ms: 10 };
+        let bearer = Bearer {
+            name: "ann".into(),
+            admin: false,
+            groups: vec!["siu".into()],
+            issued_at_ms: 5,
+            expires_at_ms: 10,
+            scope: None,
+        };
         let (token, public) = (bearer.sign(&key), key.public_key().as_ref());
         assert_eq!(Bearer::verify(&token, public, 9), Ok(bearer));
         assert_eq!(Bearer::verify(&token, public, 4), Err(BadToken::Early));

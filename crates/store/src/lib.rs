@@ -3,6 +3,7 @@
 //! Each worker has a [`LocalStore`] of files on its own disk. A [`Store`] writes to, reads from and repairs the local
 //! stores of the whole fleet. [`Evidence`] shows that a checkpoint is on two machines when it is committed.
 
+mod census;
 mod evidence;
 mod inventory;
 mod local_store;

@@ -5,8 +5,9 @@
 //! last gave an error or lost a file.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    ops::Bound,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
@@ -84,6 +85,8 @@ pub struct LocalStore {
     writing_bytes: Semaphore,
     turns: Turns,
     has_discovered: AtomicBool,
+    has_found_files: AtomicBool,
+    written_runs: Mutex<BTreeSet<RunKey>>,
 }
 
 impl LocalStore {
@@ -99,6 +102,8 @@ impl LocalStore {
             writing_bytes: Semaphore::new(most_writing_bytes),
             turns: Turns::default(),
             has_discovered: false.into(),
+            has_found_files: false.into(),
+            written_runs: Mutex::default(),
         }
     }
 
@@ -109,7 +114,10 @@ impl LocalStore {
         let paths = self.host.disk.list(FOLDER).await.inspect_err(|error| self.note_failure(error))?;
         let mut known = self.known.lock();
         for (run, name) in paths.iter().filter_map(|path| parse_path(path)) {
-            known.files.entry(run).or_default().entry(name).or_insert(Standing::Unchecked);
+            known.files.entry(run).or_default().entry(name).or_insert_with(|| {
+                self.has_found_files.store(true, SeqCst);
+                Standing::Unchecked
+            });
         }
         drop(known);
         self.has_discovered.store(true, SeqCst);
@@ -123,6 +131,32 @@ impl LocalStore {
     /// The files that are here, by run.
     pub fn inventory(&self) -> Vec<(RunKey, Vec<FileName>)> {
         self.known.lock().files.iter().map(|(run, files)| (run.clone(), files.keys().copied().collect())).collect()
+    }
+
+    /// Of how many runs.
+    pub fn run_count(&self) -> usize {
+        self.known.lock().files.len()
+    }
+
+    /// So many of those runs, in order.
+    pub fn runs_after(&self, run: Option<&RunKey>, count: usize) -> Vec<RunKey> {
+        let onwards = (run.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.known.lock().files.range::<RunKey, _>(onwards).map(|(run, _)| run.clone()).take(count).collect()
+    }
+
+    /// The runs that have got files since this was last called.
+    pub fn take_written_runs(&self) -> BTreeSet<RunKey> {
+        std::mem::take(&mut self.written_runs.lock())
+    }
+
+    /// Whether unknown files have been found on the disk since this was last called.
+    pub fn take_discovery(&self) -> bool {
+        self.has_found_files.swap(false, SeqCst)
+    }
+
+    /// The files of one run.
+    pub fn files_of(&self, run: &RunKey) -> Vec<FileName> {
+        self.known.lock().files.get(run).map(|files| files.keys().copied().collect()).unwrap_or_default()
     }
 
     /// Whether there is certainly no file here, and none being written.
@@ -250,6 +284,7 @@ impl LocalStore {
     async fn write(&self, run: &RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
         let stamp = self.known.lock().stamp;
         let outcome = self.host.disk.write_durably(&path_of(run, &name), contents).await;
+        self.written_runs.lock().insert(run.clone());
         match &outcome {
             Ok(()) => self.known.lock().set(run, name, Standing::Checked(stamp)),
             Err(error) => self.note_failure(error),

@@ -106,7 +106,9 @@ fn add_cache(page: &Page, WorkerMetrics { cache, .. }: &WorkerMetrics) {
 
 async fn cluster(Extension(worker): Extension<Worker>) -> Page {
     let page = Page::default();
-    let (runs, workers) = tokio::join!(async { tokio::try_join!(worker.runs(), worker.phases()) }, worker.workers());
+    let active = baton_protocol::listing::RunQuery { active: true, ..Default::default() };
+    let (runs, workers) =
+        tokio::join!(async { tokio::try_join!(worker.list(&active), worker.phases()) }, worker.workers());
     // The last machine may be unable to tell how far the runs can be shown, although the catalog answers.
     let has_quorum = workers.is_ok() && (runs.is_ok() || worker.runs_to_deliver().await.is_ok());
     let help = "Whether the worker that was asked reaches a quorum. Without one, this is the only metric.";

@@ -1,4 +1,4 @@
-//! `pause`, `resume`, `cancel`, `delete`, `drain` and `forget`.
+//! `pause`, `resume`, `cancel`, `drain` and `forget`.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,15 +24,6 @@ pub struct OrderArgs {
 }
 
 #[derive(clap::Args)]
-pub struct DeleteArgs {
-    #[command(flatten)]
-    order: OrderArgs,
-    /// Delete it even if some released versions have not reached their database; they then never will
-    #[arg(long)]
-    force: bool,
-}
-
-#[derive(clap::Args)]
 pub struct DrainArgs {
     /// The worker's name, as `baton status` shows it
     worker: String,
@@ -55,12 +46,6 @@ pub struct ForgetArgs {
 pub async fn control(OrderArgs { run, uid }: OrderArgs, control: Control, format: Format) -> Result<()> {
     let status = run.cluster.client()?.control(&run.id, uid.as_deref(), control).await?;
     format.answer(&status, format_args!("{}: {}", status.id, show::status_line(&status)));
-    Ok(())
-}
-
-pub async fn delete(DeleteArgs { order: OrderArgs { run, uid }, force }: DeleteArgs, format: Format) -> Result<()> {
-    run.cluster.client()?.delete(&run.id, uid.as_deref(), force).await?;
-    format.answer(json!({ "id": run.id, "deleted": true }), format_args!("{}: deleted", run.id));
     Ok(())
 }
 

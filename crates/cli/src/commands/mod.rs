@@ -1,8 +1,10 @@
 //! The commands that a person types, apart from the nodes.
 
 pub mod amend;
+pub mod backup;
 pub mod check;
 pub mod control;
+pub mod delete;
 pub mod demo;
 pub mod describe;
 pub mod diff;

@@ -1,9 +1,14 @@
 //! `status`.
 
-use std::time::Duration;
+use std::{num::NonZero, time::Duration};
 
 use anyhow::Result;
-use baton_protocol::view::{RunStatus, WorkerStatus};
+use baton_client::Client;
+use baton_protocol::{
+    listing::RunQuery,
+    view::{Phase, RunStatus, WorkerStatus},
+};
+use futures::TryStreamExt;
 use tokio::time::sleep;
 
 use super::fail_if_cut_short;
@@ -15,10 +20,11 @@ use crate::{
 
 /// With `--timeout 0` an attempt can fail at once.
 const RETRY_GAP: Duration = Duration::from_millis(500);
+const RUNS_IN_A_TABLE: usize = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The run's id. Left out, all runs, and without --json the workers too
+    /// The run's id. Left out, a list of runs, and without --json the workers too
     #[arg(value_name = "RUN", value_parser = parse_id)]
     id: Option<String>,
     /// Show each change, until the run has ended and any rows for PostgreSQL have been delivered
@@ -28,7 +34,48 @@ pub struct Args {
     #[arg(long, conflicts_with = "id")]
     workers: bool,
     #[command(flatten)]
+    filter: Filter,
+    #[command(flatten)]
     cluster: ClusterArgs,
+}
+
+#[derive(clap::Args)]
+#[group(multiple = true, conflicts_with_all = ["id", "workers"])]
+struct Filter {
+    /// List only the newest so many runs [default: 50 and all active ones, or with --json all]
+    #[arg(long, value_name = "N")]
+    limit: Option<NonZero<usize>>,
+    /// List only this person's runs
+    #[arg(long, value_name = "NAME")]
+    owner: Option<String>,
+    /// List only the runs of the workflow with this name
+    #[arg(long, value_name = "WORKFLOW")]
+    name: Option<String>,
+    /// List only the runs in this phase
+    #[arg(long, value_parser = Phase::ALL.map(Phase::name))]
+    phase: Option<String>,
+    /// List only the runs that have not ended
+    #[arg(long)]
+    active: bool,
+}
+
+impl Filter {
+    /// The oldest first.
+    async fn runs(self, client: &Client, format: Format) -> Result<Vec<RunStatus>> {
+        let Self { limit, owner, name, phase, active } = self;
+        let phase = Phase::ALL.into_iter().find(|it| Some(it.name()) == phase.as_deref());
+        let query = RunQuery { limit: limit.map(NonZero::get), owner, name, phase, active, ..RunQuery::default() };
+        let is_cut = format == Format::Text && limit.is_none() && !query.is_of_active_runs();
+        let newest = RunQuery { limit: query.limit.or(is_cut.then_some(RUNS_IN_A_TABLE)), ..query.clone() };
+        let mut runs: Vec<_> = client.runs(newest).try_collect().await?;
+        if is_cut && runs.len() == RUNS_IN_A_TABLE {
+            runs.extend(client.runs(RunQuery { active: true, ..query }).try_collect::<Vec<_>>().await?);
+            show::note("older runs that have ended are left out; --limit lists more");
+        }
+        runs.sort_by_cached_key(|run| (run.submitted_at_ms, run.id.clone()));
+        runs.dedup_by(|one, other| one.uid == other.uid);
+        Ok(runs)
+    }
 }
 
 pub async fn status(args: Args, format: Format) -> Result<()> {
@@ -49,8 +96,7 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
         return Ok(());
     }
     if !args.workers {
-        let mut runs = client.runs().await?;
-        runs.sort_by_key(|run| run.submitted_at_ms);
+        let runs = args.filter.runs(&client, format).await?;
         format.list(&runs, list_runs(&runs).and(""));
     }
     // A script gets lines of one kind.

@@ -18,8 +18,16 @@ pub(crate) const ENROLLED: &str = "enrolled/";
 pub(crate) const REVOKED: &str = "revoked";
 /// See [`Lineage`](super::lineage::Lineage).
 pub(crate) const LINEAGE: &str = "lineage";
+/// The [`Restoration`](baton_protocol::backup::Restoration) of a cluster that was restored.
+pub const RESTORED: &str = "restored";
+/// By run, the head of a checkpoint that a backup is copying.
+pub(crate) const PINNED: &str = "pinned/";
+/// See [`index`](crate::index).
+pub(crate) const INDEX: &str = "index/";
+/// The cluster's [feature level](crate::feature_level).
+pub(crate) const LEVEL: &str = "level";
 /// How the mirrored keys begin.
-pub const MIRRORED: [&str; 5] = [RUNS, SUBMISSIONS, ENROLLED, REVOKED, LINEAGE];
+pub const MIRRORED: [&str; 9] = [RUNS, SUBMISSIONS, ENROLLED, REVOKED, LINEAGE, RESTORED, PINNED, INDEX, LEVEL];
 
 pub(crate) const STAGED: &str = "staged/";
 

@@ -2,22 +2,25 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use baton_catalog::{Catalog, Range, Unavailable};
+use baton_catalog::{Catalog, Range, Unavailable, Write};
 use baton_mirror::{Obstacle, Position, Reports, Source};
 use baton_protocol::{copies::Member, visible::TOO_FEW_WORKERS};
 
 use super::{
     enrolment::enrolment,
-    layout::{ENROLLED, LINEAGE, overlay, stage, staged_range},
+    layout::{Changes, ENROLLED, INDEX, LEVEL, LINEAGE, RUNS, overlay, stage, staged_range},
     lineage::Lineage,
     load::load,
     local::LocalMirror,
     migration,
     reports::{Published, REPORTS},
     roster,
-    state::{Look, State, Swaps, pack, unpack},
+    state::{Look, Pages, State, Swaps, pack, unpack},
 };
-use crate::fleet::{Fleet, MEMBERS, MEMBERS_CHANGED, machines, member_key, name_some};
+use crate::{
+    fleet::{Fleet, MEMBERS, MEMBERS_CHANGED, machines, member_key, name_some},
+    index,
+};
 
 /// What has come of it.
 pub(crate) enum Attempt {
@@ -98,6 +101,9 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
         relist(fleet, &mut swaps, &state, &members).await?;
         let has_base = |it: &&Published| it.report.position() == base;
         state.holders = heard.iter().filter(has_base).map(|it| it.member.name.clone()).collect();
+    } else {
+        build_index(catalog, &mut swaps).await?;
+        swaps.put(LEVEL, baton_net::PROTOCOL_VERSION.to_string()).await?;
     }
     for (key, value) in founded.iter().map(enrolment) {
         swaps.put(key, value).await?;
@@ -105,6 +111,27 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
     swaps.commit(state).await?;
     tracing::info!(workers = members.len(), "the catalog has started, and enough of its mirrors have been heard");
     Ok(Attempt::Over)
+}
+
+/// Of the records that a founding takes over.
+async fn build_index(catalog: &dyn Catalog, swaps: &mut Swaps<'_>) -> Result<(), Unavailable> {
+    let (mut pages, mut changes) = (Pages::of(catalog, &[INDEX, RUNS]), Changes::new());
+    while let Some(page) = pages.next().await? {
+        for entry in page {
+            if entry.key.starts_with(INDEX) {
+                changes.entry(entry.key).or_default();
+            } else if let Ok(record) = serde_json::from_slice(&entry.value) {
+                changes.extend(index::entries(&record).into_iter().map(|(key, value)| (key, Some(value))));
+            }
+        }
+    }
+    for (key, value) in changes {
+        match value {
+            Some(value) => swaps.put(key, value).await?,
+            None => swaps.push(Write::Remove(key)).await?,
+        }
+    }
+    Ok(())
 }
 
 /// Lists those that were not `heard` as they were enrolled, as the list may be old. Stages what this opening has to record.

@@ -10,6 +10,7 @@ mod insert;
 mod logins;
 mod patience;
 mod reading;
+mod receipts;
 mod rows;
 mod session;
 mod tls;
@@ -35,6 +36,7 @@ pub const KIND: Kind = Kind {
     schemes: &["postgres://", "postgresql://"],
     usage: "postgres://USER:PASSWORD@HOST:PORT/DATABASE, with odd characters as %XX",
     parse: |url| Ok(Box::new(url::parse(url)?)),
+    digest: receipts::digest,
     encode: rows::encode,
 };
 

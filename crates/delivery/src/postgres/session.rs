@@ -23,11 +23,12 @@ use super::{
     exactness::doubtful_columns,
     insert::{self, insert},
     patience::{Activity, while_moving},
+    receipts,
     types::column_type,
 };
 use crate::{
     sandboxed::Encoded,
-    sink::{Result, RetryableFailure, Run, Session},
+    sink::{Receipt, Result, RetryableFailure, Run, Session},
 };
 
 /// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
@@ -185,12 +186,13 @@ impl Session for PostgresSession {
         Ok(promptly(self.client.execute_typed(&update, &[])).await? == 1)
     }
 
-    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<()> {
+    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<u64> {
+        let mut digest = 0;
         let (target, width, mut doubtful) = (target(table, schema), ADDED_COLUMNS.len() + schema.fields().len(), None);
         let needs_insert = insert::is_needed(self, &table_name(table)).await?;
         while let Some((piece, rest)) = rows.next().await? {
             let piece = Bytes::from(piece);
-            rows = rest;
+            (rows, digest) = (rest, digest ^ receipts::digest(&piece));
             let taken = if needs_insert {
                 insert(self, &target, width, &piece).await?
             } else {
@@ -208,10 +210,19 @@ impl Session for PostgresSession {
                 column.check(self, &piece).await?;
             }
         }
-        Ok(())
+        Ok(digest)
     }
 
-    async fn commit(&self) -> Result<()> {
+    async fn receipt(&self, run: &Run) -> Result<Option<Receipt>> {
+        let answers = promptly(self.client.simple_query(&format!("{LOCK_TIMEOUT}; {}", receipts::select(run)))).await?;
+        Ok(answers.iter().find_map(|answer| match answer {
+            SimpleQueryMessage::Row(row) => receipts::parse(row.get(0)?),
+            _ => None,
+        }))
+    }
+
+    async fn commit(&self, run: &Run, receipt: &Receipt) -> Result<()> {
+        promptly(self.client.batch_execute(&receipts::add(run, receipt))).await?;
         self.patiently(self.client.batch_execute("COMMIT")).await
     }
 

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tag, hello::PROTOCOL_VERSION};
+use crate::{
+    Tag,
+    hello::{PROTOCOL_VERSION, is_understood},
+};
 
 /// One datagram. It may be lost, and it is never sent again.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +36,6 @@ impl<'a> Datagram<'a> {
     }
 
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().and_then(|(version, it): (u16, _)| (version == PROTOCOL_VERSION).then_some(it))
+        postcard::from_bytes(bytes).ok().and_then(|(version, it): (u16, _)| is_understood(version).then_some(it))
     }
 }

@@ -14,13 +14,15 @@ use object_store::{
     ClientConfigKey, ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
-use reqwest::{Certificate, Client, ClientBuilder, redirect::Policy};
+use reqwest::{Body, Certificate, Client, ClientBuilder, redirect::Policy};
 
 use super::{refusal::Refusal, silence::Silence, window::Window};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// An upload is not answered before it has been sent whole, and stored.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 static REQUESTS: AtomicU64 = AtomicU64::new(0);
 static FETCHED_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -51,14 +53,16 @@ pub(crate) fn client() -> ClientBuilder {
     builder
 }
 
+/// One without a circuit breaker is for a backup, which uploads, and holds no thread while it waits.
 #[derive(Debug)]
-pub(super) struct Connector(pub Arc<Silence>, pub Arc<Window>);
+pub(super) struct Connector(pub Option<Arc<Silence>>, pub Arc<Window>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp).unwrap_or_default();
         let builder =
             client().https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()));
+        let builder = if self.0.is_some() { builder } else { builder.read_timeout(UPLOAD_TIMEOUT) };
         let client =
             builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
         Ok(HttpClient::new(Service(client?, self.0.clone(), self.1.clone())))
@@ -66,7 +70,7 @@ impl HttpConnector for Connector {
 }
 
 #[derive(Debug)]
-struct Service(Client, Arc<Silence>, Arc<Window>);
+struct Service(Client, Option<Arc<Silence>>, Arc<Window>);
 
 #[async_trait]
 impl HttpService for Service {
@@ -76,9 +80,10 @@ impl HttpService for Service {
         let (parts, body) = request.into_parts();
         let asks_for_listing = parts.uri.query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
         let request = self.0.request(parts.method, parts.uri.to_string()).headers(parts.headers);
-        let request = request.body(body.as_bytes().cloned().unwrap_or_default());
+        let request = request.body(body.as_bytes().cloned().map_or_else(|| Body::wrap(body), Body::from));
         let silent = || HttpError::new_boxed(HttpErrorKind::Unknown, "it has long answered no request".into());
-        let attempt = self.1.attempt().ok_or_else(silent)?;
+        let silence = self.1.clone().unwrap_or_default();
+        let attempt = silence.attempt().ok_or_else(silent)?;
         REQUESTS.fetch_add(1, Relaxed);
         let answer = request.send().await;
         self.2.note(
@@ -140,7 +145,7 @@ fn failure(error: reqwest::Error) -> HttpError {
         let cause = format!("{refused}; name its authority in the workers' SSL_CERT_FILE, or check their AWS_ENDPOINT");
         return HttpError::new_boxed(HttpErrorKind::InvalidRequest, cause.into());
     }
-    // Baton only reads, so whatever went wrong, it is safe to ask again.
+    // Baton only reads, or writes the same bytes again, so whatever went wrong, it is safe to ask again.
     HttpError::new(HttpErrorKind::Request, error.without_url())
 }
 

@@ -205,17 +205,24 @@ impl Prefix {
         if let Some(client) = stores.get(&self.bucket) {
             return Ok(client.clone());
         }
-        let builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
         let (silence, window) = (Arc::new(Silence::default()), Arc::new(Window::default()));
-        let store =
-            builder.with_retry(RETRY).with_http_connector(http::Connector(silence.clone(), window.clone())).build();
-        let denied = |error| InputError::denied(&self.bucket, format!("the AWS_* variables are wrong: {error}"));
-        let store = Arc::new(store.map_err(denied)?);
+        let store = Arc::new(connect(&self.bucket, RETRY, http::Connector(Some(silence.clone()), window.clone()))?);
         if stores.len() == MAX_BUCKETS {
             stores.clear();
         }
         Ok(stores.entry(self.bucket.clone()).or_insert((store, silence, window)).clone())
     }
+}
+
+/// A patient client of a bucket, as the `AWS_*` variables describe it.
+pub fn s3_client(bucket: &str) -> Result<AmazonS3> {
+    connect(bucket, RetryConfig::default(), http::Connector(None, Arc::default()))
+}
+
+fn connect(bucket: &str, retry: RetryConfig, connector: http::Connector) -> Result<AmazonS3> {
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let store = builder.with_retry(retry).with_http_connector(connector).build();
+    store.map_err(|error| InputError::denied(bucket, format!("the AWS_* variables are wrong: {error}")))
 }
 
 fn parse_key(path: &str, key: &str) -> Result<Path> {

@@ -1,0 +1,126 @@
+//! The requests of `baton backup` and `baton restore`. They pass every restriction on data, so only an admin may make them.
+
+use axum::{
+    Extension, Json, Router,
+    extract::{
+        Path, Query, Request,
+        rejection::{JsonRejection, QueryRejection},
+    },
+    middleware,
+    routing::{get, post, put},
+};
+use baton_frontend::{Part, Worker};
+use baton_protocol::{
+    backup::{BackupPage, ClusterFacts, RunBackup},
+    checkpoint::{FileName, RunKey},
+    record::RunRecord,
+    view::Refusal,
+};
+use bytes::Bytes;
+use serde::Deserialize;
+
+use crate::{answer::Answer, guard::Caller};
+
+pub(crate) fn routes() -> Router {
+    Router::new()
+        .route("/v1/backup", get(facts))
+        .route("/v1/backup/runs", get(page))
+        .route("/v1/backup/runs/{id}/pin", post(pin).delete(unpin))
+        .route("/v1/backup/runs/{id}/file", get(download))
+        .route("/v1/restore", post(begin_restore))
+        .route("/v1/restore/runs", post(restore_run))
+        .route("/v1/restore/runs/{id}/file", put(upload))
+        .route("/v1/restore/allow-delivery", post(allow_delivery))
+        .route_layer(middleware::map_request(only_admins))
+}
+
+async fn only_admins(Extension(caller): Extension<Caller>, request: Request) -> Answer<Request> {
+    caller.must_be_admin("back up or restore a cluster")?;
+    Ok(request)
+}
+
+async fn facts(Extension(worker): Extension<Worker>) -> Answer<Json<ClusterFacts>> {
+    Ok(Json(worker.cluster_facts().await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct PageQuery {
+    after: String,
+}
+
+async fn page(
+    Extension(worker): Extension<Worker>,
+    query: Result<Query<PageQuery>, QueryRejection>,
+) -> Answer<Json<BackupPage>> {
+    Ok(Json(worker.backup_page(&query?.after).await?))
+}
+
+async fn pin(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<RunBackup>> {
+    Ok(Json(worker.pin(&id).await?))
+}
+
+async fn unpin(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<()>> {
+    Ok(Json(worker.unpin(&id).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FileQuery {
+    generation: u64,
+    file: String,
+    /// Of an uploaded part.
+    #[serde(default)]
+    offset: usize,
+    /// Of the whole file, if it is uploaded in parts.
+    #[serde(default)]
+    bytes: usize,
+}
+
+impl FileQuery {
+    fn of(&self, id: String) -> Result<(RunKey, FileName), Refusal> {
+        let name =
+            self.file.parse().map_err(|_| Refusal::Invalid("`file` must be GROUP-EPOCH-VERSION-DIGEST".into()))?;
+        Ok((RunKey { id, generation: self.generation }, name))
+    }
+}
+
+async fn download(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<FileQuery>, QueryRejection>,
+) -> Answer<Bytes> {
+    let (run, name) = query?.of(id)?;
+    Ok(worker.backup_file(&run, name).await?)
+}
+
+async fn upload(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<FileQuery>, QueryRejection>,
+    body: Bytes,
+) -> Answer<Json<()>> {
+    let query = query?;
+    let (run, name) = query.of(id)?;
+    Ok(Json(
+        worker.restore_file(run, name, Part { offset: query.offset, contents: &body, file_bytes: query.bytes }).await?,
+    ))
+}
+
+async fn begin_restore(
+    Extension(worker): Extension<Worker>,
+    body: Result<Json<ClusterFacts>, JsonRejection>,
+) -> Answer<Json<()>> {
+    Ok(Json(worker.begin_restore(body?.0).await?))
+}
+
+async fn restore_run(
+    Extension(worker): Extension<Worker>,
+    body: Result<Json<RunRecord>, JsonRejection>,
+) -> Answer<Json<()>> {
+    Ok(Json(worker.restore_run(body?.0).await?))
+}
+
+async fn allow_delivery(Extension(worker): Extension<Worker>) -> Answer<Json<()>> {
+    Ok(Json(worker.allow_delivery().await?))
+}

@@ -1,0 +1,34 @@
+//! Copies a working cluster's runs to a folder or to S3, and from there into a new cluster. It is a client of the HTTP API.
+//!
+//! ```text
+//! PLACE/backups/000002.json ──► a blob for each run, with its record ──► a blob for each of its files
+//! PLACE/blobs/3f/3f09...
+//! ```
+//!
+//! A blob is named by its digest, so a later backup copies only what is new, and a restore notices any damage. A backup's own
+//! file is written last, so one that is cut short does not count.
+
+mod place;
+mod restore;
+mod save;
+
+pub use place::Place;
+pub use restore::restore;
+pub use save::back_up;
+
+const RUNS_AT_ONCE: usize = 32;
+/// Of all runs together.
+const FILES_AT_ONCE: usize = 8;
+
+/// What a backup or a restore has done.
+#[derive(Debug, Default, serde::Serialize)]
+pub struct Outcome {
+    /// The backup's number.
+    pub backup: u64,
+    /// How many runs are whole.
+    pub runs: usize,
+    /// How much was copied.
+    pub copied_bytes: u64,
+    /// Why each of the others is not.
+    pub failures: std::collections::BTreeMap<String, String>,
+}

@@ -1,0 +1,58 @@
+//! `backup`, `restore` and `allow-delivery`.
+
+use anyhow::{Result, ensure};
+use baton_backup::{Outcome, Place};
+use indicatif::HumanBytes;
+use serde_json::json;
+
+use crate::{
+    args::ClusterArgs,
+    show::{self, Format},
+};
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// A folder on this machine, or s3://bucket/prefix. What earlier backups have put there is not copied again
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "The cluster must be new: start it first, on empty folders, with `baton up` or `baton worker`.")]
+pub struct RestoreArgs {
+    /// What was given to `baton backup --to`
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// The number that `baton backup` printed [default: the newest]
+    #[arg(long, value_name = "N")]
+    backup: Option<u64>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn backup(args: BackupArgs, format: Format) -> Result<()> {
+    report(baton_backup::back_up(&args.cluster.client()?, &Place::create(&args.to)?).await?, "backed up", format)
+}
+
+pub async fn restore(args: RestoreArgs, format: Format) -> Result<()> {
+    let outcome = baton_backup::restore(&args.cluster.client()?, &Place::open(&args.from)?, args.backup).await?;
+    show::note("this cluster delivers to no database until `baton allow-delivery`; stop the original before that");
+    report(outcome, "restored", format)
+}
+
+pub async fn allow_delivery(cluster: ClusterArgs, format: Format) -> Result<()> {
+    cluster.client()?.allow_delivery().await?;
+    format.answer(json!({ "may_deliver": true }), "this cluster now delivers to its databases");
+    Ok(())
+}
+
+fn report(outcome: Outcome, done: &str, format: Format) -> Result<()> {
+    let Outcome { backup, runs, copied_bytes, failures } = &outcome;
+    let (runs, copied) = (show::count(*runs, "run"), HumanBytes(*copied_bytes));
+    format.answer(&outcome, format_args!("backup {backup}: {runs} {done}, {copied} copied"));
+    failures.iter().for_each(|(id, reason)| show::note(format_args!("{id}: {reason}")));
+    ensure!(failures.is_empty(), "{} could not be {done}", show::count(failures.len(), "run"));
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! The calls of a backup and of a restore.
+
+use baton_protocol::{
+    backup::{BackupPage, ClusterFacts, PART_BYTES, RunBackup},
+    checkpoint::{FileName, RunKey},
+};
+use bytes::Bytes;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::{Client, Error, transport::Request};
+
+impl Client {
+    /// What a backup has beside the runs.
+    pub async fn cluster_facts(&self) -> Result<ClusterFacts, Error> {
+        self.call(Request::new(Method::GET, &["v1", "backup"])).await
+    }
+
+    /// Some of the runs whose ids come after this one.
+    pub async fn backup_page(&self, after: String) -> Result<BackupPage<Value>, Error> {
+        self.call(Request { query: vec![("after", after)], ..Request::patient(Method::GET, &["v1", "backup", "runs"]) })
+            .await
+    }
+
+    /// A run whose files then stay until [`Client::unpin`].
+    pub async fn pin(&self, id: &str) -> Result<RunBackup<Value>, Error> {
+        self.call(Request::patient(Method::POST, &["v1", "backup", "runs", id, "pin"])).await
+    }
+
+    /// See [`Client::pin`].
+    pub async fn unpin(&self, id: &str) -> Result<(), Error> {
+        self.call(Request::new(Method::DELETE, &["v1", "backup", "runs", id, "pin"])).await
+    }
+
+    /// One of [`RunBackup::files`].
+    pub async fn backup_file(&self, run: &RunKey, name: FileName) -> Result<Vec<u8>, Error> {
+        let request = &file_request(Method::GET, "backup", run, name);
+        self.persist(|failures| async move {
+            self.send(&self.choose(request, failures).await?, request, failures, |body| Some(body.to_vec())).await
+        })
+        .await
+    }
+
+    /// Comes before the runs are restored.
+    pub async fn begin_restore(&self, facts: &ClusterFacts) -> Result<(), Error> {
+        self.call(Request { json: Some(json!(facts)), ..Request::patient(Method::POST, &["v1", "restore"]) }).await
+    }
+
+    /// Returns once the file is durable. All its parts go to one worker.
+    pub async fn restore_file(&self, run: &RunKey, name: FileName, contents: &Bytes) -> Result<(), Error> {
+        let part = |offset: usize| {
+            let mut request = file_request(Method::PUT, "restore", run, name);
+            request.query.extend([("offset", offset.to_string()), ("bytes", contents.len().to_string())]);
+            Request { body: Some(contents.slice(offset..contents.len().min(offset + PART_BYTES))), ..request }
+        };
+        self.persist(|failures| async move {
+            let address = self.choose(&part(0), failures).await?;
+            for offset in (0..contents.len().max(1)).step_by(PART_BYTES) {
+                self.send_json::<()>(&address, &part(offset), failures).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Adds a run whose files have been restored.
+    pub async fn restore_run(&self, record: Value) -> Result<(), Error> {
+        self.call(Request { json: Some(record), ..Request::new(Method::POST, &["v1", "restore", "runs"]) }).await
+    }
+
+    /// Lets a restored cluster deliver to databases.
+    pub async fn allow_delivery(&self) -> Result<(), Error> {
+        self.call(Request::new(Method::POST, &["v1", "restore", "allow-delivery"])).await
+    }
+}
+
+fn file_request(method: Method, purpose: &str, run: &RunKey, name: FileName) -> Request {
+    let query = vec![("generation", run.generation.to_string()), ("file", name.to_string())];
+    Request { query, ..Request::new(method, &["v1", purpose, "runs", &run.id, "file"]) }
+}

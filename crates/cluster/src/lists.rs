@@ -1,0 +1,93 @@
+//! Reading many records, by way of the [index](crate::index).
+
+use baton_catalog::{MAX_OPERATIONS, Range, Unavailable};
+use baton_protocol::{checkpoint::FileName, listing::Label, record::RunRecord};
+
+use crate::{
+    index::{ACTIVE, DELIVERED, LISTED, id_in, listed_key},
+    mirrors::layout::{PINNED, RUNS},
+    registry::{Registry, parse},
+};
+
+/// Each takes two ranges of a read.
+const READ_AT_ONCE: usize = MAX_OPERATIONS / 4;
+
+/// A run's place in the list: when it was submitted, and its id.
+pub type Cursor = (u64, String);
+
+impl Registry {
+    /// The records of the runs that have not ended, or are being computed again.
+    pub async fn active(&self) -> Result<Vec<RunRecord>, Unavailable> {
+        let mut records = self.indexed(ACTIVE).await?;
+        records.retain(|record| !record.is_deleted());
+        Ok(records)
+    }
+
+    /// Reads the runs again that were active when this worker last saw them. At first it reads all, if they are few, so that it can
+    /// [vouch](Registry::canvass) for any.
+    pub async fn catch_up(&self, active: &[RunRecord]) -> Result<(), Unavailable> {
+        if self.seen.is_first_look() {
+            let first = self.catalog.read_one(Range::prefix(RUNS).keys_only().limit(READ_AT_ONCE)).await?;
+            let are_few = first.len() < READ_AT_ONCE;
+            if are_few {
+                self.list_from("").await?;
+            }
+            self.seen.note_first_look(are_few);
+        }
+        let mut ids = self.seen.active_ids();
+        ids.retain(|id| active.binary_search_by_key(&id, |record| &record.run.id).is_err());
+        self.get_many(&ids).await.map(drop)
+    }
+
+    /// The records of the runs that have sinks in a database.
+    pub async fn delivered(&self) -> Result<Vec<RunRecord>, Unavailable> {
+        self.indexed(DELIVERED).await
+    }
+
+    async fn indexed(&self, prefix: &str) -> Result<Vec<RunRecord>, Unavailable> {
+        let (_, slots) = self.gate.read_slots(&[Range::prefix(prefix)]).await?;
+        self.get_many(&Vec::from_iter(slots.keys().map(|key| id_in(key).to_owned()))).await
+    }
+
+    /// The records that these ids have, tombstones too. One of another release is left out.
+    pub async fn get_many(&self, ids: &[String]) -> Result<Vec<RunRecord>, Unavailable> {
+        let mut records = Vec::new();
+        for ids in ids.chunks(READ_AT_ONCE) {
+            let ranges = Vec::from_iter(ids.iter().map(|id| Range::key(&format!("{RUNS}{id}"))));
+            records.extend(self.read_records(&ranges).await?.into_iter().flatten());
+        }
+        Ok(records)
+    }
+
+    /// So many of the listed runs, unless the list ends before.
+    pub async fn labels(&self, after: Option<&Cursor>, count: usize) -> Result<Vec<(Cursor, Label)>, Unavailable> {
+        let after = after.map(|(submitted_at_ms, id)| listed_key(*submitted_at_ms, id)).unwrap_or_default();
+        let entries = self.catalog.read_one(Range::prefix(LISTED).after(&after).limit(count)).await?;
+        let cursor = |key: &str| {
+            let (time, id) = key[LISTED.len()..].split_once('/').unwrap_or_default();
+            (!u64::from_str_radix(time, 16).unwrap_or_default(), id.to_owned())
+        };
+        entries.iter().map(|entry| Ok((cursor(&entry.key), parse(&entry.key, &entry.value)?))).collect()
+    }
+
+    /// So many confirmed records whose ids come after this one, tombstones too.
+    pub async fn page(&self, after: &str, count: usize) -> Result<Vec<RunRecord>, Unavailable> {
+        let entries = self.catalog.read_one(Range::prefix(RUNS).after(&format!("{RUNS}{after}")).limit(count)).await?;
+        entries.iter().map(|entry| parse(&entry.key, &entry.value)).collect()
+    }
+
+    /// See [`Registry::pin`].
+    pub(crate) async fn pinned(&self, id: &str) -> Result<Option<FileName>, Unavailable> {
+        let entry = self.catalog.get(&format!("{PINNED}{id}")).await?;
+        Ok(entry.and_then(|entry| str::from_utf8(&entry.value).ok()?.parse().ok()))
+    }
+
+    /// Has the files of a run's checkpoint kept, though later ones replace it. With no head, lets them go.
+    pub async fn pin(&self, id: &str, head: Option<FileName>) -> Result<(), Unavailable> {
+        let key = format!("{PINNED}{id}");
+        match head {
+            Some(head) => self.catalog.put(&key, head.to_string().into()).await,
+            None => self.catalog.remove(&key).await,
+        }
+    }
+}
