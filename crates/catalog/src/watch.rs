@@ -52,6 +52,14 @@ impl Watch {
         Ok(())
     }
 
+    /// Returns once the entries are as wanted, or at the first error.
+    pub async fn until(&mut self, is_wanted: impl Fn(&BTreeMap<String, Entry>) -> bool) -> Result<(), Unavailable> {
+        while !(self.has_begun && is_wanted(&self.entries)) {
+            self.changed().await?;
+        }
+        Ok(())
+    }
+
     fn begin_again(&mut self) {
         let has_lasted = self.has_begun && self.begins_at.elapsed() > 10 * LONGEST_WAIT;
         self.wait = if has_lasted { FIRST_WAIT } else { LONGEST_WAIT.min(2 * self.wait) };

@@ -10,7 +10,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Revision, Unavailable};
+use baton_catalog::{Catalog, Range, Revision, Unavailable, Watch};
 use baton_host::{Host, Shared};
 use baton_net::{Cause, Link, NetError, Peers, peer_id};
 use baton_protocol::{
@@ -324,6 +324,12 @@ impl Fleet {
             }
         }
         self.change_roster().await
+    }
+
+    /// Waits until [`Fleet::refresh`] would find a change, in a list that is not short.
+    pub async fn until_changed(&self) -> Result<(), Unavailable> {
+        let (mut watch, noted) = (Watch::new(self.catalog.clone(), Range::key(MEMBERS_CHANGED)), *self.roster.lock());
+        watch.until(|found| found.get(MEMBERS_CHANGED).map(|entry| entry.revision) != noted).await
     }
 
     async fn change_roster(&self) -> Result<(), Unavailable> {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use baton_protocol::{Digest, record::RunRecord};
 use bytes::Bytes;
 
-/// With the id of each run that has not ended, or is being computed again.
+/// With the id of each run that has not ended, or is being computed again. The value is [`WANTED`] if it needs a coordinator.
 pub(crate) const ACTIVE: &str = "index/active/";
 /// With the id of each run that has a sink in a database.
 pub(crate) const DELIVERED: &str = "index/delivered/";
@@ -15,6 +15,8 @@ pub(crate) const LISTED: &str = "index/listed/";
 /// With each of 256 [slots](deleted_key). Its revision changes whenever a run of that slot is deleted. So a worker that has been
 /// away for any time learns from a few keys which of its runs to ask about.
 pub(crate) const DELETED: &str = "index/deleted/";
+
+pub(crate) const WANTED: &str = "wanted";
 
 /// The newest comes first.
 pub(crate) fn listed_key(submitted_at_ms: u64, id: &str) -> String {
@@ -38,8 +40,9 @@ pub(crate) fn entries(record: &RunRecord) -> BTreeMap<String, Bytes> {
         return [mark(deleted_key(id))].into();
     }
     let label = || serde_json::to_vec(&record.status().label()).expect("a label is plain data").into();
+    let need = if record.wants_coordinator() { WANTED } else { "held" };
     let entries = [
-        (!record.phase.has_ended() || record.missing.is_some()).then(|| mark(format!("{ACTIVE}{id}"))),
+        (!record.phase.has_ended() || record.missing.is_some()).then(|| (format!("{ACTIVE}{id}"), need.into())),
         (!record.facts.destinations.is_empty()).then(|| mark(format!("{DELIVERED}{id}"))),
         record.is_listed().then(|| (listed_key(record.facts.submitted_at_ms, id), label())),
     ];

@@ -1,10 +1,10 @@
 //! Reading many records, by way of the [index](crate::index).
 
-use baton_catalog::{MAX_OPERATIONS, Range, Unavailable};
+use baton_catalog::{MAX_OPERATIONS, Range, Unavailable, Watch};
 use baton_protocol::{checkpoint::FileName, listing::Label, record::RunRecord};
 
 use crate::{
-    index::{ACTIVE, DELIVERED, LISTED, id_in, listed_key},
+    index::{ACTIVE, DELIVERED, LISTED, WANTED, id_in, listed_key},
     mirrors::layout::{PINNED, RUNS},
     registry::{Registry, parse},
 };
@@ -21,6 +21,13 @@ impl Registry {
         let mut records = self.indexed(ACTIVE).await?;
         records.retain(|record| !record.is_deleted());
         Ok(records)
+    }
+
+    /// Waits until some run needs a coordinator, or has one.
+    pub async fn until_any_goes_on(&self) -> Result<(), Unavailable> {
+        Watch::new(self.catalog.clone(), Range::prefix(ACTIVE))
+            .until(|runs| runs.values().any(|run| run.value == WANTED))
+            .await
     }
 
     /// Reads the runs again that were active when this worker last saw them. At first it reads all, if they are few, so that it can

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_catalog::{Revision, Unavailable};
+use baton_catalog::{Range, Revision, Unavailable, Watch};
 use baton_protocol::copies::DURABLE_COPIES;
 use tokio::time::{Instant, sleep};
 
@@ -84,6 +84,11 @@ impl Fleet {
             self.last_roll_call.lock().take_if(|last| !last.is_unanswered);
         }
         Ok(found?.map(|entry| self.note_roll_call(entry.revision, began)))
+    }
+
+    /// Waits until one seems to be.
+    pub async fn until_roll_call(&self) -> Result<(), Unavailable> {
+        Watch::new(self.catalog.clone(), Range::key(KEY)).until(|open| !open.is_empty()).await
     }
 
     /// Says that this worker has reached a second machine since it saw the roll call.

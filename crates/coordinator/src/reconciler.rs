@@ -18,6 +18,8 @@ const GLANCE_GAP: Duration = Duration::from_secs(1);
 /// Each member lengthens the pause between rounds by this, so that the catalog's load does not grow with the
 /// fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
+/// While no run goes on, rounds are only for what a watch does not show, such as a write that was never confirmed.
+const REST_PER_MEMBER: Duration = Duration::from_secs(1);
 /// Records are read more rarely still: each entry read, times the members, lengthens the pause by this. So all
 /// workers together read about 2,000 entries a second, however many workers and active runs there are.
 const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
@@ -33,14 +35,30 @@ const RETRY: Duration = Duration::from_millis(200);
 
 pub(crate) async fn run(service: Arc<CoordinatorService>) {
     service.fleet.until_listed().await;
-    let mut rounds = Rounds { due: None, has_begun: false };
+    let mut rounds = Rounds { due: None, has_begun: false, may_be_idle: true };
     loop {
         let pause = match rounds.make(&service).await {
             Ok(()) => PAUSE_PER_MEMBER * service.fleet.size() as u32,
             Err(_) => RETRY.max(PAUSE_PER_MEMBER * service.fleet.size() as u32 / 8),
         };
+        if rounds.may_be_idle && service.fleet.size() > QUICK_MEMBERS {
+            rounds.may_be_idle = is_idle_after_rest(&service).await;
+        }
         sleep(up_to(&service, pause)).await;
     }
+}
+
+/// Waits for a run, or for a change of the members. Gives whether it was the latter, or only time has passed.
+async fn is_idle_after_rest(service: &CoordinatorService) -> bool {
+    service.tasks.is_fleet_idle.update(|is_idle| *is_idle = true);
+    let is_idle = tokio::select! {
+        biased;
+        outcome = service.registry.until_any_goes_on() => outcome.is_err(),
+        _ = service.fleet.until_changed() => true,
+        () = sleep(REST_PER_MEMBER * service.fleet.size() as u32) => true,
+    };
+    service.tasks.is_fleet_idle.update(|is_idle| *is_idle = false);
+    is_idle
 }
 
 /// Makes a round as soon as this worker loses the last other machine. The rounds of a large fleet count on many workers to
@@ -49,6 +67,7 @@ pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
     let (fleet, mut companion) = (&service.fleet, None::<Member>);
     loop {
         sleep(GLANCE_GAP).await;
+        service.tasks.is_fleet_idle.until(|is_idle| !is_idle || companion.is_none()).await;
         if fleet.size() <= QUICK_MEMBERS {
             continue;
         }
@@ -95,6 +114,9 @@ async fn await_outage(service: &Arc<CoordinatorService>) -> Result<bool, Unavail
 pub(crate) async fn answer_roll_calls(service: Arc<CoordinatorService>) {
     let fleet = &service.fleet;
     loop {
+        if fleet.size() > LOOKING_MEMBERS && fleet.until_roll_call().await.is_err() {
+            sleep(up_to(&service, ROLL_CALL_GAP * (fleet.size() / LOOKING_MEMBERS) as u32 / 4)).await;
+        }
         sleep(ROLL_CALL_GAP / 2 + up_to(&service, ROLL_CALL_GAP)).await;
         if fleet.may_have_roll_calls()
             && !fleet.is_draining()
@@ -124,6 +146,8 @@ async fn must_look(fleet: &Fleet) -> bool {
 struct Rounds {
     due: Option<Instant>,
     has_begun: bool,
+    /// Unless some run was going on at the last look.
+    may_be_idle: bool,
 }
 
 impl Rounds {
@@ -138,22 +162,23 @@ impl Rounds {
         let due = *self.due.get_or_insert_with(|| after(GUESSED_ENTRIES));
         // It may have learnt only since then who has left.
         if Instant::now() >= due || (may_begin && !self.has_begun) {
-            self.due = Some(after(reconcile(service).await?));
-            self.has_begun = true;
+            let (entries, is_idle) = reconcile(service).await?;
+            *self = Self { due: Some(after(entries)), has_begun: true, may_be_idle: is_idle };
         }
         sleep(GLANCE_GAP).await;
         Ok(())
     }
 }
 
-/// One round. Gives how many entries it has read.
-async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailable> {
+/// One round. Gives how many entries it has read, and whether no run goes on.
+async fn reconcile(service: &Arc<CoordinatorService>) -> Result<(usize, bool), Unavailable> {
     let members = service.fleet.read_all().await?;
-    let (mut entries, mut renewals) = (members.len(), BTreeMap::new());
+    let (mut entries, mut renewals, mut is_idle) = (members.len(), BTreeMap::new(), true);
     for is_first in [true, false] {
         let mut records = service.registry.active().await?;
         service.registry.catch_up(&records).await?;
         entries += records.len();
+        is_idle = !records.iter().any(|record| record.wants_coordinator());
         records.retain(|record| record.wants_coordinator() && record.may_go_on(&members));
         if records.iter().any(|record| record.needs_admission()) {
             // Someone is waiting on behalf of these.
@@ -173,7 +198,7 @@ async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailab
         }
         sleep(GLANCE_GAP).await;
     }
-    Ok(entries)
+    Ok((entries, is_idle))
 }
 
 fn up_to(service: &CoordinatorService, longest: Duration) -> Duration {

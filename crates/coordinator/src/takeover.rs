@@ -20,7 +20,11 @@ const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The runs that this worker coordinates, or is thinking of coordinating.
 #[derive(Default)]
-pub struct CoordinatorTasks(Shared<BTreeMap<String, Task>>);
+pub struct CoordinatorTasks {
+    tasks: Shared<BTreeMap<String, Task>>,
+    /// Whether the reconciler is resting, as no run goes on anywhere.
+    pub(crate) is_fleet_idle: Shared<bool>,
+}
 
 #[derive(Default)]
 struct Task {
@@ -33,23 +37,23 @@ struct Task {
 impl CoordinatorTasks {
     /// Whether this worker is the coordinator of the run with this id, or is trying to become it.
     pub fn is_coordinating(&self, id: &str) -> bool {
-        self.0.peek(|tasks| tasks.get(id).is_some_and(|task| task.is_coordinating))
+        self.tasks.peek(|tasks| tasks.get(id).is_some_and(|task| task.is_coordinating))
     }
 
     /// Waits for as long as this worker sees to the run, and so reads its record now and then.
     pub async fn until_ended(&self, id: &str) {
-        self.0.until(|tasks| !tasks.contains_key(id)).await;
+        self.tasks.until(|tasks| !tasks.contains_key(id)).await;
     }
 
     fn set_coordinating(&self, id: &str, is_coordinating: bool) {
-        self.0.update(|tasks| {
+        self.tasks.update(|tasks| {
             tasks.get_mut(id).expect("only a task itself removes its entry").is_coordinating = is_coordinating
         });
     }
 
     /// Gives whether a task must be started for it.
     fn take_up(&self, id: &str, offer: Option<Offer>) -> bool {
-        self.0.update(|tasks| {
+        self.tasks.update(|tasks| {
             let is_known = tasks.contains_key(id);
             let task = tasks.entry(id.into()).or_default();
             (task.is_asked_again, task.offer) = (is_known, offer.or(task.offer.take()));
@@ -59,13 +63,13 @@ impl CoordinatorTasks {
 
     /// The placement that this worker has been offered for the run, as its record was in `epoch`.
     pub(crate) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Placement> {
-        let offer = self.0.update(|tasks| tasks.get_mut(id)?.offer.take())?;
+        let offer = self.tasks.update(|tasks| tasks.get_mut(id)?.offer.take())?;
         (offer.epoch == epoch).then_some(offer.placement)
     }
 
     /// Gives whether the task may end.
     fn try_to_end(&self, id: &str) -> bool {
-        self.0.update(|tasks| {
+        self.tasks.update(|tasks| {
             let is_asked_again = tasks.get_mut(id).is_some_and(|task| std::mem::take(&mut task.is_asked_again));
             !is_asked_again && tasks.remove(id).is_some()
         })

@@ -67,6 +67,12 @@ impl Account {
     }
 
     fn new(limit_bytes: usize, is_optional: bool) -> Arc<Self> {
+        let account = Self::register(limit_bytes, is_optional);
+        guard::wake();
+        account
+    }
+
+    fn register(limit_bytes: usize, is_optional: bool) -> Arc<Self> {
         let with_id =
             |id| Arc::new(Self { id, limit_bytes, is_optional, shortage: OnceLock::new(), on_stop: OnceLock::new() });
         if !guard::is_started() {

@@ -20,6 +20,8 @@ use crate::{Account, Shortage};
 
 /// How often the thread looks by itself, for memory that grows where there is no check.
 const LOOK_GAP: Duration = Duration::from_millis(100);
+/// While no account is open, and the process is small.
+const IDLE_LOOK_GAP: Duration = Duration::from_secs(2);
 /// From half the limit on. A block takes memory only as it is filled, which no check notices.
 const CLOSE_LOOK_GAP: Duration = Duration::from_millis(10);
 /// Work waits no longer for room. The disk may have stalled, or the work may hold a lock that shedding needs.
@@ -63,6 +65,7 @@ struct Guard {
 /// Of shedding.
 #[derive(Default)]
 struct Rounds {
+    is_idle: bool,
     begun: u64,
     ended: u64,
     /// Set if work waits for the next one.
@@ -107,12 +110,23 @@ pub(crate) fn review(asker: &Account, more_bytes: usize) {
     guard.await_leaving(asker, more_bytes, &before);
 }
 
+/// An account has been opened.
+pub(crate) fn wake() {
+    if let Some(guard) = GUARD.get()
+        && std::mem::take(&mut guard.rounds.lock().is_idle)
+    {
+        guard.changed.notify_all();
+    }
+}
+
 impl Guard {
     fn watch(&self) {
         loop {
-            let gap = if self.is_over(self.limit_bytes / 2, 0) && Account::any() { CLOSE_LOOK_GAP } else { LOOK_GAP };
-            let mut rounds = self.rounds.lock();
-            self.changed.wait_while_for(&mut rounds, |rounds| rounds.wanted_bytes.is_none(), gap);
+            let (is_large, mut rounds) = (self.is_over(self.limit_bytes / 2, 0), self.rounds.lock());
+            rounds.is_idle = !is_large && !Account::any();
+            self.changed.wait_while_for(&mut rounds, |it| it.is_idle && it.wanted_bytes.is_none(), IDLE_LOOK_GAP);
+            let gap = if is_large && Account::any() { CLOSE_LOOK_GAP } else { LOOK_GAP };
+            self.changed.wait_while_for(&mut rounds, |it| !it.is_idle && it.wanted_bytes.is_none(), gap);
             let wanted_bytes = rounds.wanted_bytes.take();
             rounds.begun += 1;
             drop(rounds);

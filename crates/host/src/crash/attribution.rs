@@ -5,10 +5,11 @@ use std::{
     future::poll_fn,
     pin::pin,
     sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::SystemTime,
+    thread::{self, Thread},
+    time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ thread_local! {
     };
 }
 
+static SAMPLER: OnceLock<Thread> = OnceLock::new();
+static IS_AWAITED: AtomicBool = AtomicBool::new(false);
 static THREADS: Mutex<Vec<Weak<AtomicU64>>> = Mutex::new(Vec::new());
 /// The tag of the last work that ended in a panic, and when. The abort comes later, and may come on another thread.
 static PANICKED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
@@ -78,7 +81,19 @@ impl Drop for Scope {
     }
 }
 
+/// Returns once some thread begins marked work, or after this time. For one thread only.
+pub(super) fn await_work(limit: Duration) {
+    SAMPLER.get_or_init(thread::current);
+    IS_AWAITED.store(true, Relaxed);
+    if all_tags().is_empty() {
+        thread::park_timeout(limit);
+    }
+}
+
 fn replace(tag: u64) -> u64 {
+    if tag != 0 && IS_AWAITED.load(Relaxed) && IS_AWAITED.swap(false, Relaxed) {
+        SAMPLER.get().into_iter().for_each(Thread::unpark);
+    }
     let _ = PUBLISHED.try_with(|published| published.store(tag, Relaxed));
     TAG.replace(tag)
 }

@@ -6,10 +6,14 @@
 
 use std::{fs, io, sync::Arc, thread, time::Duration};
 
-use super::{MEMORY_NOTE, NoteFile, attribution::all_tags};
+use super::{
+    MEMORY_NOTE, NoteFile,
+    attribution::{all_tags, await_work},
+};
 use crate::resident_bytes;
 
 const SAMPLE_GAP: Duration = Duration::from_millis(100);
+const IDLE_GAP: Duration = Duration::from_secs(5);
 /// A note is withdrawn after so many samples that found no marked work, or enough memory.
 const SAMPLES_TO_WITHDRAW: u32 = 10;
 /// Memory is short from this part of the budget on. A smaller process is hardly why its machine has run out.
@@ -22,6 +26,9 @@ pub(super) fn watch(note_file: Arc<NoteFile>, budget_bytes: u64) -> io::Result<(
     let watch = move || {
         let mut samples_left = 0;
         loop {
+            if samples_left == 0 {
+                await_work(IDLE_GAP);
+            }
             thread::sleep(SAMPLE_GAP);
             let tags = all_tags();
             let resident = if tags.is_empty() { 0 } else { resident_bytes().unwrap_or(0) };
