@@ -106,6 +106,12 @@ def test_no_route_shows_an_outsider_anything_of_the_run(fleet):
         path += "?key=account" * ("/diff/" in path)
         path += f"?uid={fleet.status(run.id)['uid']}&sink=0&offset=0&rows=1&file=2-1-2-0" * path.endswith("/rows")
         for method in map(str.upper, operations):
+            if path.startswith(("/v1/backup", "/v1/restore", "/v1/tokens/scope")):
+                for token in fleet.outsider, namesake, colleague:
+                    answer = fleet.request(method, path, token)
+                    assert answer.status == 403 and "only an admin" in answer.json["forbidden"], path
+                    assert run.id.encode() not in answer.content, path
+                continue
             for token, worker in [(fleet.outsider, 0), (namesake, 1)]:
                 answer = fleet.request(method, path, token, bodies.get(template.rpartition("/")[2]), worker)
                 if "{id}" not in template:
