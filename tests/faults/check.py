@@ -22,7 +22,7 @@ import oracle
 from harness import baton
 from harness.data import made_once
 
-from . import access, orders, recovery
+from . import access, backups, experiments, inputs, orders, recovery
 from .history import History
 from .promises import PROMISES
 
@@ -78,6 +78,15 @@ def broken_orders(history):
     return [_describe(promise, breaches) for events, promise in pairs if (breaches := list(promise(events)))]
 
 
+def broken_beside_the_load(history):
+    """One line for each promise that was broken to a recorder other than record.py."""
+    found = {promise: promise(experiments.Record(history.experiments)) for promise in experiments.PROMISES}
+    found |= {promise: promise(history.inputs) for promise in inputs.PROMISES}
+    found |= {promise: promise(history.backups, history.experiments) for promise in backups.PROMISES}
+    lines = [_describe(promise, breaches) for promise in found if (breaches := list(found[promise]))]
+    return broken_access(history) + broken_orders(history) + lines
+
+
 def slow_followers(history):
     """One line for each run whose follower waited too long. That is a time, so CI's tests do not ask for it."""
     promise = recovery.a_follower_waits_under_5_s
@@ -100,6 +109,9 @@ def summary(history):
     if history.orders:
         acknowledged = Counter(event["op"] for event in history.orders if event.get("exit") == 0)
         lines.append(f"orders: {len(orders.by_run(history.orders))} runs; succeeded: {dict(acknowledged)}")
+    for name in ("experiments", "inputs", "backups"):
+        if record := getattr(history, name):
+            lines.append(f"{name}, answered: {dict(Counter(it['op'] for it in record if it['exit'] == 0))}")
     waits = [seconds for run in history.runs for seconds, _ in recovery.follower_waits(run)]
     lines.append(f"the longest wait of a follower for what others had seen: {max(waits, default=0):.2f} s")
     return "\n".join(lines + recovery.table(history) + recovery.stalls(history))
@@ -125,7 +137,7 @@ def main():
         history = History(options.history)
         print(summary(history), flush=True)
         broken = [line for share in shares for line in share.result()] if history.runs else ["the history is empty"]
-    broken += broken_access(history) + broken_orders(history) + slow_followers(history)
+    broken += broken_beside_the_load(history) + slow_followers(history)
     print(*broken, f"{len(broken)} broken promises", sep="\n")
     sys.exit(bool(broken))
 

@@ -31,6 +31,9 @@ class History:
         self.faults = fault_log.read(self.folder / "faults.jsonl")
         self.access = read_lines(self.folder / "access.jsonl")
         self.orders = read_lines(self.folder / "orders.jsonl")
+        self.experiments = read_lines(self.folder / "experiments.jsonl")
+        self.inputs = read_lines(self.folder / "inputs.jsonl")
+        self.backups = read_lines(self.folder / "backups.jsonl")
         self.arrivals = {line["batch"]: line["at"] for line in read_lines(self.folder / "arrivals.jsonl")}
         self.read_file = lru_cache(2000)(
             lambda name: pq.ParquetFile(self.folder / "files" / name).read(use_threads=False)

@@ -17,12 +17,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from urllib.parse import quote
 
 from harness import BATON, claims_data, wait_for
 from harness.data import made_once
+from harness.postgres import Postgres
 from harness.s3 import SECRET
 
-from . import arrivals, check, fault_log
+from . import arrivals, check, fault_log, recovery
 from .blows import PLANNED_AGAIN, SHARDS_MOVE
 from .fleet import Fleet, stallable_disks
 from .history import History
@@ -52,6 +54,8 @@ class Ordeal:
             root, variables, bucket = serve(network, stack, arrived)
             settings = {"network": network, "threads": scene.threads, **scene.variables, **variables}
             settings |= stallable_disks(self.cache)
+            if "record_inputs.py" in scene.recorders:
+                settings["BATON_POSTGRES_CLAIMS"] = self._serve_database(stack)
             if scene.secured:
                 fleet = SecuredFleet(self.folder, root, scene.workers, **settings)
             else:
@@ -85,6 +89,11 @@ class Ordeal:
         variables, root = wait_for("S3", lambda: (lines := arrived.read_text().splitlines())[2:] and lines[:2])
         return root, json.loads(variables) | {"no_proxy": "*", "NO_PROXY": "*"}, bucket
 
+    def _serve_database(self, stack):
+        """Its socket is a file, which every network namespace has."""
+        (server := stack.enter_context(Postgres())).folder.chmod(0o755)
+        return f"postgres://baton@{quote(str(server.folder), safe='')}:{server.port}/claims"
+
     def _serve(self, command, stack, arrived):
         options = ["--data", self.data, "--seconds", str(self.seconds)]
         server = stack.enter_context(subprocess.Popen([*command, *options], stdout=arrived.open("w")))
@@ -101,7 +110,7 @@ class Ordeal:
         wait_for("the history", self.history.exists)
         if self.scene.secured:
             recorders.append(start("record_access.py", BATON, "--authority", fleet.authority))
-        return recorders
+        return recorders + [start(script, BATON) for script in self.scene.recorders]
 
     def _strike(self, trial):
         time.sleep(REST_S)
@@ -117,15 +126,20 @@ class Ordeal:
             "secrets in logs": trial.fleet.logged(SECRET) + trial.fleet.logged(TOKENS_BEGIN),
         }
 
-    def judge(self):
+    def judge(self, times_followers=True):
         history = History(self.history)
         worker_groups = (event["value"]["workers"] for run in history.runs for event in run.answered("status"))
         evidence = self.evidence | {
             "wide worker groups": sum(len(worker_group) >= 48 for worker_group in worker_groups)
         }
         print(check.summary(history), evidence, sep="\n", flush=True)
-        broken = check.broken_promises(history, self.data, self.cache) + check.broken_access(history)
-        broken += check.slow_followers(history)
+        broken = check.broken_promises(history, self.data, self.cache) + check.broken_beside_the_load(history)
+        broken += check.slow_followers(history) if times_followers else []
+        broken += [
+            f"a run saved nothing for {wait.seconds:.0f} s after {wait.fault}"
+            for wait in recovery.waits(history)
+            if wait.fault["outage"] and wait.seconds > self.scene.comeback_s
+        ]
         broken += ["a log holds a secret"] * bool(evidence["secrets in logs"])
         return broken + [f"the scene had no {what}" for what in self.scene.shows if not evidence[what]]
 

@@ -4,9 +4,9 @@
     record_orders.py --nodes 10.0.0.1:7700,10.0.0.2:7700 --data /data/claims --database postgres://... --history history
 
 record.py leaves a run alone once it has ended, and resumes one soon after a pause. Here a run stays paused, cancelled
-or deleted through every later fault, and its submission is repeated. Each run delivers to the workers' connection
-`claims`. This adds orders.jsonl to the history, which orders.py judges. It needs only Python's standard library, psql
-and the baton binary.
+or deleted through every later fault, and its submission is repeated. With --database, each run delivers to the workers'
+connection `claims`. This adds orders.jsonl to the history, which orders.py judges. It needs only Python's standard
+library, psql and the baton binary.
 """
 
 import argparse
@@ -27,8 +27,9 @@ WORKFLOW = """
 inputs: {today: "days/{iteration}/"}
 loop: {iterations: 1000000}
 steps: {counted: SELECT count(*) AS claims FROM today}
-sinks: {ticks: {from: counted, postgres: {connection: claims}}}
+sinks: {ticks: {from: counted%s}}
 """
+DELIVERY = ", postgres: {connection: claims}"
 DELIVERED = """SELECT json_build_object('run', _run, 'uids', count(DISTINCT _uid),
                                         'versions', json_agg(_version ORDER BY _version))
                FROM ticks GROUP BY _run"""
@@ -41,7 +42,7 @@ class Orders:
     def __init__(self, options, scratch):
         self.options, self.stop, self.random = options, threading.Event(), random.Random(1)
         self.log, self._lock = (options.history / "orders.jsonl").open("w", buffering=1), threading.Lock()
-        (workflow := scratch / "ticks.yaml").write_text(WORKFLOW)
+        (workflow := scratch / "ticks.yaml").write_text(WORKFLOW % (DELIVERY if options.database else ""))
         self.submission = [workflow, "--data", options.data, "--id"]
         self.runs, self.to_stay, self.prefix = [], set(), uuid.uuid4().hex[:6]
 
@@ -96,6 +97,8 @@ class Orders:
         for run in self.runs:
             while not self.ask("status", run) and time.time() < deadline:
                 time.sleep(0.1)
+        if not self.options.database:
+            return
         start, psql = time.time(), ["psql", "-XAt", self.options.database, "-c", DELIVERED]
         for line in subprocess.run(psql, capture_output=True, text=True, check=True).stdout.splitlines():
             self.record(op="delivered", start=start, end=time.time(), **json.loads(line))
@@ -105,7 +108,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", required=True, help="the workers, as host:port,host:port")
     parser.add_argument("--data", required=True, help="the data root, as the workers see it")
-    parser.add_argument("--database", required=True, help="the database of the connection `claims`")
+    parser.add_argument("--database", help="the database of the connection `claims`")
     parser.add_argument("--history", required=True, type=Path)
     parser.add_argument("--baton", default="baton")
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(6) as pool:

@@ -1,5 +1,6 @@
 """The conditions that the quick tests hardly reach, each with its load and its faults. ordeal.py plays them."""
 
+import math
 from dataclasses import dataclass, field
 
 from harness import ROOT
@@ -7,6 +8,7 @@ from harness import ROOT
 from . import blows
 from .blows import catalog_spoilt, cut, frozen, killed, slow_worker
 from .network import LARGE
+from .power_cuts import all_backed_up, dropped_from_the_list, old_catalog_behind, power_cut, without_the_dead
 from .trial import HERE
 
 WITNESS, OVERFLOWING, ARRIVING = (HERE / f"{name}.yaml" for name in ("witness", "overflowing", "arriving"))
@@ -30,6 +32,10 @@ class Scene:
     threads: int = 2
     standing: list = field(default_factory=list)
     """Each has an analyst to itself. Its run lasts, so it keeps shards from moving, and a small memory from others."""
+    recorders: list = field(default_factory=list)
+    """Those that run beside record.py."""
+    comeback_s: float = math.inf
+    """How long after an outage a run may still wait for its next saved version."""
     secured: bool = False
     s3: bool = False
     small_disks: bool = False
@@ -51,8 +57,73 @@ HALVES = ("long partition: half the workers from the rest", cut(blows.halves), L
 TWO_FROM_TWO = ("long partition: 2 workers from 2 others", cut(blows.two_from_two), LONG_S)
 ALL_FROM_ONE = ("long partition, one way: all from a worker", cut(blows.all_from_one, one_way=True), LONG_S)
 MINORITY = ("long partition: half the workers and a member from the rest", cut(blows.minority), LONG_S)
+BACKED_UP = ("power cut", all_backed_up, 1)
+AWAY = ("one machine is still away", without_the_dead, SHORT_S)
+BESIDE = ["record_orders.py", "record_experiments.py", "record_inputs.py", "record_backups.py"]
 
 SCENES = {
+    "brief": Scene(
+        workers=5,
+        analysts=1,
+        workflows=[WITNESS],
+        faults=[
+            BACKED_UP,
+            KILLS[3],
+            ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
+            AWAY,
+        ],
+        shows=[],
+        recorders=BESIDE,
+        comeback_s=30,
+    ),
+    "power": Scene(
+        workers=6,
+        analysts=2,
+        workflows=[WITNESS, OVERFLOWING, *examples("rings", "daily")],
+        faults=[
+            BACKED_UP,
+            ("power cut: 1 dead", power_cut(dead=1), 1),
+            AWAY,
+            ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
+            AWAY,
+            ("power cut: an empty catalog, 1 dead, 1 old", power_cut("empty", dead=1, old=1), 1),
+            AWAY,
+            ("power cut: an old catalog, 1 old, 1 empty", power_cut("old", old=1, empty=1), 1),
+            ("4 power cuts in a row: an old catalog, 1 dead in each", power_cut("old", dead=1, flickers=3), 1),
+            AWAY,
+        ],
+        shows=[],
+        recorders=BESIDE,
+        comeback_s=30,
+    ),
+    "stragglers": Scene(
+        workers=6,
+        analysts=2,
+        workflows=[WITNESS, OVERFLOWING, *examples("rings", "daily")],
+        faults=[
+            BACKED_UP,
+            ("an old catalog, behind a frozen coordinator", old_catalog_behind("frozen"), 1),
+            AWAY,
+            ("an old catalog, cut off from a coordinator", old_catalog_behind("cut off"), 1),
+            AWAY,
+            ("kill, for long: a coordinator and 1 worker", dropped_from_the_list, 40),
+            ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
+            AWAY,
+            ("a storm", blows.storm, 0),
+        ],
+        shows=[],
+        recorders=BESIDE,
+        comeback_s=30,
+    ),
+    "experiments": Scene(
+        workers=5,
+        analysts=1,
+        workflows=[WITNESS],
+        faults=[*KILLS, EVERYONE, ("a storm", blows.storm, 0), ALL_FROM_ONE],
+        shows=[],
+        recorders=BESIDE,
+        comeback_s=30,
+    ),
     "secured": Scene(
         workers=7,
         analysts=2,
