@@ -18,6 +18,7 @@ pub struct Evaluator {
     dag: Dag,
     roots: Vec<NodeId>,
     kernels: Kernels,
+is_lazy: bool,
 }
 
 impl Evaluator {
@@ -30,8 +31,10 @@ impl Evaluator {
     pub fn with_kernels(expressions: &[Expr], kernels: Kernels) -> Self {
         let mut builder = DagBuilder::default();
         let roots = expressions.iter().map(|expression| builder.add(expression)).collect();
-        Self { dag: builder.finish(), roots, kernels }
-    }
+        Self { dag: builder.finish(), roots, kernels, is_lazy: false } }
+
+/// The same, but arithmetic on floats is put off until a result is read, for a caller that uses [`crate::each_tile`].
+pub fn lazy(self) -> Self { Self { is_lazy: true, ..self } }
 
     /// Compiles the rule sets that the expressions use, as a lane starts. Where errors are tracked a bad one is an
     /// error only for the rows that it is applied to, and so not yet here.
@@ -123,6 +126,9 @@ impl Evaluator {
 
     fn at_once(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
         let mut frame = Frame::new(&self.dag, batch, iteration, self.kernels);
-        self.roots.iter().map(|&root| frame.value(root)).collect()
+        let mut results = self.roots.iter().map(|&root| frame.value(root)).collect::<Result<Vec<_>, _>>()?;
+frame.finish(results.iter().filter(|result| result.is_unread_formula()).map(Column::bytes).sum())?;
+if !self.is_lazy { Column::write_out(&mut results); }
+Ok(results)
     }
 }

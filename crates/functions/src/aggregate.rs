@@ -3,7 +3,7 @@
 use arrow::{buffer::NullBuffer, datatypes::DataType};
 use baton_columns::{Column, Kernels};
 
-use crate::{Frames, Grouping, Result};
+use crate::{FloatSums, Frames, Grouping, Result};
 
 /// An aggregate function. It skips every row in which one of its arguments is NULL.
 pub trait Aggregate: Sync {
@@ -129,7 +129,10 @@ pub trait Accumulator: Send {
     /// Adds rows to their groups.
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()>;
 
-    /// Adds states to their groups. This must be commutative and associative, exactly. It is never given a state
+    /// Itself, if it only adds up floats. Several of those are updated in one pass.
+fn as_float_sums(&mut self) -> Option<&mut FloatSums> { None }
+
+/// Adds states to their groups. This must be commutative and associative, exactly. It is never given a state
     /// whose first column is NULL.
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()>;
 

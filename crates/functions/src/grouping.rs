@@ -34,7 +34,7 @@ impl Grouping {
             }
             Self::Ids(ids) | Self::Segments { ids, .. } => ids.into(),
             Self::Coded { codes, groups, .. } => {
-                with_ints!(codes, |codes| codes.iter().map(|code| groups[code.wide() as usize]).collect())
+                codes.look_up(groups).into()
             }
         }
     }

@@ -24,7 +24,7 @@ mod grouping;
 pub mod ordering;
 
 pub use aggregate::{Accumulator, Aggregate, Decomposition, Failure, Signature, Typing};
-pub use aggregates::{AggregateFunction, gathered};
+pub use aggregates::{AggregateFunction, FloatSums, gathered};
 pub use exact::{decimal_scale, unrounded_sum_type};
 pub use frames::{Earlier, Frames, look_up, zip};
 pub use grouping::Grouping;

@@ -23,7 +23,10 @@ impl Computed {
         Self { evaluator: Some(Evaluator::with_kernels(&values, kernels)), inputs }
     }
 
-    /// The columns at these positions, whatever their types.
+    /// See [`Evaluator::lazy`].
+pub fn lazy(self) -> Self { Self { evaluator: self.evaluator.map(Evaluator::lazy), ..self } }
+
+/// The columns at these positions, whatever their types.
     pub fn columns(inputs: Vec<usize>) -> Self {
         Self { inputs, evaluator: None }
     }

@@ -30,7 +30,7 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
     let values = match from.values() {
         Values::Int(values) => Values::Int(selected_ints(values, selection)),
         Values::Float(values) => {
-            Values::Float(compressed(values, selection).unwrap_or_else(|| slots(values, positions())).into())
+            Values::Float(in_bulk(values, selection).unwrap_or_else(|| slots(values, positions())).into())
         }
         Values::Bool(values) => Values::Bool(selected_bits(values, selection)),
         Values::Dictionary(codes, dictionary) => {
@@ -47,12 +47,14 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
 
 pub(super) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
     let (min, max) = (values.min(), values.max());
-    with_ints!(values, |slots| compressed(slots, selection).map(|kept| Ints::bounded(kept, min, max)))
+    with_ints!(values, |slots| in_bulk(slots, selection).map(|kept| Ints::bounded(kept, min, max)))
         .unwrap_or_else(|| ints(values, selection.positions()))
 }
 
-/// A register costs about as much as two rows that are fetched by their positions.
-fn compressed<T: Copy>(values: &[T], selection: &Selection) -> Option<Vec<T>> {
+/// The selected values, if there is a quicker way to them than by their positions.
+fn in_bulk<T: Copy>(values: &[T], selection: &Selection) -> Option<Vec<T>> {
+if let Some(period) = selection.period() { return Some(values.repeat(selection.rows() / period)); }
+// A register costs about as much as two rows that are fetched by their positions.
     simd::compress(values, selection.dense_mask(32 / size_of::<T>())?, selection.rows())
 }
 
@@ -79,9 +81,8 @@ pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
 }
 
 pub(crate) fn slots<T: ArrowNativeType>(values: &[T], positions: &Ints) -> Vec<T> {
-    if let IntSlice::I8(at) = positions.as_slice()
-        && let Some(found) = simd::lookup_wide(&values[..values.len().min(positions.max().max(0) as usize + 1)], at)
-    {
+    let used = &values[..values.len().min(positions.max().max(0) as usize + 1)];
+if used.len() <= 64 && let Some(found) = simd::lookup_wide(used, &positions.to_buffer::<i8>()) {
         return found;
     }
     let last = values.len().checked_sub(1).expect("rows are taken from at least one row").min(i32::MAX as usize) as u32;

@@ -2,10 +2,10 @@
 
 use arrow::{
     array::ArrowNativeTypeOp,
-    buffer::{Buffer, ScalarBuffer},
+    buffer::{BooleanBuffer, Buffer, ScalarBuffer},
 };
 
-use crate::simd::{self, Width, vectorised, with_width};
+use crate::simd::{self, Side, Width, vectorised, with_width};
 
 /// A sequence of integers. **Every** slot is within `min()..=max()`, also one under a NULL, so a kernel may index an
 /// array by it or leave out an overflow check. The bounds need not be reached.
@@ -172,7 +172,17 @@ impl Ints {
         with_ints!(self, |slots| simd::map(slots, |slot| T::wrap(slot.wide())).into())
     }
 
-    /// A stretch, without copying.
+    /// For each of the first `rows` but the last, whether the next one differs.
+pub fn changes(&self, rows: usize) -> BooleanBuffer {
+ with_ints!(self, |slots| {
+   simd::zip_bits(Side::Slots(&slots[..rows - 1]), Side::Slots(&slots[1..rows]), rows - 1, |a, b| a != b)
+ })
+}
+
+/// The item of `table` at each slot.
+pub fn look_up<T: ArrowNativeTypeOp>(&self, table: &[T]) -> Vec<T> { super::gather::slots(table, self) }
+
+/// A stretch, without copying.
     pub fn slice(&self, offset: usize, len: usize) -> Self {
         let width = self.width();
         let buffer = self.storage.buffer.slice_with_length(offset * width as usize, len * width as usize);

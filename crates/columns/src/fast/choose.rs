@@ -7,7 +7,7 @@ use arrow::{
 };
 use datafusion_common::ScalarValue;
 
-use super::operand::{IntOperand, Operand};
+use super::{floats, operand::{IntOperand, Operand}};
 use crate::{
     Column, Dictionary, Ints, Selection, Values,
     column::{Width, with_width},
@@ -43,9 +43,8 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
             Some(Column::from_bools(bits, nulls(branches)))
         }
         DataType::Float64 => {
-            let values = branches.iter().map(|(value, _)| Operand::float(value)).collect::<Option<_>>()?;
-            let Operand::Slots(floats) = blend(values, branches) else { return None };
-            Some(Column::from_floats(floats, nulls(branches)))
+            let (((last, _), others), nulls) = (branches.split_last()?, nulls(branches));
+others.iter().try_fold(last.clone(), |rest, (value, chosen)| floats::blend(chosen, value, &rest, nulls.clone()))
         }
         _ if data_type.is_integer() => {
             Some(Column::from_ints(data_type.clone(), ints(&int_operands(branches)?, branches)?, nulls(branches)))

@@ -1,43 +1,45 @@
-//! Arithmetic and functions of `Float64`.
+//! Arithmetic and functions of `Float64`. Most give a formula, which is computed in tiles once it is read.
 
-use arrow::datatypes::DataType;
+use arrow::{buffer::{BooleanBuffer, NullBuffer}, datatypes::DataType};
 use baton_expr::RangeBuckets;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use super::{both_valid, operand::Operand};
-use crate::{Column, Int, Ints, column::constant_int, plain, simd, with_ints};
+use crate::{Column, Int, Ints, column::{constant_int, tiles::{Tile, stream}}, plain, simd::{self, Side}, with_ints};
+
+/// About how many additions a division or a root is worth, and a power or a logarithm.
+const DIVISION: usize = 4;
+const SERIES: usize = 16;
 
 pub(super) fn binary(operator: Operator, left: &Column, right: &Column) -> Option<Column> {
     match operator {
-        Operator::Plus => zip(left, right, |a, b| a + b),
-        Operator::Minus => zip(left, right, |a, b| a - b),
-        Operator::Multiply => zip(left, right, |a, b| a * b),
-        Operator::Divide => zip(left, right, |a, b| a / b),
+        Operator::Plus => zip(left, right, 1, |a, b| a + b),
+        Operator::Minus => zip(left, right, 1, |a, b| a - b),
+        Operator::Multiply => zip(left, right, 1, |a, b| a * b),
+        Operator::Divide => zip(left, right, DIVISION, |a, b| a / b),
         _ => None,
     }
 }
 
 pub(super) fn negate(column: &Column) -> Option<Column> {
-    map(column, |x| -x)
+    map(column, 1, |x| -x)
 }
 
 pub(super) fn from_ints(column: &Column) -> Option<Column> {
-    if let Some(bools) = column.bools() {
-        let floats = simd::blend(bools, simd::Side::Constant(1.0), simd::Side::Constant(0.0));
-        return Some(Column::from_floats(floats, column.nulls().cloned()));
+    let constant = |value: f64| Column::constant(value.into(), column.rows());
+    match column.bools() {
+        Some(bools) => blend(bools, &constant(1.0), &constant(0.0), column.nulls().cloned()),
+        None => zip_ints(&constant(0.0), column, |_, x| x),
     }
-    let ints = column.data_type().is_integer().then(|| column.ints())??;
-    let floats = with_ints!(ints, |slots| simd::map(slots, |slot| slot.wide() as f64));
-    Some(Column::from_floats(floats, column.nulls().cloned()))
 }
 
-/// `floats * CAST(ints AS DOUBLE)` in one pass, if the columns have those types.
-pub(super) fn times_ints(floats: &Column, ints: &Column) -> Option<Column> {
-    (floats.data_type() == &DataType::Float64 && ints.data_type().is_integer()).then_some(())?;
-    let (x, y) = (simd::Side::Slots(&floats.floats()?[..]), ints.ints()?);
-    let products = with_ints!(y, |y| simd::zip(x, simd::Side::Slots(y), y.len(), |x, y| x * y.wide() as f64));
-    Some(Column::from_floats(products, both_valid(floats, ints)))
+/// `chosen` in the rows whose bit is set, and `other` in the rest.
+pub(super) fn blend(mask: &BooleanBuffer, chosen: &Column, other: &Column, nulls: Option<NullBuffer>) -> Option<Column> {
+    let mask = mask.clone();
+    Some(Column::formula(&[floats(chosen)?, floats(other)?], nulls, 2, move |[chosen, other], rows| {
+        Tile::Computed(simd::blend(&mask.slice(rows.start, rows.len()), chosen, other))
+    }))
 }
 
 pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Column> {
@@ -48,40 +50,36 @@ pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Col
 #[expect(clippy::redundant_closure, reason = "only a closure can be marked to be inlined into the vectorised loop")]
 pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
     match (name, arguments) {
-        ("abs", [x]) => map(x, f64::abs),
-        ("floor", [x]) => map(x, f64::floor),
-        ("trunc", [x]) => map(x, f64::trunc),
-        ("ceil", [x]) => map(x, f64::ceil),
-        ("round", [x]) => map(x, f64::round),
+        ("abs", [x]) => map(x, 1, f64::abs),
+        ("floor", [x]) => map(x, 1, f64::floor),
+        ("trunc", [x]) => map(x, 1, f64::trunc),
+        ("ceil", [x]) => map(x, 1, f64::ceil),
+        ("round", [x]) => map(x, 1, f64::round),
         ("round", [x, digits]) => {
             let digits = constant_int(digits.as_constant()?).filter(|digits| (0..=15).contains(digits))?;
             let factor = 10u64.pow(digits as u32) as f64;
-            map(x, move |x| if (x * factor).is_infinite() { x } else { (x * factor).round() / factor })
+            map(x, DIVISION, move |x| if (x * factor).is_infinite() { x } else { (x * factor).round() / factor })
         }
-        ("signum", [x]) => map(x, |x| if x == 0.0 { 0.0 } else { x.signum() }),
-        ("nanvl", [x, y]) if y.nulls().is_none() => zip(x, y, |a, b| if a.is_nan() { b } else { a }),
-        ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => map(x, f64::sqrt),
-        ("exp", [x]) => map(
-            x,
+        ("signum", [x]) => map(x, 1, |x| if x == 0.0 { 0.0 } else { x.signum() }),
+        ("nanvl", [x, y]) if y.nulls().is_none() => zip(x, y, 1, |a, b| if a.is_nan() { b } else { a }),
+        ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => map(x, DIVISION, f64::sqrt),
+        ("exp", [x]) => map(x, SERIES,
             #[inline(always)]
             |x| plain::exp(x),
         ),
-        ("ln", [x]) => map(
-            x,
+        ("ln", [x]) => map(x, SERIES,
             #[inline(always)]
             |x| plain::ln(x),
         ),
-        ("log2", [x]) => map(
-            x,
+        ("log2", [x]) => map(x, SERIES,
             #[inline(always)]
             |x| plain::log2(x),
         ),
-        ("log" | "log10", [x]) => map(
-            x,
+        ("log" | "log10", [x]) => map(x, SERIES,
             #[inline(always)]
             |x| plain::log10(x),
         ),
-        ("power", [x, y]) if y.as_constant() == Some(&ScalarValue::from(2.0)) => map(x, |x| x * x),
+        ("power", [x, y]) if y.as_constant() == Some(&ScalarValue::from(2.0)) => map(x, 1, |x| x * x),
         ("power", [x, y]) => power(x, y),
         _ => None,
     }
@@ -111,18 +109,39 @@ fn power(bases: &Column, exponents: &Column) -> Option<Column> {
 /// As in Arrow's total order, NaN is the greatest, and -0 is less than 0.
 pub(super) fn extreme(is_least: bool, left: &Column, right: &Column) -> Option<Column> {
     match is_least {
-        true => zip(left, right, |a, b| if b.is_nan() | (a < b) | (a == b) & a.is_sign_negative() { a } else { b }),
-        false => zip(left, right, |a, b| if a.is_nan() | (a > b) | (a == b) & a.is_sign_positive() { a } else { b }),
+        true => zip(left, right, 1, |a, b| if b.is_nan() | (a < b) | (a == b) & a.is_sign_negative() { a } else { b }),
+        false => zip(left, right, 1, |a, b| if a.is_nan() | (a > b) | (a == b) & a.is_sign_positive() { a } else { b }),
     }
 }
 
-#[inline(always)]
-fn map(column: &Column, f: impl Fn(f64) -> f64) -> Option<Column> {
-    Some(Column::from_floats(simd::map(column.floats()?, f), column.nulls().cloned()))
+
+fn floats(column: &Column) -> Option<&Column> {
+    (column.data_type() == &DataType::Float64).then_some(column)
 }
 
 #[inline(always)]
-fn zip(left: &Column, right: &Column, f: impl Fn(f64, f64) -> f64) -> Option<Column> {
-    let (x, y) = (Operand::float(left)?, Operand::float(right)?);
-    Some(Column::from_floats(simd::zip(x.side(), y.side(), left.rows(), f), both_valid(left, right)))
+fn map(column: &Column, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
+    Some(Column::formula(&[floats(column)?], column.nulls().cloned(), effort, move |[x, _], _| match x {
+        Side::Constant(x) => Tile::Constant(f(x)),
+        Side::Slots(x) => Tile::Computed(simd::map(x, f)),
+    }))
+}
+
+#[inline(always)]
+pub(super) fn zip(left: &Column, right: &Column, effort: usize, f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
+    Some(Column::formula(&[floats(left)?, floats(right)?], both_valid(left, right), effort, move |sides, rows| match sides {
+        [Side::Constant(x), Side::Constant(y)] => Tile::Constant(f(x, y)),
+        [x, y] => Tile::Computed(simd::zip(x, y, rows.len(), f)),
+    }))
+}
+
+/// `f` of `left` and `CAST(right AS DOUBLE)` in one step, if `right` has integers.
+#[inline(always)]
+pub(super) fn zip_ints(left: &Column, right: &Column, f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
+    let ints = right.data_type().is_integer().then(|| right.ints())??.clone();
+    Some(Column::formula(&[floats(left)?], both_valid(left, right), 1, move |[x, _], rows| {
+        Tile::Computed(with_ints!(ints, |y| {
+            simd::zip(x, Side::Slots(stream(y, rows.clone())), rows.len(), move |x, y| f(x, y.wide() as f64))
+        }))
+    }))
 }

@@ -1,7 +1,6 @@
-//! A weighted sum of columns, such as a model's score, in one pass.
+//! A weighted sum of columns, such as a model's score. No product and no widened column is ever written out.
 //!
-//! Each term is added to a strip of sums that stays in the nearest cache. No product and no widened column is ever
-//! written out, and the memory system reads all the columns at once.
+//! Integers are added to a strip of sums that stays in the nearest cache. Floats take one step of a formula for each term.
 
 use arrow::{buffer::NullBuffer, datatypes::DataType};
 use datafusion_common::ScalarValue;
@@ -12,7 +11,7 @@ use super::{
     operand::{IntOperand, int_column, within},
 };
 use crate::{
-    Column, Int, Ints, Values,
+    Column, Int, Ints,
     column::{Width, constant_int, with_width},
     simd::vectorised,
     with_ints,
@@ -26,12 +25,7 @@ pub(crate) struct Term<T> {
     pub factors: (T, Option<T>),
 }
 
-/// What a weight is multiplied by.
-enum Source<'a> {
-    One,
-    Ints(&'a Ints),
-    Floats(&'a [f64]),
-}
+
 
 /// The terms added from left to right, with the very roundings, or the absence of overflow, of doing so step by step.
 pub(crate) fn sum(terms: &[Term<Column>], data_type: &DataType) -> Option<Column> {
@@ -108,46 +102,32 @@ pub(super) fn add_ints<T: Int>(constant: i64, terms: &[(i64, &Ints)], rows: usiz
 
 fn float_sum(terms: &[Term<Column>]) -> Option<Column> {
     let as_floats = |x: &Column| if x.data_type().is_integer() { floats::from_ints(x) } else { Some(x.clone()) };
-    let multiply = |x: &Column, y: &Column| {
-        floats::times_ints(x, y)
-            .or_else(|| floats::times_ints(y, x))
-            .or_else(|| floats::binary(Operator::Multiply, &as_floats(x)?, &as_floats(y)?))
+    let multiply = |x: &Column, y: &Column| match y.data_type().is_integer() {
+        true => step(&as_floats(x)?, y, |x, y| x * y),
+        false => step(y, x, |y, x| x * y),
     };
-    let split = terms.iter().map(|term| term.split(constant_float, multiply)).collect::<Option<Vec<_>>>()?;
-    // The product of two columns is already the result.
-    if let ([Term { is_subtracted: false, factors: (_, Some(_)) }], [(None, product)]) = (terms, &split[..]) {
-        return Some(product.clone());
-    }
-    let mut weighted = Vec::with_capacity(terms.len());
-    for (term, (weight, column)) in terms.iter().zip(&split) {
-        let weight = weight.unwrap_or(1.0) * if term.is_subtracted { -1.0 } else { 1.0 };
-        weighted.push(match column.as_constant().and_then(constant_float) {
-            Some(value) => (weight * value, Source::One),
-            None => match column.values() {
-                Values::Int(ints) => (weight, Source::Ints(ints)),
-                Values::Float(floats) => (weight, Source::Floats(floats)),
-                _ => return None,
-            },
-        });
-    }
     // Adding -0 changes nothing, while adding 0 would turn -0 into 0.
-    let sums = by_strips(
-        -0.0,
-        split[0].1.rows(),
-        #[inline(always)]
-        |sums, first| {
-            for &(weight, ref source) in &weighted {
-                match source {
-                    Source::One => sums.iter_mut().for_each(|sum| *sum += weight),
-                    Source::Floats(floats) => add(sums, &floats[first..], |sum, x| sum + weight * x),
-                    Source::Ints(ints) => {
-                        with_ints!(ints, |slots| add(sums, &slots[first..], |sum, x| sum + weight * x.wide() as f64))
-                    }
-                }
-            }
-        },
-    );
-    Some(Column::from_floats(sums, nulls(&split)))
+    let mut sum = Column::constant((-0.0f64).into(), terms[0].factors.0.rows());
+    for (at, term) in terms.iter().enumerate() {
+        if let (x, Some(y)) = &term.factors && x.ptr_eq(y) && !term.is_subtracted {
+            sum = step(&sum, x, |sum, x| sum + x * x)?;
+            continue;
+        }
+        let (weight, column) = term.split(constant_float, multiply)?;
+        let weight = weight.unwrap_or(1.0) * if term.is_subtracted { -1.0 } else { 1.0 };
+        sum = match column.as_constant().and_then(constant_float) {
+            Some(value) => step(&sum, &Column::constant((weight * value).into(), sum.rows()), |sum, x| sum + x)?,
+            None if at == 0 && weight == 1.0 => as_floats(&column)?,
+            None => step(&sum, &column, move |sum, x| sum + weight * x)?,
+        };
+    }
+    Some(sum)
+}
+
+/// `f` of floats and of a factor, which may await its cast.
+#[inline(always)]
+fn step(left: &Column, factor: &Column, f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
+    floats::zip_ints(left, factor, f).or_else(|| floats::zip(left, factor, 1, f))
 }
 
 fn constant_float(value: &ScalarValue) -> Option<f64> {

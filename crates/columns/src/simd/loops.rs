@@ -53,3 +53,13 @@ pub fn zip<A: Copy, B: Copy, R: Copy>(left: Side<A>, right: Side<B>, rows: usize
     unsafe { out.set_len(rows) };
     out
 }
+
+/// Asks the memory for `values`, without waiting for them.
+#[inline]
+pub(crate) fn prefetch<T>(values: &[T]) {
+    for _line in values.chunks(64 / size_of::<T>()) {
+        // SAFETY: every such processor has the instruction, and it is only a hint.
+        #[cfg(target_arch = "x86_64")]
+        unsafe { std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line.as_ptr().cast()) };
+    }
+}

@@ -13,6 +13,7 @@ use std::sync::OnceLock;
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
 pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
+pub(crate) use loops::prefetch;
 pub use loops::{extend, map, zip};
 pub use masks::{Side, bits, blend, zip_bits};
 pub(crate) use masks::{Words, add_where, count_set, set_positions};

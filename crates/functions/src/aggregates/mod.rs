@@ -10,7 +10,7 @@ mod variance;
 
 use std::{fmt, hash, ops::Deref};
 
-pub use self::gather::gathered;
+pub use self::{gather::gathered, sum::FloatSums};
 use crate::Aggregate;
 
 const REGISTRY: &[&[&dyn Aggregate]] =

@@ -165,7 +165,7 @@ impl<S: Statistic> Accumulator for Moments<S> {
             grouping.each(&mut self.outliers, &outliers, |sums, own| sums.add(own, 1));
         }
         let terms = Vec::from_iter(floats.into_iter().map(|terms| Column::from_floats(terms, None)));
-        self.sums.iter_mut().zip(terms).try_for_each(|(sums, terms)| sums.update(grouping, &[terms]))
+        FloatSums::update_together(grouping, self.sums.iter_mut().zip(&terms))
     }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
@@ -205,11 +205,17 @@ impl<S: Statistic> Accumulator for Moments<S> {
         Ok(state)
     }
 
-    fn into_results(self: Box<Self>, _: &Signature, counts: Option<Vec<i64>>, _: Option<NullBuffer>) -> Result<Column> {
+    fn into_results(
+        mut self: Box<Self>,
+        _: &Signature,
+        counts: Option<Vec<i64>>,
+        _: Option<NullBuffer>,
+    ) -> Result<Column> {
+        let all = Vec::from_iter(self.sums.iter_mut().map(FloatSums::sums));
         let (none, mut terms) = (Outliers::default(), Vec::new());
         let result = |(group, count): (usize, i64)| {
             terms.clear();
-            terms.extend(self.sums.iter().map(|sums| sums.of(group)));
+            terms.extend(all.iter().map(|sums| &sums[group]));
             self.statistic.result(&Sums::new(&self.statistic, count, &terms, self.outliers.get(group).unwrap_or(&none)))
         };
         Ok(column_of(counts.expect("it needs counts").into_iter().enumerate().map(result).collect()))

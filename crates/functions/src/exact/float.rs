@@ -40,7 +40,18 @@ impl FloatSum {
         }
     }
 
-    /// Takes out a term that was added before.
+    /// Adds both. Most groups get no more than one such pair.
+#[inline(always)]
+pub fn add_pair(&mut self, [high, low]: [f64; 2]) {
+    if self.high == 0.0 && self.low == 0.0 {
+        (self.high, self.low) = (high, low);
+    } else {
+        self.add(high);
+        self.add(low);
+    }
+}
+
+/// Takes out a term that was added before.
     pub fn remove(&mut self, term: f64) {
         if term.is_finite() { self.add(-term) } else { self.add_to_rest(term, -1) }
     }

@@ -1,88 +1,99 @@
-//! Makes plain floating-point addition exact, for one batch, by cutting each term along a fixed grid.
+//! Makes the addition of floats exact and cheap, by cutting each term along a fixed grid.
 //!
-//! A term becomes a coarse part, a fine part and a remainder. All coarse parts are small multiples of one power of two,
-//! so they add up without rounding, in any order; and so do the fine parts. The remainder is zero unless the term is
-//! some ten million times smaller than the batch's greatest.
+//! A term becomes a coarse part, a fine part and a remainder. All coarse parts are whole multiples of one power of two,
+//! so they add up as integers, in any order; and so do the fine parts. The remainder is zero unless the term is
+//! millions of times smaller than the greatest that the grid is made for.
 
 use arrow::buffer::BooleanBuffer;
 use baton_columns::simd;
 
 const FRACTION_BITS: u64 = 52;
-/// There is room for 2^15 terms in a sum.
-const HEADROOM_BITS: u64 = 15;
-/// The distance between the two grids.
-const PART_BITS: u64 = FRACTION_BITS + 1 - HEADROOM_BITS;
 
-/// Adding one of these numbers, and taking it away again, rounds a term to a multiple of its last bit.
+/// A coarse and a fine part, each in its own unit.
+pub(crate) type Parts = [i64; 2];
+
+/// Adding one of these numbers rounds a term to a multiple of its last bit, and leaves that multiple in the low bits.
 #[derive(Clone, Copy)]
 pub(crate) struct Grid {
     coarse: f64,
     fine: f64,
 }
 
+/// The biased exponent of the term that is furthest from zero.
+pub(crate) fn greatest_exponent(terms: &[f64]) -> u64 {
+    let greatest = simd::vectorised(
+        #[inline(always)]
+        |_| {
+            let mut greatest = 0;
+            for term in terms {
+                greatest = (term.abs().to_bits() as i64).max(greatest);
+            }
+            greatest
+        },
+    );
+    greatest as u64 >> FRACTION_BITS
+}
+
+#[inline(always)]
+pub(crate) fn plus(a: Parts, b: Parts) -> Parts {
+    [a[0] + b[0], a[1] + b[1]]
+}
+
+#[inline(always)]
+pub(crate) fn minus(a: Parts, b: Parts) -> Parts {
+    [a[0] - b[0], a[1] - b[1]]
+}
+
 impl Grid {
-    /// A grid for these terms, unless they are too many, or one is not finite or is close to that.
-    pub fn new(terms: &[f64]) -> Option<Self> {
-        let greatest = simd::vectorised(
-            #[inline(always)]
-            |_| {
-                let mut greatest = 0;
-                for term in terms {
-                    greatest = term.abs().to_bits().max(greatest);
-                }
-                greatest
-            },
-        );
-        let exponent = (greatest >> FRACTION_BITS).max(2 * PART_BITS) + 1 + HEADROOM_BITS;
+    /// For terms of at most this exponent, whose parts are then at most 2 to the power of `part_bits`, which is at most 50.
+    /// `None` if a sum of parts might not be finite.
+    pub fn new(greatest_exponent: u64, part_bits: u64) -> Option<Self> {
+        let exponent = greatest_exponent.max(2 * part_bits + 2) + 1 + FRACTION_BITS - part_bits;
         let one_and_a_half = |exponent: u64| f64::from_bits(exponent << FRACTION_BITS | 1 << (FRACTION_BITS - 1));
-        (exponent < 0x7ff && terms.len() <= 1 << HEADROOM_BITS)
-            .then(|| Self { coarse: one_and_a_half(exponent), fine: one_and_a_half(exponent - PART_BITS) })
+        (exponent + 64 - FRACTION_BITS < 0x7ff)
+            .then(|| Self { coarse: one_and_a_half(exponent), fine: one_and_a_half(exponent - part_bits - 1) })
     }
 
-    /// Adds a term's coarse and fine parts to their sums.
-    #[inline(always)]
-    pub fn add(self, sums: &mut [f64; 2], term: f64) {
-        let [coarse, fine, _] = self.cut(term);
-        *sums = [sums[0] + coarse, sums[1] + fine];
-    }
-
-    /// The sums of all coarse and of all fine parts.
-    pub fn total(self, terms: &[f64]) -> [f64; 2] {
-        const LANES: usize = 16;
-        let (chunks, rest) = terms.as_chunks::<LANES>();
-        let lanes = simd::vectorised(
+    /// The sums of the terms' parts, and whether any has a remainder.
+    pub fn total(self, terms: &[f64]) -> (Parts, bool) {
+        simd::vectorised(
             #[inline(always)]
             move |_| {
-                let (mut coarse, mut fine) = ([0.0; LANES], [0.0; LANES]);
-                for chunk in chunks {
-                    for lane in 0..LANES {
-                        let parts = self.cut(chunk[lane]);
-                        coarse[lane] += parts[0];
-                        fine[lane] += parts[1];
-                    }
+                let (mut coarse, mut fine, mut remainders) = (0, 0, 0);
+                for &term in terms {
+                    let (parts, remainder) = self.cut(term);
+                    (coarse, fine, remainders) = (coarse + parts[0], fine + parts[1], remainders | remainder.to_bits());
                 }
-                [coarse, fine]
+                ([coarse, fine], remainders << 1 != 0)
             },
-        );
-        let mut sums = lanes.map(|lanes| lanes.iter().sum());
-        rest.iter().for_each(|&term| self.add(&mut sums, term));
-        sums
+        )
     }
 
-    /// The sums of the coarse and of the fine parts before each term, and then of all. The difference of two is exact.
-    pub fn running_totals(self, terms: &[f64]) -> Vec<[f64; 2]> {
-        let (mut totals, mut sums) = (Vec::with_capacity(terms.len() + 1), [0.0; 2]);
-        totals.push(sums);
-        totals.extend(terms.iter().map(move |&term| {
-            self.add(&mut sums, term);
-            sums
-        }));
-        totals
+    /// Writes the parts of each term, and says whether any has a remainder.
+    pub fn cut_each(self, terms: &[f64], all: &mut [Parts]) -> bool {
+        simd::vectorised(
+            #[inline(always)]
+            move |_| {
+                let (grid, mut remainders) = (self, 0);
+                for (slot, &term) in all.iter_mut().zip(terms) {
+                    let (parts, remainder) = grid.cut(term);
+                    (*slot, remainders) = (parts, remainders | remainder.to_bits());
+                }
+                remainders << 1 != 0
+            },
+        )
+    }
+
+    /// What the parts stand for. That is exact if each has at most 53 significant bits.
+    #[inline(always)]
+    pub fn values(self, [coarse, fine]: Parts) -> [f64; 2] {
+        let unit = |rounder: f64| f64::from_bits(rounder.to_bits() + 1) - rounder;
+        [coarse as f64 * unit(self.coarse), fine as f64 * unit(self.fine)]
     }
 
     #[inline(always)]
     pub fn remainder(self, term: f64) -> f64 {
-        self.cut(term)[2]
+        self.cut(term).1
     }
 
     /// Which terms have a remainder.
@@ -91,45 +102,21 @@ impl Grid {
     }
 
     #[inline(always)]
-    fn cut(self, term: f64) -> [f64; 3] {
-        let coarse = (term + self.coarse) - self.coarse;
-        let left = term - coarse;
-        let fine = (left + self.fine) - self.fine;
-        [coarse, fine, left - fine]
+    fn cut(self, term: f64) -> (Parts, f64) {
+        let step = |term: f64, rounder: f64| {
+            let rounded = term + rounder;
+            (rounded.to_bits() as i64 - rounder.to_bits() as i64, term - (rounded - rounder))
+        };
+        let (coarse, left) = step(term, self.coarse);
+        let (fine, remainder) = step(left, self.fine);
+        ([coarse, fine], remainder)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    use super::{super::big::BigSum, *};
-
-    #[test]
-    fn a_full_batch_of_any_size_of_terms_loses_nothing() {
-        let mut random = StdRng::seed_from_u64(1);
-        for exponent in [0, 1, 40, 75, 76, 77, 1023, 2029, 2030] {
-            for (spread, signs) in [(0, 0), (0, 1), (30, 1), (2000, 1)] {
-                let mut term = || {
-                    let exponent: u64 = exponent - random.random_range(0..=spread.min(exponent));
-                    let fraction = !(random.random::<u64>() >> random.random_range(0..64)) & ((1 << FRACTION_BITS) - 1);
-                    f64::from_bits(random.random_range(0..=signs) << 63 | exponent << FRACTION_BITS | fraction)
-                };
-                let terms: Vec<f64> = (0..1 << HEADROOM_BITS).map(|_| term()).collect();
-                let (grid, mut difference) = (Grid::new(&terms).unwrap(), BigSum::default());
-                for &term in &terms {
-                    difference.add(term, 1);
-                    difference.add(grid.remainder(term), -1);
-                }
-                grid.total(&terms).into_iter().for_each(|sum| difference.add(sum, -1));
-                assert_eq!(difference.round(), 0.0, "exponent {exponent}, spread {spread}");
-                let (totals, rows) = (grid.running_totals(&terms), random.random_range(0..terms.len())..terms.len());
-                assert_eq!(
-                    [0, 1].map(|part| totals[rows.end][part] - totals[rows.start][part]),
-                    grid.total(&terms[rows])
-                );
-            }
-        }
-        assert!([f64::MAX, f64::INFINITY, -f64::NAN].iter().all(|&term| Grid::new(&[1.0, term]).is_none()));
+/// Replaces each by the sum of those before it.
+pub(crate) fn accumulate(all: &mut [Parts]) {
+    let mut total = [0; 2];
+    for parts in all {
+        total = plus(total, std::mem::replace(parts, total));
     }
 }

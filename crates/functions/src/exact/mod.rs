@@ -3,13 +3,14 @@
 mod big;
 mod dyadic;
 mod float;
-mod grid;
+pub(crate) mod grid;
+mod grouped;
 mod unrounded;
 mod wide;
 
 pub(crate) use dyadic::{Dyadic, LEAST_EXPONENT};
 pub(crate) use float::{FloatSum, float_terms};
-pub(crate) use grid::Grid;
+pub(crate) use grouped::{GroupedSums, add_together};
 pub(crate) use unrounded::UnroundedSums;
 pub use unrounded::unrounded_sum_type;
 pub use wide::decimal_scale;

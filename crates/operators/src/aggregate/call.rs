@@ -9,7 +9,7 @@ use baton_columns::{
     Column, Ints, Kernels, Selection,
     simd::{self, Side},
 };
-use baton_functions::{Accumulator, Grouping, Signature};
+use baton_functions::{Accumulator, FloatSums, Grouping, Signature};
 use baton_plan::AggregateCall;
 use baton_sandbox::check_memory;
 
@@ -79,7 +79,23 @@ impl Call {
         self.accumulator.reserve(groups);
     }
 
-    /// Takes rows, after which there are `groups` groups.
+    /// Gives each call its arguments, after which there are `groups` groups. The sums of floats share one pass.
+pub fn update_all<'a>(calls: &'a mut [Self], grouping: &Grouping, groups: usize, arguments: impl Iterator<Item = &'a [Column]>) -> Result<()> {
+    let mut sums = Vec::new();
+    for (call, arguments) in calls.iter_mut().zip(arguments) {
+        if call.known.is_some() || call.accumulator.as_float_sums().is_none() || arguments[0].nulls().is_some() {
+            call.update(grouping, groups, arguments)?;
+            continue;
+        }
+        check_memory(0)?;
+        call.resize(groups, false);
+        call.count(grouping);
+        sums.extend(call.accumulator.as_float_sums().zip(arguments.first()));
+    }
+    FloatSums::update_together(grouping, sums)
+}
+
+/// Takes rows, after which there are `groups` groups.
     pub fn update(&mut self, grouping: &Grouping, groups: usize, arguments: &[Column]) -> Result<()> {
         check_memory(0)?;
         let nulls = any_nulls(arguments);
@@ -108,10 +124,11 @@ impl Call {
     }
 
     fn accumulate(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
-        self.note_seen(grouping);
-        self.counts.iter_mut().for_each(|counts| grouping.count(counts, |count, rows| *count += rows));
-        self.accumulator.update(grouping, arguments)
-    }
+        self.count(grouping); self.accumulator.update(grouping, arguments) }
+
+fn count(&mut self, grouping: &Grouping) {
+self.note_seen(grouping); self.counts.iter_mut().for_each(|counts| grouping.count(counts, |count, rows| *count += rows));
+}
 
     /// Gives each call its states of partial groups, after which there are `groups` groups.
     pub fn merge_all(calls: &mut [Self], grouping: &Grouping, groups: usize, mut states: &[Column]) -> Result<()> {

@@ -118,9 +118,7 @@ impl Aggregate {
         if self.spec.phase == Phase::Merge {
             Call::merge_all(&mut self.calls, &grouping, self.groups.len(), rest)?;
         } else {
-            for (call, arguments) in self.calls.iter_mut().zip(self.spec.arguments(rest)) {
-                call.update(&grouping, self.groups.len(), arguments)?;
-            }
+            Call::update_all(&mut self.calls, &grouping, self.groups.len(), self.spec.arguments(rest))?;
         }
         self.is_scattered = matches!(grouping, Grouping::Ids(_)) && !self.groups.is_in_order();
         Ok(())

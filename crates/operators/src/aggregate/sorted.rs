@@ -5,7 +5,7 @@ use arrow::buffer::BooleanBuffer;
 use baton_columns::{Batch, Int, Selection, simd, with_ints};
 use baton_functions::Grouping;
 
-use super::{AggregateSpec, radix_partitions::Groups};
+use super::{AggregateSpec, call::Call, radix_partitions::Groups};
 use crate::{Result, keys::Id, order::changes_if_sorted};
 
 /// `values` are the keys, and then the arguments.
@@ -19,9 +19,7 @@ pub(super) fn group(spec: &AggregateSpec, values: &Batch) -> Result<Option<Group
     starts.push(values.rows() as u32);
     let grouping = Grouping::Segments { starts, ids: running_count(&begins) };
     let mut calls = spec.calls(0);
-    for (call, arguments) in calls.iter_mut().zip(spec.arguments(arguments)) {
-        call.update(&grouping, count, arguments)?;
-    }
+    Call::update_all(&mut calls, &grouping, count, spec.arguments(arguments))?;
     Ok(Some(Groups { keys: key.iter().map(|column| column.take(&firsts)).collect(), calls, count }))
 }
 

@@ -50,7 +50,7 @@ impl AggregateSpec {
             aggregation: aggregation.clone(),
             phase,
             is_streaming: is_streaming && kernels == Kernels::Fast,
-            values: Evaluator::with_kernels(&values, kernels),
+            values: Evaluator::with_kernels(&values, kernels).lazy(),
             kernels,
             latest_groups: AtomicUsize::new(0),
             starts_partitioned: AtomicBool::new(false),

@@ -1,11 +1,6 @@
 //! Stretches of neighbouring rows with one key, as in a clustered table or after a join that repeats its left rows.
 
-use arrow::buffer::BooleanBuffer;
-use baton_columns::{
-    Column, Ints, Values,
-    simd::{self, Side},
-    with_ints,
-};
+use baton_columns::{Column, Ints, Values};
 
 /// Runs pay only if they have this many rows on average.
 const ROWS_PER_RUN: usize = 3;
@@ -23,7 +18,7 @@ pub(crate) fn run_starts(key: &[Column], rows: usize) -> Option<Vec<u32>> {
     };
     let changes = |rows: usize| {
         let of_nulls = nulls.iter().map(|nulls| &nulls.inner().slice(1, rows - 1) ^ &nulls.inner().slice(0, rows - 1));
-        let all = slots.iter().map(|slots| changes(slots, rows)).chain(of_nulls).reduce(|a, b| &a | &b)?;
+        let all = slots.iter().map(|slots| slots.changes(rows)).chain(of_nulls).reduce(|a, b| &a | &b)?;
         ((all.count_set_bits() + 1) * ROWS_PER_RUN <= rows).then_some(all)
     };
     changes(rows.min(SAMPLE_ROWS))?;
@@ -32,7 +27,7 @@ pub(crate) fn run_starts(key: &[Column], rows: usize) -> Option<Vec<u32>> {
 
 fn starts_with_runs(slots: &Ints) -> bool {
     let rows = slots.len().min(SAMPLE_ROWS);
-    (changes(slots, rows).count_set_bits() + 1) * ROWS_PER_RUN <= rows
+    (slots.changes(rows).count_set_bits() + 1) * ROWS_PER_RUN <= rows
 }
 
 fn slots(column: &Column) -> Option<&Ints> {
@@ -42,9 +37,3 @@ fn slots(column: &Column) -> Option<&Ints> {
     }
 }
 
-/// For each of the first `rows` but the last, whether the next one differs.
-fn changes(slots: &Ints, rows: usize) -> BooleanBuffer {
-    with_ints!(slots, |slots| {
-        simd::zip_bits(Side::Slots(&slots[..rows - 1]), Side::Slots(&slots[1..rows]), rows - 1, |a, b| a != b)
-    })
-}

@@ -7,73 +7,57 @@ use arrow::{
     buffer::NullBuffer,
     datatypes::DataType,
 };
-use baton_columns::{Column, Kernels, Selection};
+use baton_columns::{Column, Kernels};
 
 use super::result::float_results;
 use crate::{
     Accumulator, Grouping, Result, Signature,
-    exact::{FloatSum, Grid, UnroundedSums, float_terms},
-    grouping::runs,
+    exact::{FloatSum, GroupedSums, UnroundedSums, add_together, float_terms},
     unrounded_sum_type,
 };
 
-/// With fewer rows for each group than this, a batch is added a term at a time.
-const ROWS_PER_GRID_GROUP: usize = 16;
+/// Until it has had so many rows for each group, terms are added one at a time.
+const ROWS_PER_GRID_GROUP: usize = 8;
 /// The same if each group's rows are together.
 const ROWS_PER_GRID_RUN: usize = 4;
 
-pub(crate) struct FloatSums {
+/// The state of a `sum` or an `avg` of floats.
+pub struct FloatSums {
     is_mean: bool,
-    sums: Vec<FloatSum>,
+    groups: GroupedSums,
+    rows: usize,
     kernels: Kernels,
 }
 
 impl FloatSums {
     /// Its state is the two floats of a [`FloatSum`], and the bytes of its rest.
-    pub const WIDTH: usize = 3;
+    pub(crate) const WIDTH: usize = 3;
 
-    pub fn new(is_mean: bool, kernels: Kernels) -> Self {
-        Self { is_mean, sums: Vec::new(), kernels }
+    pub(crate) fn new(is_mean: bool, kernels: Kernels) -> Self {
+        Self { is_mean, groups: GroupedSums::default(), rows: 0, kernels }
     }
 
-    pub fn of(&self, group: usize) -> &FloatSum {
-        &self.sums[group]
+    pub(crate) fn sums(&mut self) -> &[FloatSum] {
+        self.groups.settle()
     }
 
-    /// Adds up the batch by itself, with plain additions, so that the exact sums get two terms each.
-    fn add_on_grid(&mut self, grouping: &Grouping, terms: &[f64], grid: Grid) {
-        if let Grouping::Runs { groups, starts } = grouping
-            && grouping.has_long_runs()
-        {
-            for (group, rows) in runs(groups, starts) {
-                grid.total(&terms[rows]).into_iter().for_each(|part| self.sums[group].add(part));
-            }
-        } else if let Some((groups, starts)) = short_runs(grouping) {
-            // No branch depends on the length of a run, which the processor could not guess.
-            let totals = grid.running_totals(terms);
-            for (group, rows) in runs(groups, starts) {
-                let (before, after) = (totals[rows.start], totals[rows.end]);
-                [0, 1].into_iter().for_each(|part| self.sums[group].add(after[part] - before[part]));
-            }
-        } else {
-            let mut parts = vec![[0.0; 2]; self.sums.len()];
-            grouping.each(&mut parts, terms, |parts, &term| grid.add(parts, term));
-            for (sum, parts) in self.sums.iter_mut().zip(parts) {
-                parts.into_iter().for_each(|part| sum.add(part));
+    /// As [`Accumulator::update`] of each with its column, in one pass over the rows. All have the same groups.
+    pub fn update_together<'a>(grouping: &Grouping, all: impl IntoIterator<Item = (&'a mut Self, &'a Column)>) -> Result<()> {
+        let (mut sums, mut terms) = (Vec::new(), Vec::new());
+        for (own, column) in all {
+            own.rows += column.rows();
+            let has_runs = matches!(grouping, Grouping::Runs { groups, .. } if column.rows() >= ROWS_PER_GRID_RUN * groups.len());
+            let is_worth_a_grid = has_runs || own.rows >= ROWS_PER_GRID_GROUP * own.groups.sums.len();
+            if is_worth_a_grid && own.kernels == Kernels::Fast && column.data_type() == &DataType::Float64 {
+                sums.push(&mut own.groups);
+                terms.push([column]);
+            } else {
+                grouping.each(&mut own.groups.sums, &float_terms(column)?, |sum, &term| sum.add(term));
             }
         }
-        let inexact = grid.with_remainder(terms);
-        if inexact.has_true() {
-            let remainders = inexact.set_indices().map(|row| grid.remainder(terms[row]));
-            grouping.take(&Selection::from_mask(&inexact)).each(&mut self.sums, remainders, FloatSum::add);
-        }
+        add_together(grouping, &mut sums, &terms);
+        Ok(())
     }
-}
-
-/// The groups and the starts of the runs, if those are long enough to be worth adding up by themselves.
-fn short_runs(grouping: &Grouping) -> Option<(&[u32], &[u32])> {
-    let Grouping::Runs { groups, starts } = grouping else { return None };
-    (starts[groups.len()] as usize >= ROWS_PER_GRID_RUN * groups.len()).then_some((groups, starts))
 }
 
 impl Accumulator for FloatSums {
@@ -86,24 +70,17 @@ impl Accumulator for FloatSums {
     }
 
     fn reserve(&mut self, groups: usize) {
-        self.sums.reserve(groups);
+        self.groups.sums.reserve(groups);
     }
 
     fn resize(&mut self, groups: usize) {
-        self.sums.resize_with(groups, FloatSum::default);
+        self.groups.sums.resize_with(groups, FloatSum::default);
     }
 
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
-        let values = &arguments[0];
-        let terms = float_terms(values)?;
-        let is_worth_a_grid = self.kernels == Kernels::Fast
-            && (short_runs(grouping).is_some() || terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len());
-        match is_worth_a_grid.then(|| Grid::new(&terms)).flatten() {
-            Some(grid) => self.add_on_grid(grouping, &terms, grid),
-            None => grouping.each(&mut self.sums, &terms, |sum, &term| sum.add(term)),
-        }
-        Ok(())
-    }
+        Self::update_together(grouping, [(self, &arguments[0])]) }
+
+fn as_float_sums(&mut self) -> Option<&mut FloatSums> { Some(self) }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
         self.update(grouping, &state[0..=0])?;
@@ -112,20 +89,21 @@ impl Accumulator for FloatSums {
         }
         if !state[2].as_constant().is_some_and(|rest| rest.is_null()) {
             let rests = state[2].to_arrow()?;
-            grouping.each(&mut self.sums, rests.as_binary::<i32>(), |sum, rest| {
+            grouping.each(&mut self.groups.sums, rests.as_binary::<i32>(), |sum, rest| {
                 rest.into_iter().for_each(|rest| sum.add_rest(rest))
             });
         }
         Ok(())
     }
 
-    fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
-        let terms = |at: usize| self.sums.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
-        let rests = match self.sums.iter().any(FloatSum::has_rest) {
+    fn into_state(mut self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
+        let sums = self.sums();
+let terms = |at: usize| sums.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
+        let rests = match sums.iter().any(FloatSum::has_rest) {
             true => Column::from_arrow(
-                &(Arc::new(self.sums.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef),
+                &(Arc::new(sums.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef),
             ),
-            false => Column::null(&DataType::Binary, self.sums.len()),
+            false => Column::null(&DataType::Binary, sums.len()),
         };
         Ok(vec![Column::from_floats(terms(0), nulls), Column::from_floats(terms(1), None), rests])
     }
@@ -137,14 +115,14 @@ impl Accumulator for FloatSums {
     }
 
     fn into_results(
-        self: Box<Self>,
+        mut self: Box<Self>,
         call: &Signature,
         counts: Option<Vec<i64>>,
         nulls: Option<NullBuffer>,
     ) -> Result<Column> {
         if call.result == unrounded_sum_type() {
-            return Ok(UnroundedSums::column(&self.sums));
+            return Ok(UnroundedSums::column(self.sums()));
         }
-        float_results(call, self.sums.iter().map(FloatSum::round).collect(), counts.as_deref(), nulls)
+        float_results(call, self.sums().iter().map(FloatSum::round).collect(), counts.as_deref(), nulls)
     }
 }

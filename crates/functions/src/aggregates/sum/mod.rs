@@ -10,7 +10,7 @@ mod window;
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, is_stored_as_ints};
 
-pub(super) use self::floats::FloatSums;
+pub use self::floats::FloatSums;
 use self::{decimals::DecimalSums, ints::IntSums, wide::WideSums};
 use crate::{Accumulator, Aggregate, Decomposition, Failure, Frames, Result, Signature, Typing};
 

@@ -11,7 +11,7 @@ use baton_columns::{
 use super::result::{float_results, has_plain_results, plain_results, whole_results};
 use crate::{
     Frames, Result, Signature,
-    exact::{FloatSum, Grid, UnroundedSums, WideSum, float_terms, wide_terms},
+    exact::{FloatSum, UnroundedSums, WideSum, float_terms, grid::{Grid, accumulate, greatest_exponent, minus}, wide_terms},
     look_up,
     ordering::fixed_ordinals,
     unrounded_sum_type, zip,
@@ -85,14 +85,13 @@ fn plain_sums(frames: &Frames, values: &Column, earlier: Option<&Column>) -> Opt
 fn on_grid(frames: &Frames, terms: &[f64]) -> Option<Vec<f64>> {
     let valid = frames.nulls.map(|nulls| simd::blend(nulls.inner(), Side::Slots(terms), Side::Constant(0.0)));
     let terms = valid.as_deref().unwrap_or(terms);
-    let grid = Grid::new(terms).filter(|grid| !grid.with_remainder(terms).has_true())?;
-    let (mut totals, mut total) = (vec![[0.0; 2]; terms.len() + 1], [0.0; 2]);
-    for (slot, &term) in totals[1..].iter_mut().zip(terms) {
-        grid.add(&mut total, term);
-        *slot = total;
-    }
-    let (ends, starts) = (look_up(&totals, frames.ends), look_up(&totals, frames.starts));
-    Some(zip(&ends, &starts, |end, start| (end[0] - start[0]) + (end[1] - start[1])))
+    // The parts of any frame must fit in a float.
+let part_bits = 52 - u64::from(terms.len().max(4).next_power_of_two().ilog2());
+let (grid, mut totals) = (Grid::new(greatest_exponent(terms), part_bits)?, vec![[0; 2]; terms.len() + 1]);
+if grid.cut_each(terms, &mut totals) { return None; }
+accumulate(&mut totals);
+let (ends, starts) = (look_up(&totals, frames.ends), look_up(&totals, frames.starts));
+Some(zip(&ends, &starts, move |end, start| { let [coarse, fine] = grid.values(minus(end, start)); coarse + fine }))
 }
 
 /// The rounded sum of each frame and of its partition's `earlier` sum, which is unrounded.
