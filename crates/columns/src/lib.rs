@@ -51,7 +51,10 @@ mod wire;
 pub use allocator::Allocator;
 pub use batch::Batch;
 pub use bounds::{Bounds, BoundsContext, BoundsEvaluator, Mask, RuleBounds};
-pub use column::{Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selection, TILE_ROWS, Values, each_tile, is_stored_as_ints};
+pub use column::{
+    Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selection, TILE_ROWS, Values, each_tile,
+    is_stored_as_ints,
+};
 pub use eval::Kernels;
 pub use evaluator::Evaluator;
 pub use hash::{canonical_bits, hash_int, hash_text, shard_of};

@@ -130,9 +130,11 @@ pub trait Accumulator: Send {
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()>;
 
     /// Itself, if it only adds up floats. Several of those are updated in one pass.
-fn as_float_sums(&mut self) -> Option<&mut FloatSums> { None }
+    fn as_float_sums(&mut self) -> Option<&mut FloatSums> {
+        None
+    }
 
-/// Adds states to their groups. This must be commutative and associative, exactly. It is never given a state
+    /// Adds states to their groups. This must be commutative and associative, exactly. It is never given a state
     /// whose first column is NULL.
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()>;
 

@@ -33,9 +33,7 @@ impl Grouping {
                 runs(groups, starts).flat_map(|(group, rows)| rows.map(move |_| group as Id)).collect()
             }
             Self::Ids(ids) | Self::Segments { ids, .. } => ids.into(),
-            Self::Coded { codes, groups, .. } => {
-                codes.look_up(groups).into()
-            }
+            Self::Coded { codes, groups, .. } => codes.look_up(groups).into(),
         }
     }
 

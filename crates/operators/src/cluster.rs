@@ -8,7 +8,7 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values,
 
 use crate::{
     Result,
-    keys::{ColumnIds, PackedKeys},
+    keys::{Codes, ColumnIds, PackedKeys},
     order::{Buckets, Digits, Direction, Order},
 };
 
@@ -16,11 +16,31 @@ use crate::{
 const MOST_ROWS: usize = 4 << 20;
 
 /// The rows of `batches` in compact batches, sorted by `key` within each stretch of up to [`MOST_ROWS`].
-pub(crate) fn cluster(batches: &[Batch], key: &[usize], kernels: Kernels) -> Result<Vec<Batch>> {
+pub(crate) fn by_key(batches: &[Batch], key: &[usize], kernels: Kernels) -> Result<Vec<Batch>> {
+    cluster(batches, key, MOST_ROWS, kernels)
+}
+
+/// The same by as many of the `categories` as leave long runs, and within stretches that fit in the cache.
+pub(crate) fn by_categories(batches: &[Batch], categories: &[usize]) -> Result<Vec<Batch>> {
+    const STRETCH_ROWS: usize = 8 * BATCH_ROWS;
+    const RUN_ROWS: usize = 64;
+    let Some(sample) = batches.iter().max_by_key(|batch| batch.rows()) else { return Ok(Vec::new()) };
+    let count = |&at: &usize| Some((Codes::of(&sample.columns()[at..=at], sample.rows())?.count, at));
+    let mut counts = Vec::from_iter(categories.iter().filter_map(count));
+    counts.sort_unstable();
+    let mut room = STRETCH_ROWS.min(batches.iter().map(Batch::rows).sum()) / RUN_ROWS;
+    let key = Vec::from_iter(counts.into_iter().map_while(|(count, at)| {
+        room /= count;
+        (room > 0).then_some(at)
+    }));
+    if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, STRETCH_ROWS, Kernels::Fast) }
+}
+
+fn cluster(batches: &[Batch], key: &[usize], most_rows: usize, kernels: Kernels) -> Result<Vec<Batch>> {
     let (mut clustered, mut rest) = (Vec::new(), batches);
     while !rest.is_empty() {
         let rows_before = rest.iter().scan(0, |rows, batch| Some(std::mem::replace(rows, *rows + batch.rows())));
-        let count = rows_before.take_while(|&rows| rows < MOST_ROWS).count();
+        let count = rows_before.take_while(|&rows| rows < most_rows).count();
         let stretch = rest.split_off(..count).expect("these were just counted");
         let column = |at: usize| joined(&Vec::from_iter(stretch.iter().map(|batch| batch.column(at).clone())));
         let columns: Vec<Column> = (0..stretch[0].columns().len()).map(column).collect::<Result<_>>()?;

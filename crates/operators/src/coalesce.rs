@@ -8,7 +8,7 @@ use std::sync::Arc;
 use baton_columns::{BATCH_ROWS, Batch, Column, Lineage};
 use baton_plan::{Columns, Expr, ExprKind, Operator, Pipe};
 
-use crate::waiting::Waiting;
+use crate::{layers::Layers, waiting::Waiting};
 
 /// A batch with more rows than this is worth passing on by itself.
 const SMALL_ROWS: usize = BATCH_ROWS / 32;
@@ -35,7 +35,11 @@ impl Coalescer {
     /// The batches to pass on now, in order.
     pub fn push(&mut self, batch: Batch) -> [Option<Batch>; 2] {
         let is_fixed = || Lineage::among(batch.columns()).is_some_and(|(_, lineage)| lineage.is_dense());
-        if batch.rows() > SMALL_ROWS || batch.is_too_wide() || (self.passes_fixed && is_fixed()) {
+        if batch.rows() > SMALL_ROWS
+            || Layers::of(batch.columns()).is_some()
+            || batch.is_too_wide()
+            || (self.passes_fixed && is_fixed())
+        {
             return [self.take(), Some(batch)];
         }
         let Some(first) = &self.first else {

@@ -24,9 +24,11 @@ impl Computed {
     }
 
     /// See [`Evaluator::lazy`].
-pub fn lazy(self) -> Self { Self { evaluator: self.evaluator.map(Evaluator::lazy), ..self } }
+    pub fn lazy(self) -> Self {
+        Self { evaluator: self.evaluator.map(Evaluator::lazy), ..self }
+    }
 
-/// The columns at these positions, whatever their types.
+    /// The columns at these positions, whatever their types.
     pub fn columns(inputs: Vec<usize>) -> Self {
         Self { inputs, evaluator: None }
     }

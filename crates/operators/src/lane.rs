@@ -459,7 +459,7 @@ impl Downstream<'_, '_> {
     }
 
     /// A punctuation must not overtake rows. If some are waiting it is dropped, as the next one says more.
-    fn punctuate_readers(&mut self) -> Result<()> {
+    pub fn punctuate_readers(&mut self) -> Result<()> {
         if !self.readers.coalescer.as_ref().is_none_or(Coalescer::is_empty) {
             return Ok(());
         }

@@ -20,6 +20,7 @@ mod join;
 mod key_cache;
 mod keys;
 mod lane;
+mod layers;
 mod order;
 mod outbox;
 mod part;

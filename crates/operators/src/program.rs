@@ -15,7 +15,7 @@ use crate::{
         fetch::{Fetch, FetchSpec},
     },
     lane::{Node, Operation, Readers, SourceSpec},
-    partial_top_k::{PartialTopK, PartialTopKSpec},
+    partial_top_k::{LayeredTopK, PartialTopK, PartialTopKSpec},
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
     skipping::SkipSpec,
@@ -29,6 +29,8 @@ pub struct Program {
     stages: Vec<CompiledStage>,
     /// For each table, the columns by which [`Self::arrange`] sorts it.
     cluster_keys: Vec<Vec<usize>>,
+    /// Likewise, but only as far as they have few values.
+    categories: Vec<Vec<usize>>,
     kernels: Kernels,
 }
 
@@ -108,19 +110,22 @@ impl Program {
             }
         });
         let cluster_keys = (0..plan.tables.len()).map(|table| plan.sort_key(table)).collect();
-        Arc::new(Self { stages: stages.collect(), cluster_keys, kernels })
+        let categories = (0..plan.tables.len()).map(|table| plan.categories(table)).collect();
+        Arc::new(Self { stages: stages.collect(), cluster_keys, categories, kernels })
     }
 
     /// Whether [`Self::arrange`] has anything to do for the parts of `table`.
     pub fn arranges(&self, table: TableId) -> bool {
-        self.kernels == Kernels::Fast && !self.cluster_keys[table].is_empty()
+        self.kernels == Kernels::Fast && !(self.cluster_keys[table].is_empty() && self.categories[table].is_empty())
     }
 
     /// The rows of one shard of a prepared table, in the order in which the loop reads them fastest.
     pub fn arrange(&self, table: TableId, batches: Vec<Batch>) -> Vec<Batch> {
         // A key that cannot be sorted fails, with its query's name, in the operator that uses it.
-        let clustered =
-            self.arranges(table).then(|| cluster::cluster(&batches, &self.cluster_keys[table], self.kernels));
+        let clustered = self.arranges(table).then(|| match &self.cluster_keys[table][..] {
+            [] => cluster::by_categories(&batches, &self.categories[table]),
+            key => cluster::by_key(&batches, key, self.kernels),
+        });
         clustered.and_then(Result::ok).unwrap_or(batches)
     }
 
@@ -280,7 +285,7 @@ impl Compiler<'_> {
                 starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)
             }
             Operator::Join(table, join) => {
-                let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(&pipe.readers);
+                let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(pipe);
                 let spec = if has_fixed_keys { spec.with_fixed_keys(join, &plan.tables[*table]) } else { spec };
                 let (spec, lookup) = (Arc::new(spec), self.lookups);
                 self.lookups += 1;
@@ -297,7 +302,8 @@ impl Compiler<'_> {
             Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
             Operator::Window(window) => starter(WindowSpec::new(window, pipe.reuse.is_streaming, kernels), Window::new),
             Operator::PartialTopK { keys, order_by, limit } => {
-                starter(PartialTopKSpec::new(keys, order_by, *limit, kernels), PartialTopK::new)
+                let spec = PartialTopKSpec::new(keys, order_by, *limit, kernels);
+                if pipe.reuse.is_streaming { starter(spec, LayeredTopK::new) } else { starter(spec, PartialTopK::new) }
             }
             Operator::Unnest(positions) => starter(positions.clone(), Unnest),
             Operator::Top(top) => starter(TopSpec::new(top, kernels), Top::new),

@@ -9,6 +9,7 @@ use baton_plan::EvalError;
 use crate::{
     Result,
     lane::{Downstream, Operation},
+    layers::Layers,
 };
 
 pub(crate) struct Project(pub Arc<Evaluator>);
@@ -36,7 +37,11 @@ impl Operation for Filter {
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
         let kept = self.0.evaluate(&batch, next.iteration)?[0].true_rows();
-        if kept.has_true() { next.emit(batch.filter(&kept)) } else { Ok(()) }
+        match Layers::of(batch.columns()) {
+            _ if !kept.has_true() => Ok(()),
+            Some(layers) => next.emit(layers.filter(&batch, &kept)),
+            None => next.emit(batch.filter(&kept)),
+        }
     }
 
     fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {

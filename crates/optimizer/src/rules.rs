@@ -62,6 +62,8 @@ pub(crate) const RULES: &[Rule] = {
         rule("factor-disjunctions", Enabled, Graph(disjunctions::factor_disjunctions)),
         // It defines when a run fails, so it must see each expression where the workflow has it: nothing has moved yet.
         rule("track-errors", TrackingErrors, Graph(errors::track_errors)),
+        // Before push-down, which would put different filters below the two sides of its join.
+        rule("window-row-totals", Enabled, Graph(row_totals::window_row_totals)),
         // Before push-down, as a filter can pass the join that this makes, and could not pass the window.
         rule("join-partition-totals", Enabled, Graph(partition_totals::join_partition_totals)),
         // After the rule above, whose aggregates may have constant keys too.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use baton_functions::{Failure, Signature};
-use datafusion_expr::WindowFrameUnits;
+use datafusion_expr::{WindowFrameBound::CurrentRow, WindowFrameUnits};
 
-use crate::{AggregateCall, Expr, Graph, JoinKind, Node, NodeId, Relation, WindowCall, WindowFunction};
+use crate::{AggregateCall, Expr, Graph, JoinKind, Node, NodeId, Relation, Window, WindowCall, WindowFunction};
 
 /// A schema of nullable columns.
 pub fn schema_of(columns: impl IntoIterator<Item = (String, DataType)>) -> SchemaRef {
@@ -204,6 +204,23 @@ impl Relation {
     pub fn as_renaming(&self) -> Option<(NodeId, Vec<usize>)> {
         let Relation::Project(input, exprs) = self else { return None };
         Some((*input, exprs.iter().map(Expr::as_column).collect::<Option<_>>()?))
+    }
+}
+
+impl Window {
+    /// The aggregate that one of its calls is, if that sees its whole partition from every row.
+    pub fn total<'a>(&self, call: &'a WindowCall) -> Option<&'a AggregateCall> {
+        let WindowFunction::Aggregate(aggregate) = &call.function else { return None };
+        let all_are_peers = self.order_by.is_empty() && call.frame.units != WindowFrameUnits::Rows;
+        let bounds = [&call.frame.start_bound, &call.frame.end_bound];
+        let is_whole = bounds.into_iter().all(|bound| bound.is_unbounded() || (all_are_peers && *bound == CurrentRow));
+        (is_whole && aggregate.data_type == call.data_type).then_some(aggregate)
+    }
+
+    /// Whether it has only a few ranks and totals, which need no sort where a join has a [`crate::Reuse::row_key`].
+    pub fn suits_layers(&self) -> bool {
+        let is_rank = |call: &WindowCall| matches!(call.function, WindowFunction::RowNumber | WindowFunction::Rank);
+        self.calls.len() <= 32 && self.calls.iter().all(|call| is_rank(call) || self.total(call).is_some())
     }
 }
 

@@ -3,6 +3,7 @@
 //! `baton-sql` makes a [`Graph`]: what the workflow computes. `baton-optimizer` turns it into a [`Plan`]: where, and how
 //! often. This crate has the types of both, and what can be asked of them. It makes no choices.
 
+mod categories;
 mod explain;
 mod fallibility;
 mod fingerprint;

@@ -11,10 +11,13 @@ pub struct Reuse {
     pub has_fixed_keys: bool,
     /// The calls of such an aggregate whose arguments are fixed too, so that only a filter can change their results.
     pub fixed_calls: Vec<usize>,
-    /// One key of this aggregate or window is the column by which the stage's source is sorted. So it can finish its
+    /// One key of this aggregate, window or top-k is the column by which the stage's source is sorted. So it can finish its
     /// groups whenever the lane knows that no value of that column so far will come again. Unlike the other fields this
     /// is not checked at run time, and must be true.
     pub is_streaming: bool,
+    /// For a join whose pairs a streaming operator groups by columns of the left side alone: those columns, the sorted one
+    /// first. Where they tell the left rows apart, the join may give its pairs in an order that makes each group quick to find.
+    pub row_key: Vec<usize>,
 }
 
 impl Plan {

@@ -53,8 +53,10 @@ pub(super) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
 
 /// The selected values, if there is a quicker way to them than by their positions.
 fn in_bulk<T: Copy>(values: &[T], selection: &Selection) -> Option<Vec<T>> {
-if let Some(period) = selection.period() { return Some(values.repeat(selection.rows() / period)); }
-// A register costs about as much as two rows that are fetched by their positions.
+    if let Some(period) = selection.period() {
+        return Some(values.repeat(selection.rows() / period));
+    }
+    // A register costs about as much as two rows that are fetched by their positions.
     simd::compress(values, selection.dense_mask(32 / size_of::<T>())?, selection.rows())
 }
 
@@ -82,7 +84,9 @@ pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
 
 pub(crate) fn slots<T: ArrowNativeType>(values: &[T], positions: &Ints) -> Vec<T> {
     let used = &values[..values.len().min(positions.max().max(0) as usize + 1)];
-if used.len() <= 64 && let Some(found) = simd::lookup_wide(used, &positions.to_buffer::<i8>()) {
+    if used.len() <= 64
+        && let Some(found) = simd::lookup_wide(used, &positions.to_buffer::<i8>())
+    {
         return found;
     }
     let last = values.len().checked_sub(1).expect("rows are taken from at least one row").min(i32::MAX as usize) as u32;

@@ -173,16 +173,18 @@ impl Ints {
     }
 
     /// For each of the first `rows` but the last, whether the next one differs.
-pub fn changes(&self, rows: usize) -> BooleanBuffer {
- with_ints!(self, |slots| {
-   simd::zip_bits(Side::Slots(&slots[..rows - 1]), Side::Slots(&slots[1..rows]), rows - 1, |a, b| a != b)
- })
-}
+    pub fn changes(&self, rows: usize) -> BooleanBuffer {
+        with_ints!(self, |slots| {
+            simd::zip_bits(Side::Slots(&slots[..rows - 1]), Side::Slots(&slots[1..rows]), rows - 1, |a, b| a != b)
+        })
+    }
 
-/// The item of `table` at each slot.
-pub fn look_up<T: ArrowNativeTypeOp>(&self, table: &[T]) -> Vec<T> { super::gather::slots(table, self) }
+    /// The item of `table` at each slot.
+    pub fn look_up<T: ArrowNativeTypeOp>(&self, table: &[T]) -> Vec<T> {
+        super::gather::slots(table, self)
+    }
 
-/// A stretch, without copying.
+    /// A stretch, without copying.
     pub fn slice(&self, offset: usize, len: usize) -> Self {
         let width = self.width();
         let buffer = self.storage.buffer.slice_with_length(offset * width as usize, len * width as usize);

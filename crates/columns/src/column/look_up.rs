@@ -25,6 +25,12 @@ impl Column {
         Some(earlier)
     }
 
+    /// If it was taken by a [`Selection::cycle`]: from what, and that selection.
+    pub fn as_cycle(&self) -> Option<(&Column, &Selection)> {
+        let Form::Deferred(Recipe::Taken(from, selection), _) = &self.0.form else { return None };
+        selection.period().map(|_| (from, selection))
+    }
+
     /// If it is a filter of a column that is not itself taken from another: that column, and the rows that were kept.
     pub fn as_filtered(&self) -> Option<(&Column, &BooleanBuffer)> {
         let Form::Deferred(Recipe::Taken(from, selection), _) = &self.0.form else { return None };

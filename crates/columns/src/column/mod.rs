@@ -82,7 +82,7 @@ enum Recipe {
     Constant(ScalarValue),
     Taken(Column, Selection),
     Hits(Hits),
-Formula(Box<formula::Formula>),
+    Formula(Box<formula::Formula>),
 }
 
 #[derive(Clone, Debug)]
@@ -161,23 +161,29 @@ impl Column {
     /// Which rows are valid, or `None` if all are.
     pub fn nulls(&self) -> Option<&NullBuffer> {
         match &self.0.form {
- Form::Deferred(Recipe::Formula(formula), _) => formula.nulls.as_ref(),
- _ if self.is_surely_valid() => None,
- _ => self.stored().nulls.as_ref(), } }
+            Form::Deferred(Recipe::Formula(formula), _) => formula.nulls.as_ref(),
+            _ if self.is_surely_valid() => None,
+            _ => self.stored().nulls.as_ref(),
+        }
+    }
 
-/// Whether it is known to have no NULL, without being read.
-fn is_surely_valid(&self) -> bool {
- let mut column = self;
- loop {
- return match &column.0.form {
-  Form::Stored(stored) => stored.nulls.is_none(),
-  Form::Deferred(_, stored) if let Some(stored) = stored.get() => stored.nulls.is_none(),
-  Form::Deferred(Recipe::Constant(value), _) => !value.is_null(),
-  Form::Deferred(Recipe::Formula(formula), _) => formula.nulls.is_none(),
-  Form::Deferred(Recipe::Taken(from, selection), _) if selection.nulls().is_none() => { column = from; continue }
-  Form::Deferred(..) => false,
- }; }
-}
+    /// Whether it is known to have no NULL, without being read.
+    fn is_surely_valid(&self) -> bool {
+        let mut column = self;
+        loop {
+            return match &column.0.form {
+                Form::Stored(stored) => stored.nulls.is_none(),
+                Form::Deferred(_, stored) if let Some(stored) = stored.get() => stored.nulls.is_none(),
+                Form::Deferred(Recipe::Constant(value), _) => !value.is_null(),
+                Form::Deferred(Recipe::Formula(formula), _) => formula.nulls.is_none(),
+                Form::Deferred(Recipe::Taken(from, selection), _) if selection.nulls().is_none() => {
+                    column = from;
+                    continue;
+                }
+                Form::Deferred(..) => false,
+            };
+        }
+    }
 
     /// The value of every row, if the column is known to be constant. Costs nothing.
     pub fn as_constant(&self) -> Option<&ScalarValue> {
@@ -303,7 +309,7 @@ fn is_surely_valid(&self) -> bool {
             (Some(value), _) if self.data_type().is_nested() => value.size() + self.written_bytes(),
             (Some(value), _) => value.size(),
             (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
-_ if self.is_unread_formula() => size_of::<f64>() * self.rows(),
+            _ if self.is_unread_formula() => size_of::<f64>() * self.rows(),
             _ if let Some(hits) = self.as_unread_hits() => hits.list_bytes(self.rows()),
             _ => {
                 self.0.bytes.get_or_init(|| self.values().bytes())
@@ -327,10 +333,10 @@ _ if self.is_unread_formula() => size_of::<f64>() * self.rows(),
                     Recipe::Constant(value) => convert::expand(value, self.rows()),
                     Recipe::Taken(from, selection) => gather::take(from, selection),
                     Recipe::Hits(hits) => hits.lists(self.rows()),
-Recipe::Formula(formula) => {
- let floats = tiles::collect(&[[self]]).remove(0);
- Stored::new(Values::Float(floats.into()), formula.nulls.clone())
-}
+                    Recipe::Formula(formula) => {
+                        let floats = tiles::collect(&[[self]]).remove(0);
+                        Stored::new(Values::Float(floats.into()), formula.nulls.clone())
+                    }
                 })
             }),
         }

@@ -18,9 +18,9 @@ struct Inner {
     /// Of a mask, they are listed only if someone asks.
     positions: OnceLock<Ints>,
     mask: Option<BooleanBuffer>,
-/// See [`Selection::cycle`].
-period: Option<usize>,
-long_runs: OnceLock<Option<Vec<u32>>>,
+    /// See [`Selection::cycle`].
+    period: Option<usize>,
+    long_runs: OnceLock<Option<Vec<u32>>>,
     nulls: Option<NullBuffer>,
     /// The results of [`Selection::after`], one for each earlier selection among a batch's columns.
     composed: Mutex<Vec<(Weak<Inner>, Selection)>>,
@@ -48,30 +48,38 @@ impl Selection {
     /// The rows whose bit is set, ascending.
     pub fn from_mask(mask: &BooleanBuffer) -> Self {
         let (rows, mask) = (simd::count_set(mask), Some(mask.clone()));
-        Self(Arc::new(Inner { rows, mask, ..Inner::default() })) }
+        Self(Arc::new(Inner { rows, mask, ..Inner::default() }))
+    }
 
-/// All `rows` of a column in their order, so many `times` over. There is at least one.
-pub fn cycle(rows: usize, times: usize) -> Self {
- Self(Arc::new(Inner { rows: rows * times, period: Some(rows), ..Inner::default() }))
-}
+    /// All `rows` of a column in their order, so many `times` over. There is at least one.
+    pub fn cycle(rows: usize, times: usize) -> Self {
+        Self(Arc::new(Inner { rows: rows * times, period: Some(rows), ..Inner::default() }))
+    }
 
-/// The rows of one round, if it is a [`Selection::cycle`].
-pub fn period(&self) -> Option<usize> { self.0.period }
+    /// The rows of one round, if it is a [`Selection::cycle`].
+    pub fn period(&self) -> Option<usize> {
+        self.0.period
+    }
 
-/// Where each run of equal positions starts, and then the number of rows; if the runs are long.
-pub(super) fn long_runs(&self) -> Option<&[u32]> {
- const RUN_ROWS: usize = 32;
- let changes = |rows: usize| {
-   let changes = self.positions().changes(rows);
-   ((simd::count_set(&changes) + 1) * RUN_ROWS <= rows).then_some(changes)
- };
- let find = || {
-   changes(self.rows().min(32 * RUN_ROWS))?;
-   let changes = changes(self.rows())?;
-   Some([0].into_iter().chain(changes.set_indices_u32().map(|row| row + 1)).chain([self.rows() as u32]).collect())
- };
- (self.rows() >= RUN_ROWS).then(|| self.0.long_runs.get_or_init(find).as_deref())?
-}
+    /// Where each run of equal positions starts, and then the number of rows; if the runs are long.
+    pub(super) fn long_runs(&self) -> Option<&[u32]> {
+        const RUN_ROWS: usize = 32;
+        let changes = |rows: usize| {
+            let changes = self.positions().changes(rows);
+            ((simd::count_set(&changes) + 1) * RUN_ROWS <= rows).then_some(changes)
+        };
+        let find = || {
+            changes(self.rows().min(32 * RUN_ROWS))?;
+            let changes = changes(self.rows())?;
+            Some(
+                [0].into_iter()
+                    .chain(changes.set_indices_u32().map(|row| row + 1))
+                    .chain([self.rows() as u32])
+                    .collect(),
+            )
+        };
+        (self.rows() >= RUN_ROWS).then(|| self.0.long_runs.get_or_init(find).as_deref())?
+    }
 
     /// How many rows it gives.
     pub fn rows(&self) -> usize {
@@ -81,9 +89,13 @@ pub(super) fn long_runs(&self) -> Option<&[u32]> {
     /// The position of each.
     pub fn positions(&self) -> &Ints {
         self.0.positions.get_or_init(|| {
-if let Some(period) = self.0.period {
- return Ints::bounded(Vec::from_iter(0..period as i32).repeat(self.rows() / period), 0, period as i64 - 1);
-}
+            if let Some(period) = self.0.period {
+                return Ints::bounded(
+                    Vec::from_iter(0..period as i32).repeat(self.rows() / period),
+                    0,
+                    period as i64 - 1,
+                );
+            }
             let mask = self.0.mask.as_ref().expect("a selection has positions or a mask");
             Ints::bounded(simd::set_positions(mask, self.rows()), 0, mask.len().max(1) as i64 - 1)
         })
@@ -136,8 +148,10 @@ if let Some(period) = self.0.period {
         if let Some(mask) = &self.0.mask {
             return assert_eq!(mask.len(), rows, "a mask has a bit for each row");
         }
-        if let Some(period) = self.0.period { return assert_eq!(period, rows, "a cycle has all rows"); }
-let (positions, rows) = (self.positions(), 0..rows as i64);
+        if let Some(period) = self.0.period {
+            return assert_eq!(period, rows, "a cycle has all rows");
+        }
+        let (positions, rows) = (self.positions(), 0..rows as i64);
         if rows.contains(&positions.min()) && rows.contains(&positions.max()) {
             return;
         }

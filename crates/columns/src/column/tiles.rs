@@ -12,7 +12,9 @@ use crate::simd::{self, Side};
 
 /// The most rows of a tile. A dozen tiles of floats fit in a first-level cache of 48 KiB.
 pub const TILE_ROWS: usize = 512;
-pub(crate) static KNOBS: std::sync::LazyLock<[usize; 2]> = std::sync::LazyLock::new(|| [("T", 512), ("P", 1)].map(|(n, d)| std::env::var(format!("LP_{n}")).map_or(d, |v| v.parse().unwrap())));
+pub(crate) static KNOBS: std::sync::LazyLock<[usize; 2]> = std::sync::LazyLock::new(|| {
+    [("T", 512), ("P", 1)].map(|(n, d)| std::env::var(format!("LP_{n}")).map_or(d, |v| v.parse().unwrap()))
+});
 /// A value that others will read later is kept if it took so many additions. Otherwise they compute it again.
 const LEAST_KEPT_EFFORT: usize = 5;
 /// A look-up in a larger table costs too much to be made again for each reader.
@@ -222,6 +224,8 @@ fn floats(column: &Column) -> &[f64] {
 /// These rows of a stored column. It asks the memory for the next tile's, which then arrive while this one is computed.
 #[inline]
 pub(crate) fn stream<T>(values: &[T], rows: Range<usize>) -> &[T] {
-    if KNOBS[1] > 0 { simd::prefetch(&values[rows.end..values.len().min(rows.end + rows.len())]); }
+    if KNOBS[1] > 0 {
+        simd::prefetch(&values[rows.end..values.len().min(rows.end + rows.len())]);
+    }
     &values[rows]
 }

@@ -96,9 +96,11 @@ impl<'a> Frame<'a> {
     }
 
     /// Fails if results that have yet to be written out, of so many bytes, would pass the budget.
-pub fn finish(self, pending_bytes: usize) -> Result<(), EvalError> { self.budget.check_with(pending_bytes) }
+    pub fn finish(self, pending_bytes: usize) -> Result<(), EvalError> {
+        self.budget.check_with(pending_bytes)
+    }
 
-fn node(&mut self, id: NodeId) -> Result<Column, Stop> {
+    fn node(&mut self, id: NodeId) -> Result<Column, Stop> {
         if let Some((known, doubts)) = self.known[id].clone()
             && (self.is_speculating || doubts.is_none())
         {

@@ -7,7 +7,10 @@ use arrow::{
 };
 use datafusion_common::ScalarValue;
 
-use super::{floats, operand::{IntOperand, Operand}};
+use super::{
+    floats,
+    operand::{IntOperand, Operand},
+};
 use crate::{
     Column, Dictionary, Ints, Selection, Values,
     column::{Width, with_width},
@@ -44,7 +47,9 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
         }
         DataType::Float64 => {
             let (((last, _), others), nulls) = (branches.split_last()?, nulls(branches));
-others.iter().try_fold(last.clone(), |rest, (value, chosen)| floats::blend(chosen, value, &rest, nulls.clone()))
+            others
+                .iter()
+                .try_fold(last.clone(), |rest, (value, chosen)| floats::blend(chosen, value, &rest, nulls.clone()))
         }
         _ if data_type.is_integer() => {
             Some(Column::from_ints(data_type.clone(), ints(&int_operands(branches)?, branches)?, nulls(branches)))

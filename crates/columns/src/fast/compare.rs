@@ -11,15 +11,13 @@ use arrow::{
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::{
-    both_valid,
-    operand::IntOperand,
-};
+use super::{both_valid, operand::IntOperand};
 use crate::{
     Column, Int, Values,
     column::width::{TEXT_FACTOR, most_bytes},
     column::{constant_int, with_width},
-    each_tile, simd, with_ints, };
+    each_tile, simd, with_ints,
+};
 
 /// Every comparison is one of these, with its sides swapped or its result negated.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,12 +1,24 @@
 //! Arithmetic and functions of `Float64`. Most give a formula, which is computed in tiles once it is read.
 
-use arrow::{buffer::{BooleanBuffer, NullBuffer}, datatypes::DataType};
+use arrow::{
+    buffer::{BooleanBuffer, NullBuffer},
+    datatypes::DataType,
+};
 use baton_expr::RangeBuckets;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use super::{both_valid, operand::Operand};
-use crate::{Column, Int, Ints, column::{constant_int, tiles::{Tile, stream}}, plain, simd::{self, Side}, with_ints};
+use crate::{
+    Column, Int, Ints,
+    column::{
+        constant_int,
+        tiles::{Tile, stream},
+    },
+    plain,
+    simd::{self, Side},
+    with_ints,
+};
 
 /// About how many additions a division or a root is worth, and a power or a logarithm.
 const DIVISION: usize = 4;
@@ -35,7 +47,12 @@ pub(super) fn from_ints(column: &Column) -> Option<Column> {
 }
 
 /// `chosen` in the rows whose bit is set, and `other` in the rest.
-pub(super) fn blend(mask: &BooleanBuffer, chosen: &Column, other: &Column, nulls: Option<NullBuffer>) -> Option<Column> {
+pub(super) fn blend(
+    mask: &BooleanBuffer,
+    chosen: &Column,
+    other: &Column,
+    nulls: Option<NullBuffer>,
+) -> Option<Column> {
     let mask = mask.clone();
     Some(Column::formula(&[floats(chosen)?, floats(other)?], nulls, 2, move |[chosen, other], rows| {
         Tile::Computed(simd::blend(&mask.slice(rows.start, rows.len()), chosen, other))
@@ -63,19 +80,27 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
         ("signum", [x]) => map(x, 1, |x| if x == 0.0 { 0.0 } else { x.signum() }),
         ("nanvl", [x, y]) if y.nulls().is_none() => zip(x, y, 1, |a, b| if a.is_nan() { b } else { a }),
         ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => map(x, DIVISION, f64::sqrt),
-        ("exp", [x]) => map(x, SERIES,
+        ("exp", [x]) => map(
+            x,
+            SERIES,
             #[inline(always)]
             |x| plain::exp(x),
         ),
-        ("ln", [x]) => map(x, SERIES,
+        ("ln", [x]) => map(
+            x,
+            SERIES,
             #[inline(always)]
             |x| plain::ln(x),
         ),
-        ("log2", [x]) => map(x, SERIES,
+        ("log2", [x]) => map(
+            x,
+            SERIES,
             #[inline(always)]
             |x| plain::log2(x),
         ),
-        ("log" | "log10", [x]) => map(x, SERIES,
+        ("log" | "log10", [x]) => map(
+            x,
+            SERIES,
             #[inline(always)]
             |x| plain::log10(x),
         ),
@@ -114,7 +139,6 @@ pub(super) fn extreme(is_least: bool, left: &Column, right: &Column) -> Option<C
     }
 }
 
-
 fn floats(column: &Column) -> Option<&Column> {
     (column.data_type() == &DataType::Float64).then_some(column)
 }
@@ -128,16 +152,27 @@ fn map(column: &Column, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sy
 }
 
 #[inline(always)]
-pub(super) fn zip(left: &Column, right: &Column, effort: usize, f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
-    Some(Column::formula(&[floats(left)?, floats(right)?], both_valid(left, right), effort, move |sides, rows| match sides {
-        [Side::Constant(x), Side::Constant(y)] => Tile::Constant(f(x, y)),
-        [x, y] => Tile::Computed(simd::zip(x, y, rows.len(), f)),
+pub(super) fn zip(
+    left: &Column,
+    right: &Column,
+    effort: usize,
+    f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static,
+) -> Option<Column> {
+    Some(Column::formula(&[floats(left)?, floats(right)?], both_valid(left, right), effort, move |sides, rows| {
+        match sides {
+            [Side::Constant(x), Side::Constant(y)] => Tile::Constant(f(x, y)),
+            [x, y] => Tile::Computed(simd::zip(x, y, rows.len(), f)),
+        }
     }))
 }
 
 /// `f` of `left` and `CAST(right AS DOUBLE)` in one step, if `right` has integers.
 #[inline(always)]
-pub(super) fn zip_ints(left: &Column, right: &Column, f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
+pub(super) fn zip_ints(
+    left: &Column,
+    right: &Column,
+    f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static,
+) -> Option<Column> {
     let ints = right.data_type().is_integer().then(|| right.ints())??.clone();
     Some(Column::formula(&[floats(left)?], both_valid(left, right), 1, move |[x, _], rows| {
         Tile::Computed(with_ints!(ints, |y| {

@@ -25,8 +25,6 @@ pub(crate) struct Term<T> {
     pub factors: (T, Option<T>),
 }
 
-
-
 /// The terms added from left to right, with the very roundings, or the absence of overflow, of doing so step by step.
 pub(crate) fn sum(terms: &[Term<Column>], data_type: &DataType) -> Option<Column> {
     // Constants alone are remembered, and stay constants.
@@ -109,7 +107,10 @@ fn float_sum(terms: &[Term<Column>]) -> Option<Column> {
     // Adding -0 changes nothing, while adding 0 would turn -0 into 0.
     let mut sum = Column::constant((-0.0f64).into(), terms[0].factors.0.rows());
     for (at, term) in terms.iter().enumerate() {
-        if let (x, Some(y)) = &term.factors && x.ptr_eq(y) && !term.is_subtracted {
+        if let (x, Some(y)) = &term.factors
+            && x.ptr_eq(y)
+            && !term.is_subtracted
+        {
             sum = step(&sum, x, |sum, x| sum + x * x)?;
             continue;
         }

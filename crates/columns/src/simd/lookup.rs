@@ -101,8 +101,8 @@ pub(crate) fn lookup_wide<T: ArrowNativeType>(table: &[T], positions: &[i8]) -> 
 #[cfg(target_arch = "x86_64")]
 fn padded<T: Copy>(table: &[T]) -> [T; 128] {
     let (mut padded, used) = ([table[table.len() - 1]; 128], table.len().min(128));
-padded[..used].copy_from_slice(&table[..used]);
-padded
+    padded[..used].copy_from_slice(&table[..used]);
+    padded
 }
 
 #[cfg(target_arch = "x86_64")]

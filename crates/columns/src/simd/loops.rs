@@ -60,6 +60,8 @@ pub(crate) fn prefetch<T>(values: &[T]) {
     for _line in values.chunks(64 / size_of::<T>()) {
         // SAFETY: every such processor has the instruction, and it is only a hint.
         #[cfg(target_arch = "x86_64")]
-        unsafe { std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line.as_ptr().cast()) };
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line.as_ptr().cast())
+        };
     }
 }

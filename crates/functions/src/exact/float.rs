@@ -22,7 +22,7 @@ pub(crate) struct FloatSum {
 
 /// The rounded sum, and what the rounding took from it (Knuth). The second is NaN if anything was not finite.
 #[inline(always)]
-fn two_sum(a: f64, b: f64) -> (f64, f64) {
+pub(super) fn two_sum(a: f64, b: f64) -> (f64, f64) {
     let sum = a + b;
     let b_part = sum - a;
     (sum, (a - (sum - b_part)) + (b - b_part))
@@ -41,17 +41,17 @@ impl FloatSum {
     }
 
     /// Adds both. Most groups get no more than one such pair.
-#[inline(always)]
-pub fn add_pair(&mut self, [high, low]: [f64; 2]) {
-    if self.high == 0.0 && self.low == 0.0 {
-        (self.high, self.low) = (high, low);
-    } else {
-        self.add(high);
-        self.add(low);
+    #[inline(always)]
+    pub fn add_pair(&mut self, [high, low]: [f64; 2]) {
+        if self.high == 0.0 && self.low == 0.0 {
+            (self.high, self.low) = (high, low);
+        } else {
+            self.add(high);
+            self.add(low);
+        }
     }
-}
 
-/// Takes out a term that was added before.
+    /// Takes out a term that was added before.
     pub fn remove(&mut self, term: f64) {
         if term.is_finite() { self.add(-term) } else { self.add_to_rest(term, -1) }
     }

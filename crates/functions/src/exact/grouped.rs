@@ -5,7 +5,10 @@
 
 use std::ops::Range;
 
-use baton_columns::{Column, TILE_ROWS, each_tile, simd::{self, Side}};
+use baton_columns::{
+    Column, TILE_ROWS, each_tile,
+    simd::{self, Side},
+};
 
 use super::{
     FloatSum,
@@ -203,7 +206,8 @@ mod tests {
                     let terms = Vec::from_iter((0..1 << 15).map(&mut term));
                     let starts = Vec::from_iter((0..1 << 15).step_by(run_rows).chain([1 << 15]));
                     let ids = starts[1..].iter().map(|_| random.random_range(0..groups)).collect();
-                    let grouping = if run_rows == 1 { Grouping::Ids(ids) } else { Grouping::Runs { groups: ids, starts } };
+                    let grouping =
+                        if run_rows == 1 { Grouping::Ids(ids) } else { Grouping::Runs { groups: ids, starts } };
                     added.extend(grouping.ids().iter().copied().zip(terms.clone()));
                     sums.sums.resize_with(groups as usize, FloatSum::default);
                     add_together(&grouping, &mut [&mut sums], &[[&Column::from_floats(terms, None)]]);

@@ -5,12 +5,14 @@ mod dyadic;
 mod float;
 pub(crate) mod grid;
 mod grouped;
+mod layered;
 mod unrounded;
 mod wide;
 
 pub(crate) use dyadic::{Dyadic, LEAST_EXPONENT};
 pub(crate) use float::{FloatSum, float_terms};
 pub(crate) use grouped::{GroupedSums, add_together};
+pub use layered::sum_layers;
 pub(crate) use unrounded::UnroundedSums;
 pub use unrounded::unrounded_sum_type;
 pub use wide::decimal_scale;

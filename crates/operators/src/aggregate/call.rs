@@ -23,7 +23,7 @@ use crate::{
 ///
 /// An accumulator may hold far more than [`Self::held_bytes`] guesses, and an aggregate may have hundreds of calls. So
 /// each step of a call begins with a check of the memory that the run really has.
-pub(super) struct Call {
+pub(crate) struct Call {
     groups: usize,
     signature: Signature,
     accumulator: Box<dyn Accumulator>,
@@ -80,22 +80,27 @@ impl Call {
     }
 
     /// Gives each call its arguments, after which there are `groups` groups. The sums of floats share one pass.
-pub fn update_all<'a>(calls: &'a mut [Self], grouping: &Grouping, groups: usize, arguments: impl Iterator<Item = &'a [Column]>) -> Result<()> {
-    let mut sums = Vec::new();
-    for (call, arguments) in calls.iter_mut().zip(arguments) {
-        if call.known.is_some() || call.accumulator.as_float_sums().is_none() || arguments[0].nulls().is_some() {
-            call.update(grouping, groups, arguments)?;
-            continue;
+    pub fn update_all<'a>(
+        calls: &'a mut [Self],
+        grouping: &Grouping,
+        groups: usize,
+        arguments: impl Iterator<Item = &'a [Column]>,
+    ) -> Result<()> {
+        let mut sums = Vec::new();
+        for (call, arguments) in calls.iter_mut().zip(arguments) {
+            if call.known.is_some() || call.accumulator.as_float_sums().is_none() || arguments[0].nulls().is_some() {
+                call.update(grouping, groups, arguments)?;
+                continue;
+            }
+            check_memory(0)?;
+            call.resize(groups, false);
+            call.count(grouping);
+            sums.extend(call.accumulator.as_float_sums().zip(arguments.first()));
         }
-        check_memory(0)?;
-        call.resize(groups, false);
-        call.count(grouping);
-        sums.extend(call.accumulator.as_float_sums().zip(arguments.first()));
+        FloatSums::update_together(grouping, sums)
     }
-    FloatSums::update_together(grouping, sums)
-}
 
-/// Takes rows, after which there are `groups` groups.
+    /// Takes rows, after which there are `groups` groups.
     pub fn update(&mut self, grouping: &Grouping, groups: usize, arguments: &[Column]) -> Result<()> {
         check_memory(0)?;
         let nulls = any_nulls(arguments);
@@ -124,11 +129,14 @@ pub fn update_all<'a>(calls: &'a mut [Self], grouping: &Grouping, groups: usize,
     }
 
     fn accumulate(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
-        self.count(grouping); self.accumulator.update(grouping, arguments) }
+        self.count(grouping);
+        self.accumulator.update(grouping, arguments)
+    }
 
-fn count(&mut self, grouping: &Grouping) {
-self.note_seen(grouping); self.counts.iter_mut().for_each(|counts| grouping.count(counts, |count, rows| *count += rows));
-}
+    fn count(&mut self, grouping: &Grouping) {
+        self.note_seen(grouping);
+        self.counts.iter_mut().for_each(|counts| grouping.count(counts, |count, rows| *count += rows));
+    }
 
     /// Gives each call its states of partial groups, after which there are `groups` groups.
     pub fn merge_all(calls: &mut [Self], grouping: &Grouping, groups: usize, mut states: &[Column]) -> Result<()> {

@@ -13,25 +13,25 @@ mod trial;
 use std::sync::Arc;
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
-use baton_functions::Grouping;
+use baton_functions::{Grouping, ordering::canonical};
 
+pub(crate) use self::{
+    call::{Call, any_nulls},
+    numbered::{FixedAggregate, NumberedSpec},
+    partial_groups::PartialGroups,
+    spec::{AggregateSpec, Phase},
+};
 use self::{
-    call::Call,
     distinct::Distinct,
     grouping::find_groups,
     radix_partitions::{Groups, RadixPartitions},
     trial::Trials,
 };
-pub(crate) use self::{
-    call::any_nulls,
-    numbered::{FixedAggregate, NumberedSpec},
-    partial_groups::PartialGroups,
-    spec::{AggregateSpec, Phase},
-};
 use crate::{
     Result,
     keys::KeyTable,
     lane::{Downstream, Operation},
+    layers::Layers,
 };
 
 /// A guess at one column of one key, with its slots in a hash table that is being doubled.
@@ -161,6 +161,23 @@ impl Aggregate {
         Ok(())
     }
 
+    /// The result, if `values` are all rows of their groups and come in layers.
+    fn of_layers(&self, values: &Batch) -> Result<Option<Batch>> {
+        let (key, arguments) = values.columns().split_at(self.spec.aggregation.keys.len());
+        let Some(layers) = Layers::of(key).and_then(|_| Layers::by_key(key, values.rows())) else { return Ok(None) };
+        let mut columns = layers.of_groups(key).expect("the layers are those of the key");
+        // Equal floats may differ in their bits, and a group's key has one form.
+        for (column, key) in columns.iter_mut().zip(&self.spec.aggregation.keys) {
+            if !key.groups_exactly() {
+                *column = Column::from_arrow(&canonical(&column.to_arrow()?));
+            }
+        }
+        for (call, arguments) in self.spec.aggregation.calls.iter().zip(self.spec.arguments(arguments)) {
+            columns.push(layers.total(call, arguments)?);
+        }
+        Ok(Some(Batch::new(columns, layers.groups)))
+    }
+
     fn add_first(&mut self, next: &mut Downstream) -> Result<()> {
         self.first.take().map_or(Ok(()), |first| self.add(first, next))
     }
@@ -227,6 +244,10 @@ impl Operation for Aggregate {
     }
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
+        if let Some(results) = self.first.as_ref().map(|first| self.of_layers(first)).transpose()?.flatten() {
+            self.first = None;
+            return next.emit(results).map(|()| true);
+        }
         if let Some(groups) = self.first.as_ref().map(|first| sorted::group(&self.spec, first)).transpose()?.flatten() {
             self.first = None;
             return give(&self.spec, groups, next).map(|()| true);

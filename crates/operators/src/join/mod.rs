@@ -9,6 +9,7 @@ mod consecutive;
 pub(crate) mod fetch;
 mod fixed;
 mod index;
+mod layered;
 mod packed;
 mod pairs;
 mod ranks;
@@ -47,6 +48,8 @@ pub(crate) struct JoinSpec {
     condition: Option<Evaluator>,
     /// Of an inner join, [`bands::summed_from`].
     summed_from: Option<usize>,
+    /// See [`baton_plan::Reuse::row_key`].
+    row_key: Vec<usize>,
     fixed: Option<FixedJoinSpec>,
     schema: SchemaRef,
     kernels: Kernels,
@@ -67,6 +70,7 @@ impl JoinSpec {
                 .as_ref()
                 .map(|condition| Evaluator::with_kernels(std::slice::from_ref(condition), kernels)),
             summed_from: None,
+            row_key: Vec::new(),
             fixed: None,
             schema: schema.clone(),
             kernels,
@@ -74,9 +78,14 @@ impl JoinSpec {
     }
 
     /// Lets it choose the order of its pairs by who reads them.
-    pub fn read_by(self, readers: &[Pipe]) -> Self {
+    pub fn read_by(self, Pipe { readers, reuse, .. }: &Pipe) -> Self {
+        let row_key = if self.kernels == Kernels::Fast { reuse.row_key.clone() } else { Vec::new() };
         let origins: Vec<_> = (0..self.schema.fields().len()).map(Some).collect();
-        Self { summed_from: bands::summed_from(readers, &origins).filter(|_| self.kind == JoinKind::Inner), ..self }
+        Self {
+            summed_from: bands::summed_from(readers, &origins).filter(|_| self.kind == JoinKind::Inner),
+            row_key,
+            ..self
+        }
     }
 
     /// Lets it remember its matches in `right`.
@@ -123,6 +132,10 @@ pub(crate) struct Join {
     right: Arc<Part>,
     index: Option<Arc<Index>>,
     matcher: Matcher,
+    /// Whether no row has come since the latest punctuation.
+    is_punctuated: bool,
+    /// The only batch since then, which may be joined in layers if another punctuation comes next.
+    first: Option<Batch>,
 }
 
 /// Makes the join's rows, once the right rows with each left row's key have been found.
@@ -135,7 +148,14 @@ struct Matcher {
 impl Join {
     pub fn new(spec: Arc<JoinSpec>, right: Arc<Part>) -> Self {
         let right_matched = if spec.keeps_right() { vec![false; right.rows()] } else { Vec::new() };
-        Self { matcher: Matcher { spec: spec.clone(), right_matched }, spec, right, index: None }
+        Self {
+            matcher: Matcher { spec: spec.clone(), right_matched },
+            spec,
+            right,
+            index: None,
+            is_punctuated: true,
+            first: None,
+        }
     }
 
     fn index(&mut self, next: &Downstream) -> Result<Arc<Index>> {
@@ -158,6 +178,45 @@ impl Join {
         let [key] = &right_exprs[..] else { return None };
         let key = key.as_column().filter(|_| is_look_up && *kernels == Kernels::Fast && iteration.version() == 0)?;
         self.right.packed(key)
+    }
+
+    fn push_now(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
+        if let Some(packed) = self.packed_rows(next.iteration) {
+            let (matched, right) = packed.find(&self.spec.left_key.evaluate(&left, next.iteration)?[0]);
+            return match self.spec.kind {
+                JoinKind::Left => next.emit(beside(&left, &right)),
+                _ => next.emit(self.spec.pairs(&left, &right).filter(&matched)),
+            };
+        }
+        let index = self.index(next)?;
+        if self.suits_bands(&left, &index.rows) {
+            return self.push_bands(left, &index.rows, next);
+        }
+        let spec = self.spec.clone();
+        let JoinSpec { nulls_match, kernels, .. } = *spec;
+        if let Some(fixed) = self.spec.fixed.as_ref().filter(|_| !self.spec.keeps_right())
+            && let Some(entries) = next.entries()
+            && let Some(found) = fixed.find(&left, (&index, nulls_match), &entries, next.iteration)
+        {
+            return self.push_found(left, &index, found, next);
+        }
+        if let Some(condition) =
+            spec.condition.as_ref().filter(|_| spec.right_exprs.is_empty() && kernels == Kernels::Fast)
+            && (2..=left.rows()).contains(&index.rows.rows())
+            && !self.spec.keeps_right()
+        {
+            return self.matcher.push_row_by_row(left, &index.rows, condition, next);
+        }
+        spec.left_key.each_piece(&left, next.iteration, |left, key| {
+            // A right or full join must know which of the right's rows were found, which only ids tell.
+            let found = match spec.keeps_right() && index.rows.rows() > 0 {
+                true => Found::Ids(index.keys.find(key.columns(), left.rows(), nulls_match)?),
+                false => index.find(key.columns(), left.rows(), nulls_match, kernels, |rows| {
+                    spec.right_key.evaluate(rows, next.iteration)
+                })?,
+            };
+            self.push_found(left, &index, found, next)
+        })
     }
 
     fn push_found(&mut self, left: Batch, index: &Index, found: Found, next: &mut Downstream) -> Result<()> {
@@ -315,49 +374,24 @@ impl Operation for Join {
     }
 
     fn push(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
-        if let Some(packed) = self.packed_rows(next.iteration) {
-            let (matched, right) = packed.find(&self.spec.left_key.evaluate(&left, next.iteration)?[0]);
-            return match self.spec.kind {
-                JoinKind::Left => next.emit(beside(&left, &right)),
-                _ => next.emit(self.spec.pairs(&left, &right).filter(&matched)),
-            };
-        }
-        let index = self.index(next)?;
-        if self.suits_bands(&left, &index.rows) {
-            return self.push_bands(left, &index.rows, next);
-        }
-        let spec = self.spec.clone();
-        let JoinSpec { nulls_match, kernels, .. } = *spec;
-        if let Some(fixed) = self.spec.fixed.as_ref().filter(|_| !self.spec.keeps_right())
-            && let Some(entries) = next.entries()
-            && let Some(found) = fixed.find(&left, (&index, nulls_match), &entries, next.iteration)
+        if std::mem::take(&mut self.is_punctuated)
+            && !self.spec.row_key.is_empty()
+            && !self.index(next)?.keys.is_unique()
         {
-            return self.push_found(left, &index, found, next);
+            self.first = Some(left);
+            return Ok(());
         }
-        if let Some(condition) =
-            spec.condition.as_ref().filter(|_| spec.right_exprs.is_empty() && kernels == Kernels::Fast)
-            && (2..=left.rows()).contains(&index.rows.rows())
-            && !self.spec.keeps_right()
-        {
-            return self.matcher.push_row_by_row(left, &index.rows, condition, next);
-        }
-        spec.left_key.each_piece(&left, next.iteration, |left, key| {
-            // A right or full join must know which of the right's rows were found, which only ids tell.
-            let found = match spec.keeps_right() && index.rows.rows() > 0 {
-                true => Found::Ids(index.keys.find(key.columns(), left.rows(), nulls_match)?),
-                false => index.find(key.columns(), left.rows(), nulls_match, kernels, |rows| {
-                    spec.right_key.evaluate(rows, next.iteration)
-                })?,
-            };
-            self.push_found(left, &index, found, next)
-        })
+        self.first.take().into_iter().chain([left]).try_for_each(|left| self.push_now(left, next))
     }
 
-    fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {
+    fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
+        self.is_punctuated = true;
+        self.first.take().map_or(Ok(()), |first| self.push_layers(first, next))?;
         Ok(!self.spec.keeps_right())
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        self.first.take().map_or(Ok(()), |first| self.push_now(first, next))?;
         // A key that cannot be computed must fail whether or not this lane had rows.
         if self.spec.right_exprs.iter().any(|expr| !matches!(expr.kind, ExprKind::Column(_))) {
             self.index(next)?;

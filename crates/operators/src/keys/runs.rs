@@ -36,4 +36,3 @@ fn slots(column: &Column) -> Option<&Ints> {
         _ => None,
     }
 }
-

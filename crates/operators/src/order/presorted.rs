@@ -2,9 +2,9 @@
 //!
 //! To compare each row with its neighbour costs a hundredth of a sort, and finds the ties too.
 
-use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
+use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer, compute::kernels::cmp};
 use baton_columns::{
-    Column, Kernels, Selection,
+    Column, Kernels, Selection, Values,
     simd::{self, Side},
     with_ints,
 };
@@ -96,6 +96,11 @@ pub(crate) fn changes_if_sorted(key: &[Column], rows: usize) -> Option<BooleanBu
 
 /// The ties that `column` leaves, if it has every tie in the right order.
 fn ties_if_sorted(ties: &BooleanBuffer, column: &Column, direction: Direction) -> Option<BooleanBuffer> {
+    if let (Values::Text(texts), None, false) = (column.values(), column.nulls(), direction.descending) {
+        let (earlier, later) = (texts.slice(0, ties.len()), texts.slice(1, ties.len()));
+        let is_sorted = ties.set_indices().all(|row| earlier.value(row) <= later.value(row));
+        return is_sorted.then(|| cmp::eq(&earlier, &later).ok().map(|equal| ties & equal.values()))?;
+    }
     let ordinals = fixed_ordinals(column, direction.splits_zeros).filter(|_| column.nulls().is_none())?;
     with_ints!(ordinals, |slots| {
         let misplaced =

@@ -1,6 +1,7 @@
 //! Keeps the rows that may be among the first few of their group, and forgets the others as early as it can.
 
 mod histograms;
+mod layered;
 mod piece;
 mod thresholds;
 
@@ -15,7 +16,7 @@ use arrow::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_plan::{Expr, ExprKind, Limit, SortKey};
 
-pub(crate) use self::thresholds::standings;
+pub(crate) use self::{layered::LayeredTopK, thresholds::standings};
 use self::{piece::Piece, thresholds::Thresholds};
 use crate::{
     Result,

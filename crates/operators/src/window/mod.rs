@@ -1,6 +1,7 @@
 //! Window functions. The rows are sorted once, by partition and order, and each call then takes one pass over them.
 
 mod frame;
+mod layered;
 mod layout;
 mod pieces;
 mod position;
@@ -22,6 +23,7 @@ use crate::{
     aggregate::any_nulls,
     keys::KeyTable,
     lane::{Downstream, Operation},
+    layers::unless_wide,
     order::{Digits, Direction, Presorted},
 };
 
@@ -36,6 +38,7 @@ pub(crate) struct WindowSpec {
     /// The arguments of each call.
     arguments: Vec<Evaluator>,
     is_streaming: bool,
+    takes_layers: bool,
     kernels: Kernels,
 }
 
@@ -46,9 +49,10 @@ impl WindowSpec {
         Self {
             window: window.clone(),
             partition_by: evaluator(window.partition_by.iter().collect()),
-            order_by: evaluator(window.order_by.iter().map(|key| &key.value).collect()),
+            order_by: evaluator(window.order_by.iter().map(|key| &key.value).collect()).lazy(),
             arguments: window.calls.iter().map(|call| evaluator(call.function.arguments())).collect(),
             is_streaming,
+            takes_layers: is_streaming && kernels == Kernels::Fast && window.suits_layers(),
             kernels,
         }
     }
@@ -191,11 +195,19 @@ impl WindowSpec {
 pub(crate) struct Window {
     spec: Arc<WindowSpec>,
     rows: Held,
+    /// The only batch so far, which may need no sort if a punctuation comes next.
+    first: Option<Batch>,
 }
 
 impl Window {
     pub fn new(spec: Arc<WindowSpec>) -> Self {
-        Self { rows: spec.hold(), spec }
+        Self { rows: spec.hold(), spec, first: None }
+    }
+
+    fn hold(&mut self, batch: Option<Batch>, iteration: &Iteration) -> Result<()> {
+        self.first.take().into_iter().chain(batch).try_for_each(|batch| {
+            self.spec.partition_by.each_piece(&batch, iteration, |rows, key| self.rows.add(&rows, key.columns()))
+        })
     }
 }
 
@@ -206,7 +218,11 @@ impl Operation for Window {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        self.spec.partition_by.each_piece(&batch, next.iteration, |rows, key| self.rows.add(&rows, key.columns()))
+        if self.spec.takes_layers && self.first.is_none() && self.rows.is_empty() {
+            self.first = Some(batch);
+            return Ok(());
+        }
+        self.hold(Some(batch), next.iteration)
     }
 
     fn held_bytes(&self) -> usize {
@@ -214,11 +230,19 @@ impl Operation for Window {
     }
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
+        if let Some(first) = &self.first
+            && let Some(results) = unless_wide(self.spec.of_layers(first, next.iteration))?
+        {
+            self.first = None;
+            return next.emit(results).map(|()| true);
+        }
+        self.hold(None, next.iteration)?;
         let is_due = self.spec.is_streaming && self.rows.is_worth_a_piece();
         if is_due { self.finish(next).map(|()| true) } else { Ok(false) }
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        self.hold(None, next.iteration)?;
         let rows = std::mem::replace(&mut self.rows, self.spec.hold());
         rows.into_pieces(|piece| self.spec.give(piece, next))
     }

@@ -57,6 +57,10 @@ impl Held {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
     pub fn is_worth_a_piece(&self) -> bool {
         self.rows >= PIECE_ROWS / 4
     }

@@ -134,7 +134,7 @@ fn any_aggregation(random: &mut StdRng, table: &Table) -> (Aggregation, Reuse) {
         table.columns(random.random_range(1..5)..4).into_iter().map(|value| model::any_call(random, value, false));
     let calls: Vec<_> = calls.filter(|call| call.function.has_small_state(&call.signature())).collect();
     let fixed_calls = (0..calls.len()).filter(|_| random.random()).collect();
-    (Aggregation { keys, calls }, Reuse { has_fixed_keys: true, fixed_calls, is_streaming: false })
+    (Aggregation { keys, calls }, Reuse { has_fixed_keys: true, fixed_calls, ..Reuse::default() })
 }
 
 #[test]
@@ -269,7 +269,8 @@ fn a_large_sorted_shard_is_streamed_and_sent_in_pieces() {
         let calls = ["sum", "min", "max", "count"].map(call).into();
         let aggregate = Operator::Aggregate(Aggregation { keys: table.columns(0..random.random_range(1..3)), calls });
         let chain = Chain { route: Route::Hash(vec![0]), ..Chain::new(vec![aggregate]) };
-        let reuse = Reuse { has_fixed_keys: random.random(), fixed_calls: vec![1, 3], is_streaming: true };
+        let reuse =
+            Reuse { has_fixed_keys: random.random(), fixed_calls: vec![1, 3], is_streaming: true, row_key: vec![] };
         let [grouped, sent] = [chain, Chain { route: Route::Hash(vec![1, 0]), ..Chain::new(Vec::new()) }]
             .map(|chain| Stages::new(&chain, &table.types, Scope::Once, &reuse));
         for version in 1..=3 {
@@ -289,7 +290,7 @@ fn the_same_rows_give_the_very_same_keys_and_fixed_results() {
         data_type: DataType::Int64,
     };
     let chain = Chain::new(vec![Operator::Aggregate(Aggregation { keys: table.columns(0..1), calls: vec![count] })]);
-    let reuse = Reuse { has_fixed_keys: true, fixed_calls: vec![0], is_streaming: false };
+    let reuse = Reuse { has_fixed_keys: true, fixed_calls: vec![0], ..Reuse::default() };
     for_seeds(3, |random| {
         let stages = Stages::new(&chain, &table.types, Scope::Once, &reuse);
         let batches = fixed(vec![Batch::concat(&table.batches(random))]);

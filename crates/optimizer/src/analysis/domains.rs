@@ -44,7 +44,9 @@ impl Domains {
                     (graph.inputs[input].rows as f64, Kind::Stream)
                 }
                 Relation::Input(input) => (graph.inputs[input].rows as f64, Kind::Fixed),
-                Relation::State(state) | Relation::NewestState(state) => (state_rows(graph, state), Kind::State),
+                Relation::State(state) | Relation::NewestState(state) if let Some(rows) = state_rows(graph, state) => {
+                    (rows, Kind::State)
+                }
                 _ => continue,
             };
             for column in 0..graph.width(id) {
@@ -124,17 +126,20 @@ fn uncast(node: NodeId, expr: &Expr) -> Option<Column> {
     }
 }
 
-/// About how many rows a state table has, before anything else is known.
-fn state_rows(graph: &Graph, state: usize) -> f64 {
-    let mut node = graph.state[state].start;
+/// About how many rows a state table has, before anything else is known. `None` if it starts with a pick of an input's
+/// rows, as the centres of clusters do: that says nothing of how many values the input has.
+fn state_rows(graph: &Graph, state: usize) -> Option<f64> {
+    let (mut node, mut is_pick) = (graph.state[state].start, false);
     let rows = loop {
         match &graph.nodes[node].relation {
             Relation::Values(rows) => break rows.len() as f64,
+            Relation::Input(_) if is_pick => return None,
             Relation::Input(input) => break graph.inputs[*input].rows as f64,
             Relation::Aggregate(_, aggregation) if aggregation.keys.is_empty() => break 1.0,
-            Relation::Project(input, _) | Relation::Filter(input, _) | Relation::Join(input, ..) => node = *input,
+            Relation::Project(input, _) | Relation::Join(input, ..) => node = *input,
+            Relation::Filter(input, _) | Relation::Top(input, _) => (node, is_pick) = (*input, true),
             _ => break USUAL_STATE_ROWS,
         }
     };
-    rows.clamp(1.0, MOST_STATE_ROWS)
+    Some(rows.clamp(1.0, MOST_STATE_ROWS))
 }

@@ -5,16 +5,17 @@
 
 use baton_plan::{
     AggregateCall, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation, Window, WindowCall,
-    WindowFunction, fields_of, schema_of,
+    fields_of, schema_of,
 };
-use datafusion_expr::{WindowFrameBound::CurrentRow, WindowFrameUnits};
 
-use super::rebuild;
+use super::{rebuild, row_totals::grouped_by_row};
 
-/// Replaces each window whose calls all aggregate their whole partition.
+/// Replaces each window whose calls all aggregate their whole partition, unless that is the few pairs of one row.
 pub(crate) fn join_partition_totals(graph: Graph) -> Graph {
-    rebuild(graph, |graph, _, node| {
+    let (graph, is_by_row) = grouped_by_row(graph);
+    rebuild(graph, |graph, old, node| {
         if let Relation::Window(input, window) = &node.relation
+            && !is_by_row[old]
             && let Some(calls) = window.calls.iter().map(|call| total(window, call)).collect()
         {
             return join_totals(graph, &node, *input, Aggregation { keys: window.partition_by.clone(), calls });
@@ -25,13 +26,9 @@ pub(crate) fn join_partition_totals(graph: Graph) -> Graph {
 
 /// The aggregate that a call is, if it sees its whole partition from every row.
 fn total(window: &Window, call: &WindowCall) -> Option<AggregateCall> {
-    let WindowFunction::Aggregate(aggregate) = &call.function else { return None };
-    let all_are_peers = window.order_by.is_empty() && call.frame.units != WindowFrameUnits::Rows;
-    let bounds = [&call.frame.start_bound, &call.frame.end_bound];
-    let is_whole = bounds.into_iter().all(|bound| bound.is_unbounded() || (all_are_peers && *bound == CurrentRow));
     // The totals do not evaluate the order, but an error in it spoils the partition.
     let has_order = window.order_by.iter().any(|key| !matches!(key.value.kind, ExprKind::Literal(_)));
-    (is_whole && !has_order && aggregate.data_type == call.data_type).then(|| aggregate.clone())
+    window.total(call).filter(|_| !has_order).cloned()
 }
 
 fn join_totals(graph: &mut Graph, node: &Node, input: NodeId, aggregation: Aggregation) -> NodeId {

@@ -24,6 +24,11 @@ const OPTIONAL: &[(&str, &str)] = &[
         "out: SELECT claim_id FROM claims c JOIN policies p ON (c.policy_id = p.policy_id AND holder_age < 25 AND day < 9) \
          OR (c.policy_id = p.policy_id AND holder_age > 80 AND day > 99)",
     ),
+    (
+        "window-row-totals",
+        "pairs: SELECT claim_id, abs(amount_cents / 2.0 - cutoff) AS gap FROM claims CROSS JOIN bar\n\
+         out: SELECT claim_id FROM pairs p WHERE gap = (SELECT min(gap) FROM pairs o WHERE o.claim_id = p.claim_id)",
+    ),
     ("join-partition-totals", "out: SELECT sum(day + $iteration) OVER (PARTITION BY region) AS x FROM claims"),
     ("lift-constant-keys", "out: SELECT DISTINCT region, 400 AS cutoff FROM claims"),
     (

@@ -55,7 +55,12 @@ pub(super) fn reuse(Pipe { operator, reuse, .. }: &Pipe) -> String {
         Operator::Send(_) => "fixed columns sent once",
         _ => "numbered once",
     });
-    let notes = list(fixed.into_iter().chain(reuse.is_streaming.then_some("streaming")));
+    let notes = list(
+        fixed
+            .into_iter()
+            .chain(reuse.is_streaming.then_some("streaming"))
+            .chain(reuse.row_key.first().map(|_| "in layers")),
+    );
     if notes.is_empty() { notes } else { format!(" ({notes})") }
 }
 

@@ -42,11 +42,15 @@ impl FloatSums {
     }
 
     /// As [`Accumulator::update`] of each with its column, in one pass over the rows. All have the same groups.
-    pub fn update_together<'a>(grouping: &Grouping, all: impl IntoIterator<Item = (&'a mut Self, &'a Column)>) -> Result<()> {
+    pub fn update_together<'a>(
+        grouping: &Grouping,
+        all: impl IntoIterator<Item = (&'a mut Self, &'a Column)>,
+    ) -> Result<()> {
         let (mut sums, mut terms) = (Vec::new(), Vec::new());
         for (own, column) in all {
             own.rows += column.rows();
-            let has_runs = matches!(grouping, Grouping::Runs { groups, .. } if column.rows() >= ROWS_PER_GRID_RUN * groups.len());
+            let has_runs =
+                matches!(grouping, Grouping::Runs { groups, .. } if column.rows() >= ROWS_PER_GRID_RUN * groups.len());
             let is_worth_a_grid = has_runs || own.rows >= ROWS_PER_GRID_GROUP * own.groups.sums.len();
             if is_worth_a_grid && own.kernels == Kernels::Fast && column.data_type() == &DataType::Float64 {
                 sums.push(&mut own.groups);
@@ -78,9 +82,12 @@ impl Accumulator for FloatSums {
     }
 
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
-        Self::update_together(grouping, [(self, &arguments[0])]) }
+        Self::update_together(grouping, [(self, &arguments[0])])
+    }
 
-fn as_float_sums(&mut self) -> Option<&mut FloatSums> { Some(self) }
+    fn as_float_sums(&mut self) -> Option<&mut FloatSums> {
+        Some(self)
+    }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
         self.update(grouping, &state[0..=0])?;
@@ -98,11 +105,11 @@ fn as_float_sums(&mut self) -> Option<&mut FloatSums> { Some(self) }
 
     fn into_state(mut self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
         let sums = self.sums();
-let terms = |at: usize| sums.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
+        let terms = |at: usize| sums.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
         let rests = match sums.iter().any(FloatSum::has_rest) {
-            true => Column::from_arrow(
-                &(Arc::new(sums.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef),
-            ),
+            true => {
+                Column::from_arrow(&(Arc::new(sums.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef))
+            }
             false => Column::null(&DataType::Binary, sums.len()),
         };
         Ok(vec![Column::from_floats(terms(0), nulls), Column::from_floats(terms(1), None), rests])

@@ -11,7 +11,11 @@ use baton_columns::{
 use super::result::{float_results, has_plain_results, plain_results, whole_results};
 use crate::{
     Frames, Result, Signature,
-    exact::{FloatSum, UnroundedSums, WideSum, float_terms, grid::{Grid, accumulate, greatest_exponent, minus}, wide_terms},
+    exact::{
+        FloatSum, UnroundedSums, WideSum, float_terms,
+        grid::{Grid, accumulate, greatest_exponent, minus},
+        wide_terms,
+    },
     look_up,
     ordering::fixed_ordinals,
     unrounded_sum_type, zip,
@@ -86,12 +90,17 @@ fn on_grid(frames: &Frames, terms: &[f64]) -> Option<Vec<f64>> {
     let valid = frames.nulls.map(|nulls| simd::blend(nulls.inner(), Side::Slots(terms), Side::Constant(0.0)));
     let terms = valid.as_deref().unwrap_or(terms);
     // The parts of any frame must fit in a float.
-let part_bits = 52 - u64::from(terms.len().max(4).next_power_of_two().ilog2());
-let (grid, mut totals) = (Grid::new(greatest_exponent(terms), part_bits)?, vec![[0; 2]; terms.len() + 1]);
-if grid.cut_each(terms, &mut totals) { return None; }
-accumulate(&mut totals);
-let (ends, starts) = (look_up(&totals, frames.ends), look_up(&totals, frames.starts));
-Some(zip(&ends, &starts, move |end, start| { let [coarse, fine] = grid.values(minus(end, start)); coarse + fine }))
+    let part_bits = 52 - u64::from(terms.len().max(4).next_power_of_two().ilog2());
+    let (grid, mut totals) = (Grid::new(greatest_exponent(terms), part_bits)?, vec![[0; 2]; terms.len() + 1]);
+    if grid.cut_each(terms, &mut totals) {
+        return None;
+    }
+    accumulate(&mut totals);
+    let (ends, starts) = (look_up(&totals, frames.ends), look_up(&totals, frames.starts));
+    Some(zip(&ends, &starts, move |end, start| {
+        let [coarse, fine] = grid.values(minus(end, start));
+        coarse + fine
+    }))
 }
 
 /// The rounded sum of each frame and of its partition's `earlier` sum, which is unrounded.

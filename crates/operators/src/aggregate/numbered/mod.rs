@@ -24,6 +24,7 @@ use crate::{
     Result,
     keys::Codes,
     lane::{Downstream, Operation},
+    layers::Layers,
 };
 
 /// The plain aggregate finds so few groups as quickly, and needs no memory for that.
@@ -44,7 +45,8 @@ impl FixedAggregate {
 
     fn numbered(&self, first: &Batch, next: &Downstream) -> Option<Numbered> {
         let (spec, entries) = (self.spec.clone(), next.entries()?);
-        let lineage = spec.key.lineage(first).filter(Lineage::is_dense)?;
+        let lineage =
+            spec.key.lineage(first).filter(|lineage| lineage.is_dense() && Layers::of(first.columns()).is_none())?;
         let has_few = || Codes::of(lineage.bases(), lineage.base_rows()).is_some_and(|codes| codes.count <= FEW_GROUPS);
         if spec.plain.phase != Phase::Merge && !spec.plain.is_streaming && has_few() {
             return None;

@@ -173,21 +173,26 @@ impl Totals {
     }
 }
 
-fn update<'a>( calls: &'a mut [Call],
+fn update<'a>(
+    calls: &'a mut [Call],
     values: impl Iterator<Item = &'a [Column]>,
     grouping: &Grouping,
     seen: &[bool],
     phase: Phase,
 ) -> Result<()> {
     let values = Vec::from_iter(values);
-for (call, values) in calls.iter_mut().zip(&values) {
-    check_memory(0)?;
-    if call.must_track(values) { call.track(seen.to_vec()); }
-}
-match phase {
-    Phase::Merge => calls.iter_mut().zip(values).try_for_each(|(call, state)| call.merge(grouping, seen.len(), state)),
-    Phase::Whole | Phase::Partial => Call::update_all(calls, grouping, seen.len(), values.into_iter()),
-}
+    for (call, values) in calls.iter_mut().zip(&values) {
+        check_memory(0)?;
+        if call.must_track(values) {
+            call.track(seen.to_vec());
+        }
+    }
+    match phase {
+        Phase::Merge => {
+            calls.iter_mut().zip(values).try_for_each(|(call, state)| call.merge(grouping, seen.len(), state))
+        }
+        Phase::Whole | Phase::Partial => Call::update_all(calls, grouping, seen.len(), values.into_iter()),
+    }
 }
 
 /// A digest of a key and of the `inputs` beside it, if all are fixed and no row of them has been dropped.

@@ -1,0 +1,79 @@
+//! Gives the pairs in [layers](crate::layers), where each left row has the same few matches, and a later operator groups
+//! the pairs by their left row.
+
+use baton_columns::{BATCH_ROWS, Batch, Int, Ints, Selection, TILE_ROWS, simd, with_ints};
+
+use super::{Found, Index, Join};
+use crate::{Result, lane::Downstream, layers::Layers, order::changes_if_sorted};
+
+/// With more, a batch would have too few groups for a loop over each layer to pay.
+const MOST_LAYERS: usize = BATCH_ROWS / 64;
+
+impl Join {
+    /// Takes all rows between two punctuations. They are cut into pieces whose pairs fit a batch, and each of those gets a
+    /// punctuation of its own.
+    pub(super) fn push_layers(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
+        let (index, spec) = (self.index(next)?, self.spec.clone());
+        let key = left.project(&spec.row_key);
+        let Some(changes) = changes_if_sorted(&key.columns()[..1], left.rows()) else {
+            return self.push_now(left, next);
+        };
+        let Some((_, layers)) = self.first_matches(&left.slice(0, 1), &index, next)? else {
+            return self.push_now(left, next);
+        };
+        let most_rows = BATCH_ROWS / layers;
+        let most_rows = most_rows - most_rows % if most_rows >= TILE_ROWS { TILE_ROWS } else { 64 };
+        let mut start = 0;
+        while start < left.rows() {
+            let is_cut = |&row: &usize| row == left.rows() || changes.value(row);
+            let end = (start + 1..=left.rows().min(start + most_rows)).rfind(is_cut).unwrap_or(left.rows());
+            let (piece, rows) = (left.slice(start, end - start), end - start);
+            let suits = (2..=most_rows).contains(&rows)
+                && Layers::by_key(piece.project(&spec.row_key).columns(), rows).is_some();
+            match if suits { self.first_matches(&piece, &index, next)? } else { None } {
+                Some((firsts, count)) if count == layers => {
+                    let right = index.rows.take(&in_layers(&firsts, layers));
+                    next.emit(spec.pairs(&piece.take(&Selection::cycle(rows, layers)), &right))?;
+                }
+                // The key is not one of single rows after all, and whole batches keep their digests.
+                _ if start == 0 => return self.push_now(left, next),
+                _ => self.push_now(piece, next)?,
+            }
+            next.punctuate_readers()?;
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// The first of each row's matches, and their number, if all have the same few. The integers are wide enough for
+    /// the later matches too.
+    fn first_matches(&self, left: &Batch, index: &Index, next: &Downstream) -> Result<Option<(Ints, usize)>> {
+        let (spec, last) = (&self.spec, index.rows.rows() as i64 - 1);
+        if spec.right_exprs.is_empty() {
+            let firsts = || (Ints::of_each(&vec![0i8; left.rows()], 0, last, i64::from), index.rows.rows());
+            return Ok((2..=MOST_LAYERS).contains(&index.rows.rows()).then(firsts));
+        }
+        let key = spec.left_key.evaluate(left, next.iteration)?;
+        let own_key = |rows: &Batch| spec.right_key.evaluate(rows, next.iteration);
+        let Found::Ids(ids) = index.find(&key, left.rows(), spec.nulls_match, spec.kernels, own_key)? else {
+            return Ok(None);
+        };
+        let count = index.keys.rows_of(ids[0]).len();
+        if !(2..=MOST_LAYERS).contains(&count) || ids.iter().any(|&id| index.keys.rows_of(id).len() != count) {
+            return Ok(None);
+        }
+        Ok(Some((Ints::of_each(&ids, 0, last, |id| index.keys.rows_of(id).start.into()), count)))
+    }
+}
+
+/// `firsts`, then the row after each, and so on.
+fn in_layers(firsts: &Ints, layers: usize) -> Selection {
+    fn count_on<T: Int>(firsts: &[T], layers: usize) -> Vec<T> {
+        let mut rows = Vec::with_capacity(layers * firsts.len());
+        (0..layers as i64)
+            .map(T::wrap)
+            .for_each(|layer| simd::extend(&mut rows, firsts, move |first| first.add_wrapping(layer)));
+        rows
+    }
+    Selection::from_ints(with_ints!(firsts, |slots| Ints::bounded(count_on(slots, layers), 0, firsts.max())), None)
+}

@@ -1,0 +1,67 @@
+"""Rows that meet a few rows of the state each, in every wording: the same bits as with no rule and no kernel of ours."""
+
+import pytest
+
+import oracle
+from harness import Case, Cluster
+
+# The centres come and go, two of them tie, one becomes NaN, and one kind of point has fewer than the others.
+WORKFLOW = """
+name: layers
+inputs: {points: points/}
+loop: {iterations: 5}
+state:
+  every:
+    start: SELECT k, at FROM (VALUES (0, -0.0), (1, 2.5), (2, 2.5), (3, 1e9), (4, -3.25)) AS t(k, at)
+    next: SELECT k, CASE WHEN $iteration = 3 AND k = 4 THEN ln(-abs(at)) ELSE at * 1.1 + k / 7.0 END FROM every
+steps:
+  centres: SELECT * FROM every WHERE k <= 7 - $iteration OR k = 4
+  kinds: SELECT kind, k, at FROM centres, (VALUES ('a'), ('b')) AS t(kind) WHERE $iteration <> 2 OR kind = 'a' OR k > 0
+  pairs: SELECT p.*, k, abs(x - at) AS d FROM points p CROSS JOIN centres
+  keyed: SELECT p.*, k, exp(-abs(x - at) * 9) AS w FROM points p JOIN kinds USING (kind)
+  picked: QUERY
+  totals: SELECT k, count(*) AS n, sum(v) AS v, min(v) AS least, sum(id % 1000) AS ids FROM picked GROUP BY k
+sinks: {totals: {from: totals}}
+---
+data:
+  points/: |
+    SELECT CASE WHEN i = 70001 THEN 70000 WHEN i < 89998 THEN i END AS id, 'claim ' || i AS name,
+           ['a', 'b'][1 + i % 7 % 2] AS kind, CASE WHEN i % 40000 <> 9 THEN (i * 53 % 401) * 0.125e0 - 20 END AS x
+    FROM range(90000) t(i)
+"""
+QUERIES = [
+    "SELECT id, k, d AS v FROM pairs QUALIFY row_number() OVER (PARTITION BY id ORDER BY d) = 1",
+    "SELECT id, k, d AS v FROM pairs QUALIFY rank() OVER (PARTITION BY name ORDER BY d DESC) = 1",
+    "SELECT id, k, x * row_number() OVER (PARTITION BY id ORDER BY d, k DESC) AS v FROM pairs",
+    "SELECT id, k, d AS v FROM pairs QUALIFY rank() OVER (PARTITION BY id, x ORDER BY d) <= 2",
+    "SELECT DISTINCT ON (id) id, k, d AS v FROM pairs ORDER BY id, d, k",
+    "SELECT id, k, d AS v FROM pairs QUALIFY d = min(d) OVER (PARTITION BY id)",
+    "SELECT id, k, d AS v FROM pairs JOIN (SELECT id, min(d) AS d FROM pairs GROUP BY id) USING (id, d)",
+    "SELECT id, k, d - (SELECT max(d) FROM pairs o WHERE o.id = p.id) AS v FROM pairs p",
+    "SELECT id, k, d AS v FROM pairs WHERE (id, d) IN (SELECT id, min(d) FROM pairs GROUP BY id)",
+    "SELECT id, k, w / sum(w) OVER (PARTITION BY id) AS v FROM keyed",
+    "SELECT id, k, w * n / z AS v FROM (SELECT id, sum(w) AS z, count(w) AS n FROM keyed GROUP BY id) JOIN keyed USING (id)",
+    "SELECT id, max(k) AS k, sum(w) + avg(w) + x AS v FROM keyed GROUP BY id, x",
+]
+
+
+@pytest.fixture(scope="module")
+def plain(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_DISABLED_RULES="all", BATON_KERNELS="plain") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def sharding(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("sharding"), 2, threads=1) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("query", QUERIES)
+def test_the_answer_is_the_same(query, plain, sharding, tmp_path):
+    workflow, data = Case.parse("layers", WORKFLOW.replace("QUERY", query)).write(tmp_path)
+    plain.run(workflow, data, tmp_path / "want")
+    run = f"layers-{QUERIES.index(query)}"
+    sharding.command("run", workflow, "--data", data, "--out", tmp_path / "got", "--id", run)
+    oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
+    assert "in layers" in sharding.command("explain", run).output
