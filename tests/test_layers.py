@@ -14,9 +14,11 @@ state:
   every:
     start: SELECT k, at FROM (VALUES (0, -0.0), (1, 2.5), (2, 2.5), (3, 1e9), (4, -3.25)) AS t(k, at)
     next: SELECT k, CASE WHEN $iteration = 3 AND k = 4 THEN ln(-abs(at)) ELSE at * 1.1 + k / 7.0 END FROM every
+  kinds:
+    start: SELECT * FROM (VALUES ('a'), ('b')) AS s(kind), (VALUES (0, 0.5), (1, 2.5), (2, -9.0)) AS t(k, at)
+    next: SELECT kind, k, at * 1.3 FROM kinds WHERE $iteration < 4 OR kind = 'a' OR k > 0
 steps:
   centres: SELECT * FROM every WHERE k <= 7 - $iteration OR k = 4
-  kinds: SELECT kind, k, at FROM centres, (VALUES ('a'), ('b')) AS t(kind) WHERE $iteration <> 2 OR kind = 'a' OR k > 0
   pairs: SELECT p.*, k, abs(x - at) AS d FROM points p CROSS JOIN centres
   keyed: SELECT p.*, k, exp(-abs(x - at) * 9) AS w FROM points p JOIN kinds USING (kind)
   picked: QUERY
@@ -25,13 +27,13 @@ sinks: {totals: {from: totals}}
 ---
 data:
   points/: |
-    SELECT CASE WHEN i = 70001 THEN 70000 WHEN i < 89998 THEN i END AS id, 'claim ' || i AS name,
+    SELECT CASE WHEN i = 70001 THEN 70000 WHEN i < 89998 THEN i END AS id, 'claim ' || i AS text_id,
            ['a', 'b'][1 + i % 7 % 2] AS kind, CASE WHEN i % 40000 <> 9 THEN (i * 53 % 401) * 0.125e0 - 20 END AS x
     FROM range(90000) t(i)
 """
 QUERIES = [
     "SELECT id, k, d AS v FROM pairs QUALIFY row_number() OVER (PARTITION BY id ORDER BY d) = 1",
-    "SELECT id, k, d AS v FROM pairs QUALIFY rank() OVER (PARTITION BY name ORDER BY d DESC) = 1",
+    "SELECT id, k, d AS v FROM pairs QUALIFY rank() OVER (PARTITION BY text_id ORDER BY d DESC) = 1",
     "SELECT id, k, x * row_number() OVER (PARTITION BY id ORDER BY d, k DESC) AS v FROM pairs",
     "SELECT id, k, d AS v FROM pairs QUALIFY rank() OVER (PARTITION BY id, x ORDER BY d) <= 2",
     "SELECT DISTINCT ON (id) id, k, d AS v FROM pairs ORDER BY id, d, k",

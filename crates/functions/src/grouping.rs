@@ -2,9 +2,9 @@
 
 use std::{borrow::Cow, ops::Range, sync::Arc};
 
-use arrow::buffer::BooleanBuffer;
+use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_columns::{
-    Int, Ints, Selection,
+    Column, Int, Ints, Selection,
     simd::{self, Side},
     with_ints,
 };
@@ -48,9 +48,10 @@ impl Grouping {
             Self::Ids(ids) | Self::Segments { ids, .. } => {
                 Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect())
             }
-            Self::Coded { codes, groups, .. } => Self::Ids(with_ints!(codes, |codes| {
-                positions.iter().map(|&row| groups[codes[row as usize].wide() as usize]).collect()
-            })),
+            Self::Coded { codes, groups, .. } => {
+                let codes = Column::from_ints(DataType::Int64, codes.clone(), None).take(rows);
+                Self::Ids(codes.ints().expect("codes are integers").look_up(groups))
+            }
         }
     }
 

@@ -6,6 +6,8 @@
 use arrow::{array::Array, datatypes::DataType};
 use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values, hash_rows, simd};
 
+use baton_functions::ordering::bools_as_ints;
+
 use crate::{
     Result,
     keys::{Codes, ColumnIds, PackedKeys},
@@ -74,6 +76,9 @@ fn sorted_rows(key: &Batch, kernels: Kernels) -> Result<Vec<u64>> {
 
 /// A column that sorts as this one does: integers, if it has a dictionary.
 fn ordinals(column: &Column) -> Result<Column> {
+    if let Some(bools) = column.bools() {
+        return Ok(Column::from_ints(DataType::Int32, bools_as_ints(bools), column.nulls().cloned()));
+    }
     let Values::Dictionary(codes, dictionary) = column.values() else { return Ok(column.clone()) };
     let texts = Column::new(DataType::Utf8, Values::Text(dictionary.values().clone()), None);
     let ranks = Digits::new(&texts, Direction::ASCENDING, Kernels::Fast)?.values;

@@ -3,13 +3,13 @@
 //! Where neighbouring rows have the same region or type of claim, a look-up in the state gives a constant, and the terms of
 //! a sum are added in registers.
 
-use crate::{Columns, Expr, Operator, Pipe, Placement, Plan, Role, Scope, Source, TableId};
+use crate::{Columns, Expr, Operator, Pipe, Placement, Plan, Role, Scope, Source, TableId, columns_of};
 
 /// Sorting costs about as much as so many sums, or look-ups, save in one iteration.
 const SORTING_COST: u64 = 40;
 
 impl Plan {
-    /// The columns of `table` by which all its rows are grouped or joined in each iteration, if that is to add up floats.
+    /// The columns of `table` by which all its rows are grouped, joined or filtered in each iteration, to add up floats.
     /// Other loops skip most rows. Only those columns that turn out to have few values are of use.
     pub fn categories(&self, table: TableId) -> Vec<usize> {
         let described = &self.tables[table];
@@ -50,6 +50,10 @@ impl Found {
                 Operator::Join(_, join) if join.condition.is_none() && join.kind.gives_right_columns() => {
                     self.add(join.keys.iter().map(|(left, _)| origin(left)).collect(), 1);
                     self.search(&pipe.readers, origins);
+                }
+                // The rows of a fixed subset are then read one after the other.
+                Operator::Filter(condition) if !condition.depends_on_version() => {
+                    self.add(columns_of([condition]).into_iter().map(|at| *origins.get(at)?).collect(), 1)
                 }
                 Operator::UnlessLast => self.search(&pipe.readers, origins),
                 Operator::Project(values) => self.search(&pipe.readers, &Vec::from_iter(values.iter().map(origin))),

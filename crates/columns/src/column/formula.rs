@@ -7,17 +7,14 @@ use std::{ops::Range, sync::OnceLock};
 
 use arrow::{buffer::NullBuffer, datatypes::DataType};
 
-use super::{
-    Column, Form, Recipe, Stored,
-    tiles::{self, Tile},
-};
+use super::{Column, Form, Recipe, Stored, tiles};
 use crate::simd::Side;
 
 /// A longer formula is written out. That bounds the depth of the stack, and the columns that it keeps alive.
 const MOST_STEPS: usize = 96;
 
-/// Gives the values of these rows, from those of the arguments. It cannot fail.
-type Kernel = dyn Fn([Side<f64>; 2], Range<usize>) -> Tile<'static> + Send + Sync;
+/// Is given its first and its last argument for some rows. Appends their values, or gives the one value that all have.
+type Kernel = dyn Fn(Side<f64>, Side<f64>, Range<usize>, &mut Vec<f64>) -> Option<f64> + Send + Sync;
 
 pub(super) struct Formula {
     pub kernel: Box<Kernel>,
@@ -35,7 +32,7 @@ impl Column {
         arguments: &[&Column],
         nulls: Option<NullBuffer>,
         effort: usize,
-        kernel: impl Fn([Side<f64>; 2], Range<usize>) -> Tile<'static> + Send + Sync + 'static,
+        kernel: impl Fn(Side<f64>, Side<f64>, Range<usize>, &mut Vec<f64>) -> Option<f64> + Send + Sync + 'static,
     ) -> Self {
         let (rows, nulls) = (arguments[0].rows(), nulls.filter(|nulls| nulls.null_count() > 0));
         let unread = arguments.iter().filter_map(|argument| argument.as_unread_formula());
@@ -52,8 +49,14 @@ impl Column {
 
     /// Replaces each formula by its values. The steps that they have in common are computed once.
     pub(crate) fn write_out(columns: &mut [Column]) {
-        columns.iter_mut().for_each(|column| *column = column.without_spent_formula());
-        let unread = Vec::from_iter(columns.iter_mut().filter(|column| column.is_unread_formula()));
+        let formulas =
+            columns.iter_mut().filter(|column| matches!(column.0.form, Form::Deferred(Recipe::Formula(_), _)));
+        let (unread, spent): (Vec<_>, Vec<_>) = formulas.partition(|column| column.is_unread_formula());
+        spent.into_iter().for_each(|column| *column = column.without_spent_formula());
+        if unread.is_empty() {
+            return;
+        }
+
         let values = tiles::collect(&Vec::from_iter(unread.iter().map(|column| [&**column])));
         for (column, values) in unread.into_iter().zip(values) {
             *column = Self::from_floats(values, column.nulls().cloned());

@@ -52,6 +52,9 @@ impl Column {
 impl LookUp<'_> {
     /// The rows of the table that may be chosen. There is at least one.
     pub fn rows(&self) -> std::ops::Range<usize> {
+        if let Some(period) = self.selections[0].period() {
+            return 0..period;
+        }
         let (positions, last) = (self.selections[0].positions(), self.table.rows() as i64 - 1);
         positions.min().clamp(0, last) as usize..positions.max().clamp(0, last) as usize + 1
     }

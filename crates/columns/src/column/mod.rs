@@ -335,7 +335,7 @@ impl Column {
                     Recipe::Hits(hits) => hits.lists(self.rows()),
                     Recipe::Formula(formula) => {
                         let floats = tiles::collect(&[[self]]).remove(0);
-                        Stored::new(Values::Float(floats.into()), formula.nulls.clone())
+                        Stored::new(Values::Float(floats), formula.nulls.clone())
                     }
                 })
             }),

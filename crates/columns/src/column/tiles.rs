@@ -4,36 +4,36 @@
 
 use std::{ops::Range, sync::Arc};
 
+use arrow::buffer::ScalarBuffer;
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
 use super::{Column, Inner, Ints, Selection, Stored, Values, formula::Formula, gather};
 use crate::simd::{self, Side};
 
-/// The most rows of a tile. A dozen tiles of floats fit in a first-level cache of 48 KiB.
-pub const TILE_ROWS: usize = 512;
-pub(crate) static KNOBS: std::sync::LazyLock<[usize; 2]> = std::sync::LazyLock::new(|| {
-    [("T", 512), ("P", 1)].map(|(n, d)| std::env::var(format!("LP_{n}")).map_or(d, |v| v.parse().unwrap()))
-});
+/// The most rows of a tile. With half as many, starting each step costs more than the smaller values save.
+pub const TILE_ROWS: usize = 1024;
 /// A value that others will read later is kept if it took so many additions. Otherwise they compute it again.
 const LEAST_KEPT_EFFORT: usize = 5;
 /// A look-up in a larger table costs too much to be made again for each reader.
 const MOST_TABLE_ROWS: usize = 64;
 
 /// The values of one column, for the rows of one tile.
-pub(crate) enum Tile<'a> {
+#[derive(Clone, Copy)]
+enum Tile<'a> {
     Constant(f64),
     Stored(&'a [f64]),
-    Computed(Vec<f64>),
+    /// They are the last in the buffer with this number.
+    Buffered(usize),
 }
 
-impl Tile<'_> {
-    #[inline]
-    fn side(&self) -> Side<'_, f64> {
-        match self {
-            Self::Constant(value) => Side::Constant(*value),
+impl<'a> Tile<'a> {
+    #[inline(always)]
+    fn side(&self, buffers: &'a [Vec<f64>], rows: usize) -> Side<'a, f64> {
+        match *self {
+            Self::Constant(value) => Side::Constant(value),
             Self::Stored(values) => Side::Slots(values),
-            Self::Computed(values) => Side::Slots(values),
+            Self::Buffered(buffer) => Side::Slots(&buffers[buffer][buffers[buffer].len() - rows..]),
         }
     }
 }
@@ -41,21 +41,14 @@ impl Tile<'_> {
 /// Calls `read` for each tile in turn and each of the `readers`: with the reader's position, the tile's rows, and the
 /// slots of the reader's columns. All columns are `Float64`, and equally long.
 pub fn each_tile<const N: usize>(readers: &[[&Column; N]], read: impl FnMut(usize, Range<usize>, [Side<f64>; N])) {
-    Program::new(readers, true).run(read);
+    Program::new(readers).run(&[], read);
 }
 
 /// All slots of each column.
-pub(super) fn collect(columns: &[[&Column; 1]]) -> Vec<Vec<f64>> {
-    let mut all = Vec::from_iter(columns.iter().map(|[column]| Vec::with_capacity(column.rows())));
-    Program::new(columns, false).run(|column, rows, [side]| append(&mut all[column], side, rows.len()));
-    all
-}
-
-fn append(all: &mut Vec<f64>, side: Side<f64>, rows: usize) {
-    match side {
-        Side::Constant(value) => all.resize(all.len() + rows, value),
-        Side::Slots(values) => all.extend_from_slice(values),
-    }
+pub(super) fn collect(columns: &[[&Column; 1]]) -> Vec<ScalarBuffer<f64>> {
+    let program = Program::new(columns);
+    let results = Vec::from_iter(program.readers.iter().map(|(_, [step])| *step));
+    program.run(&results, |_, _, _| {})
 }
 
 struct Program<'a, const N: usize> {
@@ -72,8 +65,9 @@ struct Step<'a> {
     /// How often it is read, and the step after which it no longer is.
     uses: usize,
     last_use: usize,
-    /// Its values so far, if they are worth keeping for later readers.
-    kept: Option<Vec<f64>>,
+    /// Where it writes, and whether the values of all tiles stay there.
+    buffer: Option<usize>,
+    is_kept: bool,
 }
 
 enum Source<'a> {
@@ -87,7 +81,7 @@ enum Source<'a> {
 }
 
 impl<'a, const N: usize> Program<'a, N> {
-    fn new(readers: &[[&'a Column; N]], may_keep_results: bool) -> Self {
+    fn new(readers: &[[&'a Column; N]]) -> Self {
         let mut program = Self { steps: Vec::new(), known: HashMap::new(), readers: Vec::new() };
         for columns in readers {
             let read = columns.map(|column| program.add(column));
@@ -95,20 +89,40 @@ impl<'a, const N: usize> Program<'a, N> {
             read.iter().for_each(|&step| program.steps[step].last_use = after);
             program.readers.push((after, read));
         }
-        let mut efforts = vec![0; program.steps.len()];
-        for (at, step) in program.steps.iter_mut().enumerate() {
-            let Source::Formula(formula, arguments) = step.source else { continue };
-            let earlier = arguments[..formula.arguments.len()].iter().map(|&argument| efforts[argument]);
-            let effort = formula.effort + earlier.sum::<usize>();
-            let is_result = || program.readers.iter().any(|(_, read)| read.contains(&at));
-            let has_other_holders = Arc::strong_count(&step.column.0) > step.uses;
-            if effort >= LEAST_KEPT_EFFORT && has_other_holders && (may_keep_results || !is_result()) {
-                step.kept = Some(Vec::with_capacity(step.column.rows()));
-            } else {
-                efforts[at] = effort;
+        program
+    }
+
+    /// Keeps the `results`, and what later readers would take long to compute again. The other steps share buffers, so that
+    /// few are in use.
+    fn make_buffers(&mut self, results: &[usize], rows: usize) -> Vec<Vec<f64>> {
+        results.iter().for_each(|&step| self.steps[step].is_kept = true);
+        let mut ends = Vec::from_iter(self.steps.iter().enumerate().map(|(at, step)| (step.last_use, at)));
+        ends.sort_unstable_by(|a, b| b.cmp(a));
+        let (mut buffers, mut free, mut efforts) = (Vec::new(), Vec::new(), vec![0; self.steps.len()]);
+        for at in 0..self.steps.len() {
+            let step = &mut self.steps[at];
+            if let Source::Formula(formula, arguments) = step.source {
+                let earlier = arguments[..formula.arguments.len()].iter().map(|&argument| efforts[argument]);
+                let effort = formula.effort + earlier.sum::<usize>();
+                step.is_kept |= effort >= LEAST_KEPT_EFFORT && Arc::strong_count(&step.column.0) > step.uses;
+                efforts[at] = if step.is_kept { 0 } else { effort };
+            }
+            let writes = match step.source {
+                Source::Constant(_) => false,
+                Source::Stored(values) => values.len() < rows,
+                Source::LookUp(..) | Source::Formula(..) => true,
+            };
+            step.buffer = writes.then(|| {
+                free.pop_if(|_| !step.is_kept).unwrap_or_else(|| {
+                    buffers.push(Vec::with_capacity(if step.is_kept { rows } else { rows.min(TILE_ROWS) }));
+                    buffers.len() - 1
+                })
+            });
+            while let Some((_, spent)) = ends.pop_if(|(after, _)| *after == at) {
+                free.extend(self.steps[spent].buffer.filter(|_| !self.steps[spent].is_kept));
             }
         }
-        program
+        buffers
     }
 
     /// The step of a column that is read once more.
@@ -128,37 +142,61 @@ impl<'a, const N: usize> Program<'a, N> {
             None => Source::of(column),
         };
         self.known.insert(Arc::as_ptr(&column.0), self.steps.len());
-        self.steps.push(Step { column, source, uses: 1, last_use: 0, kept: None });
+        self.steps.push(Step { column, source, uses: 1, last_use: 0, buffer: None, is_kept: false });
         self.steps.len() - 1
     }
 
-    fn run(mut self, mut read: impl FnMut(usize, Range<usize>, [Side<f64>; N])) {
+    /// Gives all slots of the steps `results`, which are formulas.
+    fn run(
+        mut self,
+        results: &[usize],
+        mut read: impl FnMut(usize, Range<usize>, [Side<f64>; N]),
+    ) -> Vec<ScalarBuffer<f64>> {
         let all_rows = self.steps.first().map_or(0, |step| step.column.rows());
-        // The allocator gives out the block that was freed last, so the sooner a tile is freed, the fewer are in use.
-        let mut frees = Vec::from_iter(self.steps.iter().enumerate().map(|(at, step)| (step.last_use, at)));
-        frees.sort_unstable();
-        let mut tiles = Vec::from_iter(self.steps.iter().map(|_| Tile::Constant(0.0)));
-        for first in (0..all_rows).step_by(KNOBS[0]) {
-            let rows = first..all_rows.min(first + KNOBS[0]);
-            let (mut readers, mut frees) = (self.readers.iter().enumerate().peekable(), frees.iter().peekable());
-            for (at, step) in self.steps.iter_mut().enumerate() {
-                tiles[at] = step.source.tile(&tiles, rows.clone());
-                if let Some(kept) = &mut step.kept {
-                    append(kept, tiles[at].side(), rows.len());
+        let mut buffers = self.make_buffers(results, all_rows);
+        let mut tiles = vec![Tile::Constant(0.0); self.steps.len()];
+        for first in (0..all_rows).step_by(TILE_ROWS) {
+            let (rows, mut reader) = (TILE_ROWS.min(all_rows - first), 0);
+            for (at, step) in self.steps.iter().enumerate() {
+                match (&step.source, step.buffer) {
+                    (&Source::Stored(values), Some(_))
+                        if let Some(values) = values[first % values.len()..].get(..rows) =>
+                    {
+                        tiles[at] = Tile::Stored(values)
+                    }
+                    (source, Some(buffer)) => {
+                        let mut out = std::mem::take(&mut buffers[buffer]);
+                        out.truncate(if step.is_kept { first } else { 0 });
+                        let constant =
+                            source.write(first..first + rows, |step| tiles[step].side(&buffers, rows), &mut out);
+                        constant.filter(|_| step.is_kept).inspect(|&value| simd::fill(&mut out, value, rows));
+                        buffers[buffer] = out;
+                        tiles[at] = constant.map_or(Tile::Buffered(buffer), Tile::Constant);
+                    }
+                    (&Source::Stored(values), None) => tiles[at] = Tile::Stored(stream(values, first..first + rows)),
+                    (&Source::Constant(value), None) => tiles[at] = Tile::Constant(value),
+                    _ => unreachable!("all other steps have a buffer"),
                 }
-                while let Some((reader, (_, steps))) = readers.next_if(|(_, (after, _))| *after == at) {
-                    read(reader, rows.clone(), steps.map(|step| tiles[step].side()));
-                }
-                while let Some(&(_, spent)) = frees.next_if(|(after, _)| *after == at) {
-                    tiles[spent] = Tile::Constant(0.0);
+                while let Some((_, steps)) = self.readers.get(reader).filter(|(after, _)| *after == at) {
+                    read(reader, first..first + rows, steps.map(|step| tiles[step].side(&buffers, rows)));
+                    reader += 1;
                 }
             }
         }
-        for Step { column, kept, .. } in self.steps {
-            if let Some(((formula, place), values)) = column.as_unread_formula().zip(kept) {
-                _ = place.set(Box::new(Stored::new(Values::Float(values.into()), formula.nulls.clone())));
+        let mut kept = Vec::from_iter(self.steps.iter().map(|step| {
+            step.buffer.filter(|_| step.is_kept).map(|buffer| ScalarBuffer::from(std::mem::take(&mut buffers[buffer])))
+        }));
+        // Another thread may have read a result first.
+        let stored = |step: usize| self.steps[step].column.floats().cloned();
+        let values = results.iter().filter_map(|&step| kept[step].clone().or_else(|| stored(step))).collect();
+        // The caller may be filling the place of a result at this moment.
+        results.iter().for_each(|&step| kept[step] = None);
+        for (step, values) in self.steps.iter().zip(kept) {
+            if let Some(((formula, place), values)) = step.column.as_unread_formula().zip(values) {
+                _ = place.set(Box::new(Stored::new(Values::Float(values), formula.nulls.clone())));
             }
         }
+        values
     }
 }
 
@@ -182,38 +220,36 @@ impl<'a> Source<'a> {
             .then(|| Self::LookUp(floats(table), selection.positions(), runs))
     }
 
-    #[inline]
-    fn tile(&self, earlier: &[Tile], rows: Range<usize>) -> Tile<'a> {
+    /// Appends the values of these rows to `out`, or gives the one value that all have.
+    #[inline(always)]
+    fn write<'b>(&self, rows: Range<usize>, step: impl Fn(usize) -> Side<'b, f64>, out: &mut Vec<f64>) -> Option<f64> {
         match *self {
-            Self::Constant(value) => Tile::Constant(value),
-            Self::Formula(formula, arguments) => (formula.kernel)(arguments.map(|step| earlier[step].side()), rows),
-            Self::Stored(values) if rows.end <= values.len() => Tile::Stored(stream(values, rows)),
-            Self::Stored(values) => match values[rows.start % values.len()..].get(..rows.len()) {
-                Some(values) => Tile::Stored(values),
-                None => {
-                    let rest = values[rows.start % values.len()..].iter();
-                    Tile::Computed(rest.chain(values.iter().cycle()).take(rows.len()).copied().collect())
+            Self::Constant(value) => return Some(value),
+            Self::Formula(formula, [first, last]) => return (formula.kernel)(step(first), step(last), rows, out),
+            Self::Stored(values) => {
+                let mut row = rows.start;
+                while row < rows.end {
+                    let rest = &values[row % values.len()..];
+                    out.extend_from_slice(&rest[..rest.len().min(rows.end - row)]);
+                    row += rest.len();
                 }
-            },
+            }
             Self::LookUp(table, positions, None) => {
-                Tile::Computed(gather::slots(table, &positions.slice(rows.start, rows.len())))
+                out.extend(gather::slots(table, &positions.slice(rows.start, rows.len())))
             }
             Self::LookUp(table, positions, Some(starts)) => {
                 let value = |row: usize| table[positions.get(row) as usize];
-                let ends = &starts[starts.partition_point(|&start| start as usize <= rows.start)..];
-                if ends[0] as usize >= rows.end {
-                    return Tile::Constant(value(rows.start));
+                let starts = &starts[starts.partition_point(|&start| start as usize <= rows.start) - 1..];
+                if starts[1] as usize >= rows.end {
+                    return Some(value(rows.start));
                 }
-                let mut values = Vec::with_capacity(rows.len());
-                for &end in ends {
-                    values.resize(rows.end.min(end as usize) - rows.start, value(end as usize - 1));
-                    if values.len() == rows.len() {
-                        break;
-                    }
+                for run in starts.windows(2).take_while(|run| (run[0] as usize) < rows.end) {
+                    let run = rows.start.max(run[0] as usize)..rows.end.min(run[1] as usize);
+                    simd::fill(out, value(run.start), run.len());
                 }
-                Tile::Computed(values)
             }
         }
+        None
     }
 }
 
@@ -224,8 +260,6 @@ fn floats(column: &Column) -> &[f64] {
 /// These rows of a stored column. It asks the memory for the next tile's, which then arrive while this one is computed.
 #[inline]
 pub(crate) fn stream<T>(values: &[T], rows: Range<usize>) -> &[T] {
-    if KNOBS[1] > 0 {
-        simd::prefetch(&values[rows.end..values.len().min(rows.end + rows.len())]);
-    }
+    simd::prefetch(&values[rows.end..values.len().min(rows.end + rows.len())]);
     &values[rows]
 }

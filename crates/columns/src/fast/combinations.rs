@@ -101,6 +101,11 @@ impl<'a> Combinations<'a> {
         if let Some(value) = results.as_constant() {
             return Column::constant(value.clone(), rows);
         }
+        if let [Axis { source: Source::Row(rows), .. }] = &self.axes[..]
+            && rows.selection().period().is_some()
+        {
+            return results.take(&rows.selection());
+        }
         let codes: Vec<(usize, Ints)> = self.strides().map(|(axis, stride)| (stride, axis.codes_of_rows())).collect();
         let offset = self.strides().fold(0i64, |sum, (axis, by)| sum.wrapping_sub(axis.first.wrapping_mul(by as i64)));
         let last = self.count() as i64 - 1;

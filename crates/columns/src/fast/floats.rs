@@ -11,10 +11,7 @@ use datafusion_expr::Operator;
 use super::{both_valid, operand::Operand};
 use crate::{
     Column, Int, Ints,
-    column::{
-        constant_int,
-        tiles::{Tile, stream},
-    },
+    column::{constant_int, tiles::stream},
     plain,
     simd::{self, Side},
     with_ints,
@@ -53,9 +50,10 @@ pub(super) fn blend(
     other: &Column,
     nulls: Option<NullBuffer>,
 ) -> Option<Column> {
-    let mask = mask.clone();
-    Some(Column::formula(&[floats(chosen)?, floats(other)?], nulls, 2, move |[chosen, other], rows| {
-        Tile::Computed(simd::blend(&mask.slice(rows.start, rows.len()), chosen, other))
+    let words = simd::Words::new(mask);
+    Some(Column::formula(&[floats(chosen)?, floats(other)?], nulls, 2, move |chosen, other, rows, out| {
+        simd::extend_blended(out, &words[rows.start / 64..], rows.len(), chosen, other);
+        None
     }))
 }
 
@@ -145,9 +143,12 @@ fn floats(column: &Column) -> Option<&Column> {
 
 #[inline(always)]
 fn map(column: &Column, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
-    Some(Column::formula(&[floats(column)?], column.nulls().cloned(), effort, move |[x, _], _| match x {
-        Side::Constant(x) => Tile::Constant(f(x)),
-        Side::Slots(x) => Tile::Computed(simd::map(x, f)),
+    Some(Column::formula(&[floats(column)?], column.nulls().cloned(), effort, move |x, _, _, out| match x {
+        Side::Constant(x) => Some(f(x)),
+        Side::Slots(x) => {
+            simd::extend(out, x, f);
+            None
+        }
     }))
 }
 
@@ -158,10 +159,13 @@ pub(super) fn zip(
     effort: usize,
     f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static,
 ) -> Option<Column> {
-    Some(Column::formula(&[floats(left)?, floats(right)?], both_valid(left, right), effort, move |sides, rows| {
-        match sides {
-            [Side::Constant(x), Side::Constant(y)] => Tile::Constant(f(x, y)),
-            [x, y] => Tile::Computed(simd::zip(x, y, rows.len(), f)),
+    Some(Column::formula(&[floats(left)?, floats(right)?], both_valid(left, right), effort, move |x, y, rows, out| {
+        match (x, y) {
+            (Side::Constant(x), Side::Constant(y)) => Some(f(x, y)),
+            _ => {
+                simd::extend_zipped(out, x, y, rows.len(), f);
+                None
+            }
         }
     }))
 }
@@ -174,9 +178,11 @@ pub(super) fn zip_ints(
     f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static,
 ) -> Option<Column> {
     let ints = right.data_type().is_integer().then(|| right.ints())??.clone();
-    Some(Column::formula(&[floats(left)?], both_valid(left, right), 1, move |[x, _], rows| {
-        Tile::Computed(with_ints!(ints, |y| {
-            simd::zip(x, Side::Slots(stream(y, rows.clone())), rows.len(), move |x, y| f(x, y.wide() as f64))
-        }))
+    Some(Column::formula(&[floats(left)?], both_valid(left, right), 1, move |x, _, rows, out| {
+        with_ints!(ints, |y| {
+            let y = Side::Slots(stream(y, rows.clone()));
+            simd::extend_zipped(out, x, y, rows.len(), move |x, y| f(x, y.wide() as f64))
+        });
+        None
     }))
 }

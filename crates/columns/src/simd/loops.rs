@@ -32,13 +32,27 @@ pub fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -> R) {
 /// `f` of each row's pair.
 #[inline(always)]
 pub fn zip<A: Copy, B: Copy, R: Copy>(left: Side<A>, right: Side<B>, rows: usize, f: impl Fn(A, B) -> R) -> Vec<R> {
+    let mut out = Vec::with_capacity(rows);
+    extend_zipped(&mut out, left, right, rows, f);
+    out
+}
+
+/// Appends `f` of each row's pair.
+#[inline(always)]
+pub(crate) fn extend_zipped<A: Copy, B: Copy, R: Copy>(
+    out: &mut Vec<R>,
+    left: Side<A>,
+    right: Side<B>,
+    rows: usize,
+    f: impl Fn(A, B) -> R,
+) {
     let (left, right) = match (left, right) {
-        (Side::Constant(a), Side::Constant(b)) => return vec![f(a, b); rows],
-        (Side::Constant(a), Side::Slots(right)) => return map(right, move |b| f(a, b)),
-        (Side::Slots(left), Side::Constant(b)) => return map(left, move |a| f(a, b)),
+        (Side::Constant(a), Side::Constant(b)) => return out.resize(out.len() + rows, f(a, b)),
+        (Side::Constant(a), Side::Slots(right)) => return extend(out, right, move |b| f(a, b)),
+        (Side::Slots(left), Side::Constant(b)) => return extend(out, left, move |a| f(a, b)),
         (Side::Slots(left), Side::Slots(right)) => (&left[..rows], &right[..rows]),
     };
-    let mut out = Vec::with_capacity(rows);
+    out.reserve(rows);
     let slots = &mut out.spare_capacity_mut()[..rows];
     vectorised(
         #[inline(always)]
@@ -50,14 +64,18 @@ pub fn zip<A: Copy, B: Copy, R: Copy>(left: Side<A>, right: Side<B>, rows: usize
         },
     );
     // SAFETY: the loop wrote that many slots.
-    unsafe { out.set_len(rows) };
-    out
+    unsafe { out.set_len(out.len() + rows) };
+}
+
+/// Appends `value` so many times.
+pub(crate) fn fill(out: &mut Vec<f64>, value: f64, times: usize) {
+    extend(out, &vec![(); times], move |()| value);
 }
 
 /// Asks the memory for `values`, without waiting for them.
 #[inline]
 pub(crate) fn prefetch<T>(values: &[T]) {
-    for _line in values.chunks(64 / size_of::<T>()) {
+    for _line in values.chunks_exact(64 / size_of::<T>()) {
         // SAFETY: every such processor has the instruction, and it is only a hint.
         #[cfg(target_arch = "x86_64")]
         unsafe {

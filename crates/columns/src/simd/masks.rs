@@ -4,7 +4,7 @@
 use std::{arch::x86_64::*, mem::transmute};
 use std::{hint::select_unpredictable, mem::MaybeUninit, ops::Deref};
 
-use arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, ScalarBuffer};
 
 use super::{
     Level, Simd,
@@ -41,6 +41,11 @@ impl Words {
             && buffer.len() >= bits.offset() / 8 + words * 8
         {
             return Self(ScalarBuffer::new(buffer.clone(), bits.offset() / 64, words));
+        }
+        if bits.offset().is_multiple_of(8) {
+            let mut copy = MutableBuffer::from_len_zeroed(8 * words);
+            copy[..bits.len().div_ceil(8)].copy_from_slice(&buffer[bits.offset() / 8..][..bits.len().div_ceil(8)]);
+            return Self(copy.into());
         }
         Self(bits.bit_chunks().iter_padded().take(words).collect())
     }
@@ -103,21 +108,27 @@ fn pair_bits<A: Copy>(left: &[A], right: &[A], f: impl Fn(A, A) -> bool) -> Bool
 /// `chosen` for each row whose bit is set, and `other` for the rest.
 #[inline(always)]
 pub fn blend<T: Copy>(mask: &BooleanBuffer, chosen: Side<T>, other: Side<T>) -> Vec<T> {
-    let (rows, words) = (mask.len(), Words::new(mask));
-    let mut out = Vec::with_capacity(rows);
+    let mut out = Vec::with_capacity(mask.len());
+    extend_blended(&mut out, &Words::new(mask), mask.len(), chosen, other);
+    out
+}
+
+/// Appends [`blend`] of so many rows.
+#[inline(always)]
+pub(crate) fn extend_blended<T: Copy>(out: &mut Vec<T>, words: &[u64], rows: usize, chosen: Side<T>, other: Side<T>) {
+    out.reserve(rows);
     let (slots, rest) = out.spare_capacity_mut()[..rows].as_chunks_mut::<64>();
 
     for (slot, row) in rest.iter_mut().zip(slots.len() * 64..) {
-        slot.write(if mask.value(row) { chosen } else { other }.at(row));
+        slot.write(if words[row / 64] >> (row % 64) & 1 == 1 { chosen } else { other }.at(row));
     }
     if !slots.is_empty() {
         // A constant is one chunk that is read again and again.
         let repeated = ([chosen.at(0); 64], [other.at(0); 64]);
-        blend_chunks(slots, &words, chunks(chosen, &repeated.0), chunks(other, &repeated.1));
+        blend_chunks(slots, words, chunks(chosen, &repeated.0), chunks(other, &repeated.1));
     }
     // SAFETY: every whole chunk has been written, and the rest.
-    unsafe { out.set_len(rows) };
-    out
+    unsafe { out.set_len(out.len() + rows) };
 }
 
 /// The chunks of a side, and the step from one row's chunk to the next.
@@ -174,7 +185,7 @@ pub(crate) fn add_where<T: Copy>(sums: &mut [T], terms: &[(Words, T)], add: impl
 }
 
 /// How many bits are set. Arrow's own count is compiled without the instruction for it.
-pub(crate) fn count_set(mask: &BooleanBuffer) -> usize {
+pub fn count_set(mask: &BooleanBuffer) -> usize {
     let (words, whole) = (Words::new(mask), mask.len() / 64);
     let rest = words.get(whole).map_or(0, |word| word & !(u64::MAX << (mask.len() % 64)));
     vectorised(

@@ -13,10 +13,10 @@ use std::sync::OnceLock;
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
 pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
-pub(crate) use loops::prefetch;
 pub use loops::{extend, map, zip};
-pub use masks::{Side, bits, blend, zip_bits};
-pub(crate) use masks::{Words, add_where, count_set, set_positions};
+pub(crate) use loops::{extend_zipped, fill, prefetch};
+pub use masks::{Side, bits, blend, count_set, zip_bits};
+pub(crate) use masks::{Words, add_where, extend_blended, set_positions};
 pub(crate) use width::{Width, with_width};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.

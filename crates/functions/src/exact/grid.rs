@@ -4,6 +4,8 @@
 //! so they add up as integers, in any order; and so do the fine parts. The remainder is zero unless the term is
 //! millions of times smaller than the greatest that the grid is made for.
 
+use std::ops::RangeInclusive;
+
 use arrow::buffer::BooleanBuffer;
 use baton_columns::simd;
 
@@ -19,19 +21,19 @@ pub(crate) struct Grid {
     fine: f64,
 }
 
-/// The biased exponent of the term that is furthest from zero.
-pub(crate) fn greatest_exponent(terms: &[f64]) -> u64 {
-    let greatest = simd::vectorised(
+/// Bounds on the biased exponents of the terms that are not zero.
+pub(crate) fn exponents(terms: &[f64]) -> RangeInclusive<u64> {
+    simd::vectorised(
         #[inline(always)]
         |_| {
-            let mut greatest = 0;
+            let (mut least, mut greatest) = (u64::MAX, 0);
             for term in terms {
-                greatest = (term.abs().to_bits() as i64).max(greatest);
+                let size = term.abs().to_bits();
+                (least, greatest) = (least.min(size.wrapping_sub(1)), greatest.max(size));
             }
-            greatest
+            least >> FRACTION_BITS..=greatest >> FRACTION_BITS
         },
-    );
-    greatest as u64 >> FRACTION_BITS
+    )
 }
 
 #[inline(always)]
@@ -54,32 +56,36 @@ impl Grid {
             .then(|| Self { coarse: one_and_a_half(exponent), fine: one_and_a_half(exponent - part_bits - 1) })
     }
 
-    /// The sums of the terms' parts, and whether any has a remainder.
-    pub fn total(self, terms: &[f64]) -> (Parts, bool) {
-        simd::vectorised(
-            #[inline(always)]
-            move |_| {
-                let (mut coarse, mut fine, mut remainders) = (0, 0, 0);
-                for &term in terms {
-                    let (parts, remainder) = self.cut(term);
-                    (coarse, fine, remainders) = (coarse + parts[0], fine + parts[1], remainders | remainder.to_bits());
-                }
-                ([coarse, fine], remainders << 1 != 0)
-            },
-        )
+    /// Whether a term of this exponent can have a remainder. If not, no greater one can.
+    pub fn may_leave_remainder(self, exponent: u64) -> bool {
+        exponent < self.fine.to_bits() >> FRACTION_BITS
     }
 
-    /// Writes the parts of each term, and says whether any has a remainder.
-    pub fn cut_each(self, terms: &[f64], all: &mut [Parts]) -> bool {
+    /// The sums of the terms' parts.
+    pub fn total(self, terms: &[f64]) -> Parts {
+        let sums = simd::vectorised(
+            #[inline(always)]
+            move |_| {
+                let (mut coarse, mut fine) = (0u64, 0u64);
+                for &term in terms {
+                    let (rounded, _) = self.cut(term);
+                    (coarse, fine) = (coarse.wrapping_add(rounded[0]), fine.wrapping_add(rounded[1]));
+                }
+                [coarse, fine]
+            },
+        );
+        self.parts(sums, terms.len() as u64)
+    }
+
+    /// Writes the parts of each term.
+    pub fn cut_each(self, terms: &[f64], all: &mut [Parts]) {
         simd::vectorised(
             #[inline(always)]
             move |_| {
-                let (grid, mut remainders) = (self, 0);
+                let grid = self;
                 for (slot, &term) in all.iter_mut().zip(terms) {
-                    let (parts, remainder) = grid.cut(term);
-                    (*slot, remainders) = (parts, remainders | remainder.to_bits());
+                    *slot = grid.parts(grid.cut(term).0, 1);
                 }
-                remainders << 1 != 0
             },
         )
     }
@@ -101,11 +107,19 @@ impl Grid {
         simd::bits(terms, move |term| self.remainder(term) != 0.0)
     }
 
+    /// From the sums of what [`Self::cut`] gives for so many terms.
     #[inline(always)]
-    fn cut(self, term: f64) -> (Parts, f64) {
+    fn parts(self, [coarse, fine]: [u64; 2], terms: u64) -> Parts {
+        let part = |sum: u64, rounder: f64| sum.wrapping_sub(rounder.to_bits().wrapping_mul(terms)) as i64;
+        [part(coarse, self.coarse), part(fine, self.fine)]
+    }
+
+    /// Each part plus the bits of the number that has rounded it, and the remainder.
+    #[inline(always)]
+    fn cut(self, term: f64) -> ([u64; 2], f64) {
         let step = |term: f64, rounder: f64| {
             let rounded = term + rounder;
-            (rounded.to_bits() as i64 - rounder.to_bits() as i64, term - (rounded - rounder))
+            (rounded.to_bits(), term - (rounded - rounder))
         };
         let (coarse, left) = step(term, self.coarse);
         let (fine, remainder) = step(left, self.fine);

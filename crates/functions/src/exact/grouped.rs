@@ -12,7 +12,7 @@ use baton_columns::{
 
 use super::{
     FloatSum,
-    grid::{Grid, Parts, accumulate, greatest_exponent, minus, plus},
+    grid::{Grid, Parts, accumulate, exponents, minus, plus},
 };
 use crate::Grouping;
 
@@ -66,7 +66,7 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
             Targets::Places(&ids, if groups <= FEW_GROUPS { PLACES_OF_FEW } else { 1 })
         }
     };
-    let mut scratch = vec![[0; 2]; (4 * TILE_ROWS).min(terms[0][0].rows()) + 1];
+    let mut scratch = vec![[0; 2]; TILE_ROWS.min(terms[0][0].rows()) + 1];
     each_tile(terms, |at, rows, [terms]| match terms {
         Side::Slots(terms) => sums[at].add_tile(&targets, rows, terms, &mut scratch),
         Side::Constant(term) => sums[at].add_tile(&targets, rows.clone(), &vec![term; rows.len()], &mut scratch),
@@ -110,8 +110,7 @@ impl GroupedSums {
     }
 
     /// Makes room for these terms to wait, and says whether it could. One may be too large for any grid.
-    fn make_room(&mut self, terms: &[f64], places: usize) -> bool {
-        let exponent = greatest_exponent(terms);
+    fn make_room(&mut self, terms: &[f64], exponent: u64, places: usize) -> bool {
         let fits = |it: &Waiting| exponent <= it.exponent && terms.len() <= it.room && places == it.places;
         if !self.waiting.as_ref().is_some_and(fits) {
             let room = LEAST_ROOM.max(ROOM_PER_GROUP * self.sums.len()).next_power_of_two();
@@ -124,21 +123,22 @@ impl GroupedSums {
     }
 
     fn add_tile(&mut self, targets: &Targets, rows: Range<usize>, terms: &[f64], scratch: &mut [Parts]) {
-        let has_room = self.make_room(terms, if let Targets::Places(_, places) = targets { *places } else { 1 });
+        let (least, greatest) = exponents(terms).into_inner();
+        let has_room =
+            self.make_room(terms, greatest, if let Targets::Places(_, places) = targets { *places } else { 1 });
         let Some(Waiting { grid, room, places, parts, .. }) = self.waiting.as_mut().filter(|_| has_room) else {
             return rows.zip(terms).for_each(|(row, &term)| self.sums[targets.group(row)].add(term));
         };
         *room -= terms.len();
         parts.resize(*places * self.sums.len(), [0; 2]);
-        let has_remainders = match *targets {
+        match *targets {
             Targets::Runs(groups, starts) => add_runs(*grid, parts, (groups, starts), &rows, terms, scratch),
             Targets::Places(positions, _) => {
-                let has_remainders = grid.cut_each(terms, scratch);
+                grid.cut_each(terms, scratch);
                 scatter(parts, &positions[rows.clone()], scratch);
-                has_remainders
             }
-        };
-        if has_remainders {
+        }
+        if grid.may_leave_remainder(least) {
             for at in grid.with_remainder(terms).set_indices() {
                 self.sums[targets.group(rows.start + at)].add(grid.remainder(terms[at]));
             }
@@ -154,7 +154,7 @@ fn scatter(sums: &mut [Parts], positions: &[u32], terms: &[Parts]) {
     rest.iter().zip(terms.1).for_each(add);
 }
 
-/// Adds the terms of these `rows`, and says whether any has a remainder.
+/// Adds the terms of these `rows`.
 fn add_runs(
     grid: Grid,
     sums: &mut [Parts],
@@ -162,24 +162,19 @@ fn add_runs(
     rows: &Range<usize>,
     terms: &[f64],
     scratch: &mut [Parts],
-) -> bool {
+) {
     let first = starts.partition_point(|&start| start as usize <= rows.start) - 1;
     let runs = first..starts.partition_point(|&start| (start as usize) < rows.end);
     let bound = |run: usize| (starts[run] as usize).clamp(rows.start, rows.end) - rows.start;
     let mut add = |run: usize, parts| sums[groups[run] as usize] = plus(sums[groups[run] as usize], parts);
     if runs.len() * LONG_RUN_ROWS <= terms.len() {
-        return runs.fold(false, |earlier, run| {
-            let (parts, has_remainders) = grid.total(&terms[bound(run)..bound(run + 1)]);
-            add(run, parts);
-            earlier | has_remainders
-        });
+        return runs.for_each(|run| add(run, grid.total(&terms[bound(run)..bound(run + 1)])));
     }
     // No branch depends on the length of a run, which the processor could not guess.
-    let has_remainders = grid.cut_each(terms, scratch);
+    grid.cut_each(terms, scratch);
     scratch[terms.len()] = [0; 2];
     accumulate(&mut scratch[..=terms.len()]);
     runs.for_each(|run| add(run, minus(scratch[bound(run + 1)], scratch[bound(run)])));
-    has_remainders
 }
 
 #[cfg(test)]
@@ -217,7 +212,7 @@ mod tests {
                 assert!(differences.iter().all(|it| it.round() == 0.0), "exponent {exponent}, spread {spread}");
             }
         }
-        let grid = |term| Grid::new(greatest_exponent(&[1.0, term]), 46);
+        let grid = |term| Grid::new(*exponents(&[1.0, term]).end(), 46);
         assert!([f64::MAX, f64::INFINITY, -f64::NAN].into_iter().all(|term| grid(term).is_none()));
     }
 }

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use baton_columns::{Batch, Iteration, Selection};
+use baton_columns::{Batch, Column, Iteration, Selection};
 
 use super::{AggregateSpec, KEY_BYTES, STREAMED_GROUPS, long_bytes};
 use crate::{
@@ -11,6 +11,9 @@ use crate::{
     keys::{Codes, KeySet},
     lane::{Downstream, Operation},
 };
+
+/// Fewer are not worth a batch of their own.
+const MANY_NULLS: usize = 256;
 
 pub(super) struct Distinct {
     spec: Arc<AggregateSpec>,
@@ -37,6 +40,21 @@ impl Distinct {
             is_whole_lane: true,
             long_bytes: 0,
         }
+    }
+
+    fn add(&mut self, mut batch: Batch, next: &mut Downstream) -> Result<()> {
+        self.rows += batch.rows();
+        if let Some(codes) = Codes::of(batch.columns(), batch.rows()) {
+            let used = Codes::used(&codes.tally());
+            batch = Batch::new(codes.keys(&used), used.len());
+        }
+        let new = self.seen.insert(batch.columns(), batch.rows())?;
+        self.long_bytes += long_bytes(batch.columns(), new.len());
+        if let Some(passing_rows) = self.spec.verdict(self.seen.len(), self.rows, self.held_bytes()) {
+            self.forget();
+            self.passing_rows = passing_rows;
+        }
+        next.emit(if new.len() == batch.rows() { batch } else { batch.take(&Selection::new(new)) })
     }
 
     fn forget(&mut self) {
@@ -68,18 +86,17 @@ impl Operation for Distinct {
             self.passing_rows = self.passing_rows.saturating_sub(batch.rows());
             return next.emit(batch);
         }
-        self.rows += batch.rows();
-        if let Some(codes) = Codes::of(batch.columns(), batch.rows()) {
-            let used = Codes::used(&codes.tally());
-            batch = Batch::new(codes.keys(&used), used.len());
+        // In `count(DISTINCT CASE WHEN ... END)` most rows have no value, and those have few keys.
+        if let Some((last, others)) = batch.columns().split_last().filter(|(last, _)| last.as_constant().is_none())
+            && let Some(valid) = last.nulls().filter(|nulls| nulls.null_count() > MANY_NULLS.max(nulls.len() / 2))
+        {
+            let without = Selection::from_mask(&!valid.inner());
+            let keys =
+                others.iter().map(|key| key.take(&without)).chain([Column::null(last.data_type(), without.rows())]);
+            self.add(Batch::new(keys.collect(), without.rows()), next)?;
+            batch = batch.filter(valid.inner());
         }
-        let new = self.seen.insert(batch.columns(), batch.rows())?;
-        self.long_bytes += long_bytes(batch.columns(), new.len());
-        if let Some(passing_rows) = self.spec.verdict(self.seen.len(), self.rows, self.held_bytes()) {
-            self.forget();
-            self.passing_rows = passing_rows;
-        }
-        next.emit(if new.len() == batch.rows() { batch } else { batch.take(&Selection::new(new)) })
+        if batch.rows() == 0 { Ok(()) } else { self.add(batch, next) }
     }
 
     fn held_bytes(&self) -> usize {

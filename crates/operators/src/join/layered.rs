@@ -1,10 +1,10 @@
 //! Gives the pairs in [layers](crate::layers), where each left row has the same few matches, and a later operator groups
 //! the pairs by their left row.
 
-use baton_columns::{BATCH_ROWS, Batch, Int, Ints, Selection, TILE_ROWS, simd, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Int, Ints, Selection, TILE_ROWS, simd, with_ints};
 
-use super::{Found, Index, Join};
-use crate::{Result, lane::Downstream, layers::Layers, order::changes_if_sorted};
+use super::{Index, Join};
+use crate::{Result, keys::Codes, lane::Downstream, layers::Layers, order::changes_if_sorted};
 
 /// With more, a batch would have too few groups for a loop over each layer to pay.
 const MOST_LAYERS: usize = BATCH_ROWS / 64;
@@ -54,15 +54,26 @@ impl Join {
             return Ok((2..=MOST_LAYERS).contains(&index.rows.rows()).then(firsts));
         }
         let key = spec.left_key.evaluate(left, next.iteration)?;
-        let own_key = |rows: &Batch| spec.right_key.evaluate(rows, next.iteration);
-        let Found::Ids(ids) = index.find(&key, left.rows(), spec.nulls_match, spec.kernels, own_key)? else {
-            return Ok(None);
+        let find = |key: &[Column], rows: usize| {
+            let matches = Vec::from_iter(
+                index.keys.find(key, rows, spec.nulls_match)?.into_iter().map(|id| index.keys.rows_of(id)),
+            );
+            let count = matches[0].len();
+            let suits = (2..=MOST_LAYERS).contains(&count) && matches.iter().all(|rows| rows.len() == count);
+            Result::<_>::Ok(suits.then(|| (Vec::from_iter(matches.iter().map(|rows| rows.start)), count)))
         };
-        let count = index.keys.rows_of(ids[0]).len();
-        if !(2..=MOST_LAYERS).contains(&count) || ids.iter().any(|&id| index.keys.rows_of(id).len() != count) {
-            return Ok(None);
-        }
-        Ok(Some((Ints::of_each(&ids, 0, last, |id| index.keys.rows_of(id).start.into()), count)))
+        let firsts = match Codes::of(&key, left.rows()) {
+            None => find(&key, left.rows())?,
+            Some(codes) => {
+                let used = Codes::used(&codes.tally());
+                find(&codes.keys(&used), used.len())?.map(|(firsts, count)| {
+                    let mut by_code = vec![0; codes.count];
+                    used.iter().zip(firsts).for_each(|(&code, first)| by_code[code as usize] = first);
+                    (codes.codes.look_up(&by_code), count)
+                })
+            }
+        };
+        Ok(firsts.map(|(firsts, count)| (Ints::of_each(&firsts, 0, last, i64::from), count)))
     }
 }
 

@@ -165,6 +165,13 @@ fn append_digit(codes: &mut [i16], column: &Column, first: i64, radix: i16) {
 }
 
 fn tally(codes: &Ints, count: usize) -> Arc<[u32]> {
+    // A pass in vector instructions costs about a fortieth of counting row by row.
+    if with_ints!(codes, |codes| count * size_of_val(codes) <= 32 * codes.len()) {
+        fn rows<T: Int>(codes: &[T], wanted: T) -> u32 {
+            simd::count_set(&simd::bits(codes, move |code| code == wanted)) as u32
+        }
+        return (0..count as i64).map(|code| with_ints!(codes, |codes| rows(codes, Int::wrap(code)))).collect();
+    }
     // Neighbours often have one code. With a counter each, an increment need not wait for the one before.
     let mut counters = vec![[0u32; 4]; count];
     with_ints!(codes, |codes| {

@@ -71,12 +71,12 @@ impl Layers {
 
     /// The row of each group, if `mask` has just one.
     fn only_rows(&self, mask: &BooleanBuffer) -> Option<Selection> {
-        (self.count > 1 && mask.count_set_bits() == self.groups).then_some(())?;
+        (self.count > 1 && simd::count_set(mask) == self.groups).then_some(())?;
         let mut rows = vec![-1; self.groups];
         for first in (0..mask.len()).step_by(self.groups) {
             rows = simd::blend(&mask.slice(first, self.groups), Side::Constant(first as i32), Side::Slots(&rows));
         }
-        (!rows.contains(&-1)).then_some(())?;
+        (!simd::bits(&rows, |row| row < 0).has_true()).then_some(())?;
         rows.iter_mut().zip(0..).for_each(|(row, group)| *row += group);
         Some(Selection::from_ints(Ints::bounded(rows, 0, mask.len() as i64 - 1), None))
     }

@@ -30,7 +30,7 @@ impl Layers {
                 }
             };
             // A NULL shares its standing with the least or the greatest integer, and does not tie with it.
-            if column.nulls().is_some() || firsts.count_set_bits() == self.groups {
+            if column.nulls().is_some() || simd::count_set(&firsts) == self.groups {
                 break;
             }
         }

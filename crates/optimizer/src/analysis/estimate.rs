@@ -30,6 +30,8 @@ const LIST_ITEMS: f64 = 3.0;
 pub(super) const SCORES: f64 = 1000.0;
 /// A column with more values than this in one batch of a stream may well have new ones in each.
 const MOST_CATEGORIES: f64 = 1000.0;
+/// The smaller side of a cross join in the loop. Far more would hide every other cost of the plan.
+const MOST_CROSSED_ROWS: f64 = 1000.0;
 /// Keeps chains of cross joins finite.
 const MOST_ROWS: f64 = 1e18;
 
@@ -291,6 +293,13 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<Limit>, o
         Relation::Filter(input, _) => all[*input].rows * selectivity(all[*input].is_grouped),
         Relation::Join(left, right, join) => {
             let (left, right) = (&all[*left], &all[*right]);
+            if join.kind == JoinKind::Inner
+                && join.keys.is_empty()
+                && join.condition.is_none()
+                && let (Scope::EachVersion, Outlook::Likely) = (scoped.scopes[node], outlook)
+            {
+                return left.rows.max(right.rows) * left.rows.min(right.rows).min(MOST_CROSSED_ROWS);
+            }
             join_rows(left, right, join, selectivity(left.is_grouped && right.is_grouped))
         }
         Relation::Aggregate(input, aggregation) => all[*input].groups(&aggregation.keys),

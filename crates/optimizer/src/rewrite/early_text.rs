@@ -22,6 +22,7 @@ pub(crate) fn search_text_early(graph: Graph) -> Graph {
         is_target: (0..graph.nodes.len()).map(|node| !is_passed(node)).collect(),
         is_reader: varying_nodes(&graph).into_iter().enumerate().map(is_reader).collect(),
         is_wanted: summarises_text,
+        split: None,
     };
     move_parts(graph, goal)
 }

@@ -28,7 +28,7 @@ pub(crate) fn hoist_fixed_parts(graph: Graph) -> Graph {
     // A node that only picks columns is left with its reader, and so does not run once.
     let is_target: Vec<bool> = nodes.map(|(node, varies)| !varies && node.relation.as_renaming().is_none()).collect();
     let is_reader = is_target.iter().map(|is_target| !is_target).collect();
-    move_parts(graph, Goal { is_target, is_reader, is_wanted: |part| part.effort() >= LEAST_EFFORT })
+    move_parts(graph, Goal { is_target, is_reader, is_wanted: |part| part.effort() >= LEAST_EFFORT, split: None })
 }
 
 /// Which fixed parts are to move, and where to.
@@ -38,7 +38,12 @@ pub(super) struct Goal {
     /// For each node, whether parts are taken out of its expressions.
     pub is_reader: Vec<bool>,
     pub is_wanted: fn(&Expr) -> bool,
+    /// If it is set, a part moves only as far as this takes it apart at the target.
+    pub split: Option<Split>,
 }
+
+/// Gives what is to be computed at the target, and what the reader then computes from that, as its column 0.
+type Split = fn(&Expr) -> Option<(Expr, Expr)>;
 
 /// Computes the largest wanted parts at the first target below their reader, and passes their values up.
 pub(super) fn move_parts(mut graph: Graph, goal: Goal) -> Graph {
@@ -49,7 +54,10 @@ pub(super) fn move_parts(mut graph: Graph, goal: Goal) -> Graph {
         if let Relation::Project(input, _) | Relation::Filter(input, _) | Relation::Aggregate(input, _) = node.relation
             && hoister.goal.is_reader[id]
         {
-            for expr in node.relation.exprs_mut() {
+            let is_projection = matches!(node.relation, Relation::Project(..));
+            for expr in
+                node.relation.exprs_mut().into_iter().filter(|expr| !(is_projection && expr.as_column().is_some()))
+            {
                 reads_extras[id] |= hoister.replace_parts(&graph, id, input, expr, Use::Certain);
             }
         }
@@ -106,10 +114,14 @@ impl Hoister {
         if !expr.depends_on_version()
             && (used == Use::InPlaceOfText || (self.goal.is_wanted)(expr))
             && !columns_of([&*expr]).is_empty()
-            && let Some(position) = self.request(graph, reader, input, expr.clone(), used)
+            && let Some((position, rest)) = self.request(graph, reader, input, expr.clone(), used)
         {
-            *expr = Expr::column(graph.width(input) + position, expr.data_type.clone());
+            *expr = rest.renumbered(|_| graph.width(input) + position);
             return true;
+        }
+        // Rules remember what they have found in a prepared column.
+        if self.goal.split.is_some() && matches!(expr.kind, ExprKind::Rules(_)) {
+            return false;
         }
         // Only the first operand of these is evaluated for every row, and a rule's argument perhaps for none.
         let certain_children = match expr.kind {
@@ -132,33 +144,36 @@ impl Hoister {
     }
 
     /// Has `node` give the value of `expr` as an extra, if it can be computed once. Gives its position among the
-    /// extras.
-    fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, used: Use) -> Option<usize> {
-        let extra = if !self.goal.is_target[node] {
+    /// extras, and how `expr` follows from it.
+    fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, used: Use) -> Option<(usize, Expr)> {
+        let (extra, rest) = if !self.goal.is_target[node] {
             if let Relation::Filter(_, condition) = &graph.nodes[node].relation
                 && used != Use::InPlaceOfText
+                && self.goal.split.is_none()
                 && !is_worth_all_rows(graph, &expr, condition)
             {
                 return None;
             }
             let Descent { side, input, mut exprs } = descend(graph, node, &[expr], |made| !made.depends_on_version())?;
             let keeps_rows = keeps_rows_at_first(graph, node, side);
-            Extra::Passed {
-                side,
-                position: self.request(graph, reader, input, exprs.pop()?, used.unless(!keeps_rows))?,
-            }
-        } else if used == Use::Certain || !expr.can_fail() {
+            let (position, rest) = self.request(graph, reader, input, exprs.pop()?, used.unless(!keeps_rows))?;
+            (Extra::Passed { side, position }, rest)
+        } else {
+            let (expr, rest) = match self.goal.split {
+                Some(split) => split(&expr)?,
+                None => (expr.clone(), Expr::column(0, expr.data_type)),
+            };
+            (used == Use::Certain || !expr.can_fail()).then_some(())?;
             let known =
                 self.extras[node].iter().find(|extra| matches!(extra, Extra::Computed(known, _) if *known == expr));
-            known.cloned().unwrap_or(Extra::Computed(expr, reader))
-        } else {
-            return None;
+            (known.cloned().unwrap_or(Extra::Computed(expr, reader)), rest)
         };
         let extras = &mut self.extras[node];
-        Some(extras.iter().position(|known| *known == extra).unwrap_or_else(|| {
+        let position = extras.iter().position(|known| *known == extra).unwrap_or_else(|| {
             extras.push(extra);
             extras.len() - 1
-        }))
+        });
+        Some((position, rest))
     }
 
     /// Adds a node, and gives it twice: with its own columns, and with its extras too.

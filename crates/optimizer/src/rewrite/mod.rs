@@ -19,6 +19,7 @@ pub(crate) mod join_keys;
 pub(crate) mod join_order;
 pub(crate) mod merge;
 pub(crate) mod names;
+pub(crate) mod narrow_features;
 pub(crate) mod outer_joins;
 pub(crate) mod partition_totals;
 pub(crate) mod pushdown;

@@ -18,7 +18,7 @@ use crate::analysis::{Estimate, estimate_unscoped};
 /// A longer chain of nodes is not followed, as each of its nodes might do so again.
 const MOST_STEPS: usize = 32;
 /// Only so small a table is sure to leave a partition small.
-const MOST_MATCHED_ROWS: f64 = 100_000.0;
+const MOST_MATCHED_ROWS: f64 = 500_000.0;
 
 /// Replaces each such join.
 pub(crate) fn window_row_totals(graph: Graph) -> Graph {

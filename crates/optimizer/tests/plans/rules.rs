@@ -26,7 +26,8 @@ const OPTIONAL: &[(&str, &str)] = &[
     ),
     (
         "window-row-totals",
-        "pairs: SELECT claim_id, abs(amount_cents / 2.0 - cutoff) AS gap FROM claims CROSS JOIN bar\n\
+        "centres: SELECT k * $iteration AS at FROM (VALUES (1), (2)) AS t(k)\n\
+         pairs: SELECT claim_id, abs(amount_cents - at) AS gap FROM claims CROSS JOIN centres\n\
          out: SELECT claim_id FROM pairs p WHERE gap = (SELECT min(gap) FROM pairs o WHERE o.claim_id = p.claim_id)",
     ),
     ("join-partition-totals", "out: SELECT sum(day + $iteration) OVER (PARTITION BY region) AS x FROM claims"),
@@ -75,6 +76,10 @@ const OPTIONAL: &[(&str, &str)] = &[
          AND premium_cents < (SELECT sum(amount_cents) FROM claims c WHERE c.policy_id = p.policy_id)",
     ),
     ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"),
+    (
+        "narrow-features",
+        "features: SELECT line_items / 3.0 - 1 AS items FROM claims\nout: SELECT sum(items * $iteration) AS x FROM features",
+    ),
     (
         "search-text-early",
         "out: SELECT holder_age + $iteration AS x, notes LIKE '%police%' AS y FROM claims JOIN policies USING (policy_id)",

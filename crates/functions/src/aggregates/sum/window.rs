@@ -13,7 +13,7 @@ use crate::{
     Frames, Result, Signature,
     exact::{
         FloatSum, UnroundedSums, WideSum, float_terms,
-        grid::{Grid, accumulate, greatest_exponent, minus},
+        grid::{Grid, accumulate, exponents, minus},
         wide_terms,
     },
     look_up,
@@ -91,10 +91,9 @@ fn on_grid(frames: &Frames, terms: &[f64]) -> Option<Vec<f64>> {
     let terms = valid.as_deref().unwrap_or(terms);
     // The parts of any frame must fit in a float.
     let part_bits = 52 - u64::from(terms.len().max(4).next_power_of_two().ilog2());
-    let (grid, mut totals) = (Grid::new(greatest_exponent(terms), part_bits)?, vec![[0; 2]; terms.len() + 1]);
-    if grid.cut_each(terms, &mut totals) {
-        return None;
-    }
+    let grid = Grid::new(*exponents(terms).end(), part_bits).filter(|grid| !grid.with_remainder(terms).has_true())?;
+    let mut totals = vec![[0; 2]; terms.len() + 1];
+    grid.cut_each(terms, &mut totals);
     accumulate(&mut totals);
     let (ends, starts) = (look_up(&totals, frames.ends), look_up(&totals, frames.starts));
     Some(zip(&ends, &starts, move |end, start| {
