@@ -8,7 +8,7 @@ use std::{ops::Range, sync::OnceLock};
 use arrow::{buffer::NullBuffer, datatypes::DataType};
 
 use super::{Column, Form, Recipe, Stored, tiles};
-use crate::simd::Side;
+use crate::simd::{self, Side};
 
 /// A longer formula is written out. That bounds the depth of the stack, and the columns that it keeps alive.
 const MOST_STEPS: usize = 96;
@@ -45,6 +45,18 @@ impl Column {
         }
         let [column] = column;
         column
+    }
+
+    /// `f` of each of its floats, once that is read. `effort` is about how many additions `f` is worth.
+    #[inline(always)]
+    pub fn map_floats(&self, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Self {
+        Self::formula(&[self], self.nulls().cloned(), effort, move |x, _, _, out| match x {
+            Side::Constant(x) => Some(f(x)),
+            Side::Slots(x) => {
+                simd::extend(out, x, f);
+                None
+            }
+        })
     }
 
     /// Replaces each formula by its values. The steps that they have in common are computed once.

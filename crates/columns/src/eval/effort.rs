@@ -8,6 +8,8 @@ use crate::{Column, fast::Combinations, plain::Function};
 
 /// The unit is one simple pass over narrow integers, about a tenth of a nanosecond a row.
 const LOOK_UP: usize = 4;
+/// Floats are mostly looked up one at a time, which costs as much as many steps over a tile.
+const FLOAT_LOOK_UP: usize = 10;
 const AXIS: usize = 3;
 /// A function that has no kernel of ours.
 const PLAIN: usize = 150;
@@ -50,13 +52,15 @@ impl Effort {
         self.passes > LOOK_UP
     }
 
-    /// Whether these do.
-    pub fn is_saved_by(&self, combinations: &Combinations, columns: &[Column], rows: usize) -> bool {
-        let unread = columns.iter().filter(|column| column.as_unread_take().is_some()).count();
+    /// Whether these do, for a result of this type.
+    pub fn is_saved_by(&self, combinations: &Combinations, columns: &[Column], result: &DataType) -> bool {
+        let look_up = |of: &DataType, otherwise| if *of == DataType::Float64 { FLOAT_LOOK_UP } else { otherwise };
+        let unread = columns.iter().filter(|column| column.as_unread_take().is_some());
+        let (unread, rows) = (unread.map(|column| look_up(column.data_type(), 1)).sum::<usize>(), columns[0].rows());
         let combining = if combinations.axes() == 1 { 0 } else { AXIS * combinations.axes() };
         // Listing, and making the results compact, is not vectorised.
         let listing = (self.passes + 20 * combinations.axes() + LOOK_UP * columns.len()) * combinations.count();
-        (self.passes + unread) * rows > (LOOK_UP + combining) * rows + listing
+        (self.passes + unread) * rows > (look_up(result, LOOK_UP) + combining) * rows + listing
     }
 }
 
@@ -64,7 +68,6 @@ fn passes(function: &Function, form: &Form, nodes: &[Node]) -> usize {
     let varying = || form.arguments.iter().zip(&form.is_literal).filter(|(_, is_literal)| !**is_literal);
     let types = || varying().map(|(&argument, _)| &nodes[argument].form.data_type);
     let is_simple = |of: &DataType| of.is_integer() || matches!(of, DataType::Float64 | DataType::Boolean);
-    let width = if form.data_type == DataType::Float64 { 2 } else { 1 };
     match function {
         // A function of one dictionary is remembered for each entry anyway.
         _ if types().eq([&DataType::Utf8]) => 1,
@@ -76,16 +79,16 @@ fn passes(function: &Function, form: &Form, nodes: &[Node]) -> usize {
             }
         }
         _ if !types().chain([&form.data_type]).all(is_simple) => PLAIN,
-        Function::Binary(Operator::Divide | Operator::Modulo) if form.is_literal[1] => 3 * width,
+        Function::Binary(Operator::Divide | Operator::Modulo) if form.is_literal[1] => 3,
         Function::Binary(Operator::Divide | Operator::Modulo) => 8,
         Function::InList(list) => list.len().min(PLAIN),
         Function::Scalar(function) => match function.name() {
-            "abs" | "least" | "greatest" | "nullif" | "floor" | "ceil" | "trunc" | "signum" => width,
+            "abs" | "least" | "greatest" | "nullif" | "floor" | "ceil" | "trunc" | "signum" => 1,
             "round" | "sqrt" => 8,
             "exp" | "ln" | "log2" | "log10" => 25,
             _ => PLAIN,
         },
         Function::Cast if form.data_type.is_integer() => 0,
-        _ => width,
+        _ => 1,
     }
 }

@@ -133,8 +133,9 @@ impl<'a> Frame<'a> {
         };
         let columns: Vec<Column> =
             effort.columns.iter().map(|node| self.batch.column(position(node)).clone()).collect();
+        let result = &self.dag.nodes[id].form.data_type;
         let combinations =
-            Combinations::of(&columns, most).filter(|found| effort.is_saved_by(found, &columns, self.batch.rows()))?;
+            Combinations::of(&columns, most).filter(|found| effort.is_saved_by(found, &columns, result))?;
         let mut listed = vec![Column::null(&DataType::Null, combinations.count()); self.batch.columns().len()];
         effort.columns.iter().zip(combinations.list()).for_each(|(node, column)| listed[position(node)] = column);
         let listed = Batch::new(listed, combinations.count());

@@ -26,9 +26,20 @@ pub(super) fn binary(operator: Operator, left: &Column, right: &Column) -> Optio
         Operator::Plus => zip(left, right, 1, |a, b| a + b),
         Operator::Minus => zip(left, right, 1, |a, b| a - b),
         Operator::Multiply => zip(left, right, 1, |a, b| a * b),
-        Operator::Divide => zip(left, right, DIVISION, |a, b| a / b),
+        Operator::Divide => divide(left, right),
         _ => None,
     }
+}
+
+fn divide(left: &Column, right: &Column) -> Option<Column> {
+    Some(Column::formula(&[floats(left)?, floats(right)?], both_valid(left, right), DIVISION, |x, y, rows, out| {
+        match (x, y) {
+            (Side::Constant(x), Side::Constant(y)) => return Some(x / y),
+            (Side::Slots(x), Side::Constant(y)) => simd::extend_divided(out, x, y),
+            _ => simd::extend_zipped(out, x, y, rows.len(), |x, y| x / y),
+        }
+        None
+    }))
 }
 
 pub(super) fn negate(column: &Column) -> Option<Column> {
@@ -37,6 +48,9 @@ pub(super) fn negate(column: &Column) -> Option<Column> {
 
 pub(super) fn from_ints(column: &Column) -> Option<Column> {
     let constant = |value: f64| Column::constant(value.into(), column.rows());
+    if let Some((once, cycle)) = column.as_cycle() {
+        return Some(from_ints(once)?.take(cycle));
+    }
     match column.bools() {
         Some(bools) => blend(bools, &constant(1.0), &constant(0.0), column.nulls().cloned()),
         None => zip_ints(&constant(0.0), column, |_, x| x),
@@ -78,17 +92,19 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
         ("signum", [x]) => map(x, 1, |x| if x == 0.0 { 0.0 } else { x.signum() }),
         ("nanvl", [x, y]) if y.nulls().is_none() => zip(x, y, 1, |a, b| if a.is_nan() { b } else { a }),
         ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => map(x, DIVISION, f64::sqrt),
-        ("exp", [x]) => map(
+        ("exp", [x]) => series(
             x,
-            SERIES,
             #[inline(always)]
-            |x| plain::exp(x),
+            |x| plain::begin_exp(x, 0.0),
+            #[inline(always)]
+            |begun| plain::finish_exp(begun),
         ),
-        ("ln", [x]) => map(
+        ("ln", [x]) => series(
             x,
-            SERIES,
             #[inline(always)]
-            |x| plain::ln(x),
+            |x| plain::begin_ln(x),
+            #[inline(always)]
+            |begun| plain::finish_ln(begun),
         ),
         ("log2", [x]) => map(
             x,
@@ -142,14 +158,23 @@ fn floats(column: &Column) -> Option<&Column> {
 }
 
 #[inline(always)]
-fn map(column: &Column, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
-    Some(Column::formula(&[floats(column)?], column.nulls().cloned(), effort, move |x, _, _, out| match x {
-        Side::Constant(x) => Some(f(x)),
+fn series(
+    column: &Column,
+    begin: impl Fn(f64) -> [f64; 3] + Copy + Send + Sync + 'static,
+    finish: impl Fn([f64; 3]) -> f64 + Copy + Send + Sync + 'static,
+) -> Option<Column> {
+    Some(Column::formula(&[floats(column)?], column.nulls().cloned(), SERIES, move |x, _, _, out| match x {
+        Side::Constant(x) => Some(finish(begin(x))),
         Side::Slots(x) => {
-            simd::extend(out, x, f);
+            simd::extend_in_two_passes(out, x, begin, finish);
             None
         }
     }))
+}
+
+#[inline(always)]
+fn map(column: &Column, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
+    Some(floats(column)?.map_floats(effort, f))
 }
 
 #[inline(always)]
@@ -177,6 +202,9 @@ pub(super) fn zip_ints(
     right: &Column,
     f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static,
 ) -> Option<Column> {
+    if right.data_type().is_integer() && right.as_cycle().is_some() {
+        return zip(left, &from_ints(right)?, 1, f);
+    }
     let ints = right.data_type().is_integer().then(|| right.ints())??.clone();
     Some(Column::formula(&[floats(left)?], both_valid(left, right), 1, move |x, _, rows, out| {
         with_ints!(ints, |y| {

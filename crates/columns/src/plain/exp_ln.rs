@@ -23,7 +23,21 @@ pub(crate) fn exp(x: f64) -> f64 {
 /// The natural logarithm.
 #[inline(always)]
 pub(crate) fn ln(x: f64) -> f64 {
-    logarithm(x, precise_ln(x).0)
+    finish_ln(begin_ln(x))
+}
+
+/// The first half of [`ln`]: [`reduced`], for any number.
+#[inline(always)]
+pub(crate) fn begin_ln(x: f64) -> [f64; 3] {
+    let [k, f, inverse] = reduced(x);
+    // An `x` without an ordinary logarithm has that in place of its exponent, where nothing else is infinite or NaN.
+    [logarithm(x, k), f, inverse]
+}
+
+#[inline(always)]
+pub(crate) fn finish_ln(reduced @ [k, ..]: [f64; 3]) -> f64 {
+    let result = ln_of_reduced(reduced).0;
+    if k.abs() < f64::INFINITY { result } else { k }
 }
 
 #[inline(always)]
@@ -63,11 +77,22 @@ pub(crate) fn ordinary_power(x: f64, y: f64) -> f64 {
 
 #[inline(always)]
 fn exp_of_sum(x: f64, x_low: f64) -> f64 {
+    finish_exp(begin_exp(x, x_low))
+}
+
+/// The first half of [`exp`]: the power of two, and what is left of the exponent in two floats.
+#[inline(always)]
+pub(crate) fn begin_exp(x: f64, x_low: f64) -> [f64; 3] {
     // x = k ln 2 + r. Beyond these limits the result is zero or infinite anyway.
     let x = x.clamp(-760.0, 720.0);
     let rounded = x * std::f64::consts::LOG2_E + ROUNDER;
     let k = rounded - ROUNDER;
     let (r, r_low) = two_sum(x - k * LN_2_HIGH, x_low - k * LN_2_LOW);
+    [rounded, r, r_low]
+}
+
+#[inline(always)]
+pub(crate) fn finish_exp([rounded, r, r_low]: [f64; 3]) -> f64 {
     let square = r * r;
     let tail = square * r * polynomial(r, &INVERSE_FACTORIALS);
     let (linear, linear_low) = ordered_sum(1.0, r);
@@ -81,15 +106,24 @@ fn exp_of_sum(x: f64, x_low: f64) -> f64 {
 /// The natural logarithm of a positive number, and what rounding took from it.
 #[inline(always)]
 fn precise_ln(x: f64) -> (f64, f64) {
-    // x = 2^k (1 + f), with 1 + f between the roots of 1/2 and of 2.
+    ln_of_reduced(reduced(x))
+}
+
+/// Gives k, f and 1 / (2 + f), where x = 2^k (1 + f), with 1 + f between the roots of 1/2 and of 2.
+#[inline(always)]
+fn reduced(x: f64) -> [f64; 3] {
     let is_subnormal = x < f64::MIN_POSITIVE;
     let bits = if is_subnormal { x * power_of_two(54) } else { x }.to_bits();
     let above = bits.wrapping_sub(std::f64::consts::FRAC_1_SQRT_2.to_bits());
     let k = f64::from((above >> 32) as i32 >> 20) - if is_subnormal { 54.0 } else { 0.0 };
     let f = f64::from_bits(bits.wrapping_sub(above & 0xfff << 52)) - 1.0;
+    [k, f, 1.0 / (2.0 + f)]
+}
+
+#[inline(always)]
+fn ln_of_reduced([k, f, inverse]: [f64; 3]) -> (f64, f64) {
     // ln(1 + f) = 2 atanh(s) = 2s + 2s^3/3 + ..., where s = f / (2 + f). With 24 bits of s the remainder of that
     // division is exact, and gives the rest of s.
-    let inverse = 1.0 / (2.0 + f);
     let (s, f_high) = (f * inverse, leading_bits(f));
     let s_high = leading_bits(s);
     let s_low = (f - 2.0 * s_high - s_high * f_high - s_high * (f - f_high)) * inverse;

@@ -29,6 +29,36 @@ pub fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -> R) {
     unsafe { out.set_len(out.len() + values.len()) };
 }
 
+/// Appends `second` of `first` of each value. The processor overlaps only a few rows, so one long chain of steps would leave
+/// it waiting, and two passes over a strip are quicker.
+#[inline(always)]
+pub(crate) fn extend_in_two_passes(
+    out: &mut Vec<f64>,
+    values: &[f64],
+    first: impl Fn(f64) -> [f64; 3],
+    second: impl Fn([f64; 3]) -> f64,
+) {
+    const STRIP_ROWS: usize = 256;
+    out.reserve(values.len());
+    let slots = &mut out.spare_capacity_mut()[..values.len()];
+    vectorised(
+        #[inline(always)]
+        move |_| {
+            let [mut a, mut b, mut c] = [[0.0; STRIP_ROWS]; 3];
+            for (slots, values) in slots.chunks_mut(STRIP_ROWS).zip(values.chunks(STRIP_ROWS)) {
+                for (((a, b), c), &value) in a.iter_mut().zip(&mut b).zip(&mut c).zip(values) {
+                    [*a, *b, *c] = first(value);
+                }
+                for (((slot, &a), &b), &c) in slots.iter_mut().zip(&a).zip(&b).zip(&c) {
+                    slot.write(second([a, b, c]));
+                }
+            }
+        },
+    );
+    // SAFETY: the loop wrote that many slots.
+    unsafe { out.set_len(out.len() + values.len()) };
+}
+
 /// `f` of each row's pair.
 #[inline(always)]
 pub fn zip<A: Copy, B: Copy, R: Copy>(left: Side<A>, right: Side<B>, rows: usize, f: impl Fn(A, B) -> R) -> Vec<R> {

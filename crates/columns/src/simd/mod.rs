@@ -2,6 +2,7 @@
 
 mod bitwise;
 mod compress;
+mod divide;
 mod flags;
 mod lookup;
 mod loops;
@@ -12,9 +13,10 @@ use std::sync::OnceLock;
 
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
+pub(crate) use divide::extend_divided;
 pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
 pub use loops::{extend, map, zip};
-pub(crate) use loops::{extend_zipped, fill, prefetch};
+pub(crate) use loops::{extend_in_two_passes, extend_zipped, fill, prefetch};
 pub use masks::{Side, bits, blend, count_set, zip_bits};
 pub(crate) use masks::{Words, add_where, extend_blended, set_positions};
 pub(crate) use width::{Width, with_width};
@@ -88,7 +90,7 @@ fn detect() -> Level {
     macro_rules! has {
         ($($feature:tt),*) => { $(std::arch::is_x86_feature_detected!($feature))&&* };
     }
-    if !has!("avx2", "bmi1", "bmi2", "popcnt", "lzcnt") {
+    if !has!("avx2", "bmi1", "bmi2", "popcnt", "lzcnt", "fma") {
         Level::Baseline
     } else if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "avx512vbmi2") {
         Level::Avx512
@@ -103,13 +105,13 @@ fn detect() -> Level {
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,lzcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,lzcnt,fma,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2")]
 fn with_avx512<R>(kernel: impl FnOnce(Simd) -> R) -> R {
     kernel(Simd(Level::Avx512))
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,lzcnt")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,lzcnt,fma")]
 fn with_avx2<R>(kernel: impl FnOnce(Simd) -> R) -> R {
     kernel(Simd(Level::Avx2))
 }

@@ -5,7 +5,6 @@ use baton_columns::{
     Column, Ints,
     simd::{self, Side},
 };
-use baton_functions::ordering::float_to_ordinal;
 
 use super::Layers;
 use crate::{order::Direction, partial_top_k::standings};
@@ -19,14 +18,18 @@ impl Layers {
         let mut firsts = BooleanBuffer::new_set(self.groups * self.count);
         for (column, direction) in self.deciding(order, directions) {
             firsts = match column.floats().filter(|_| column.nulls().is_none() && !firsts.has_false()) {
+                // NaN is the greatest, and ties with itself.
                 Some(floats) if !direction.splits_zeros => {
-                    let flip = -i64::from(direction.descending);
-                    self.least(floats, move |float| float_to_ordinal(float + 0.0) ^ flip)
+                    let ties = |a: f64, b: f64| (a == b) | a.is_nan() & b.is_nan();
+                    match direction.descending {
+                        false => self.best(floats, |best, next| (next < best) | best.is_nan(), ties),
+                        true => self.best(floats, |best, next| (next > best) | next.is_nan(), ties),
+                    }
                 }
                 _ => {
                     let Some(standings) = standings(column, direction) else { break };
                     let standings = simd::blend(&firsts, Side::Slots(&standings), Side::Constant(i64::MAX));
-                    &firsts & &self.least(&standings, |standing| standing)
+                    &firsts & &self.best(&standings, |best, next| next < best, |a, b| a == b)
                 }
             };
             // A NULL shares its standing with the least or the greatest integer, and does not tie with it.
@@ -72,21 +75,28 @@ impl Layers {
         order.iter().zip(directions.iter().copied()).filter(|(column, _)| self.of_group(column).is_none())
     }
 
-    /// The rows that have the least `standing` of their group.
+    /// The rows that tie with the best of their group. A value replaces the best so far if that `yields_to` it.
     #[inline(always)]
-    fn least<T: Copy>(&self, values: &[T], standing: impl Fn(T) -> i64 + Copy) -> BooleanBuffer {
-        let mut least = simd::map(&values[..self.groups], standing);
+    fn best<T: Copy>(
+        &self,
+        values: &[T],
+        yields_to: impl Fn(T, T) -> bool + Copy,
+        ties: impl Fn(T, T) -> bool + Copy,
+    ) -> BooleanBuffer {
+        let mut best = values[..self.groups].to_vec();
         for layer in values.chunks(self.groups).skip(1) {
-            least = simd::zip(Side::Slots(&least), Side::Slots(layer), self.groups, move |least, value| {
-                least.min(standing(value))
-            });
+            simd::vectorised(
+                #[inline(always)]
+                |_| {
+                    for (best, &next) in best.iter_mut().zip(layer) {
+                        *best = std::hint::select_unpredictable(yields_to(*best, next), next, *best);
+                    }
+                },
+            );
         }
         let mut rows = BooleanBufferBuilder::new(values.len());
         for layer in values.chunks(self.groups) {
-            let own = simd::map(layer, standing);
-            rows.append_buffer(&simd::zip_bits(Side::Slots(&own), Side::Slots(&least), self.groups, |own, least| {
-                own == least
-            }));
+            rows.append_buffer(&simd::zip_bits(Side::Slots(layer), Side::Slots(&best), self.groups, ties));
         }
         rows.finish()
     }
