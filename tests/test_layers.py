@@ -43,7 +43,7 @@ QUERIES = [
     "SELECT id, k, d AS v FROM pairs WHERE (id, d) IN (SELECT id, min(d) FROM pairs GROUP BY id)",
     "SELECT id, k, w / sum(w) OVER (PARTITION BY id) AS v FROM keyed",
     "SELECT id, k, w * n / z AS v FROM (SELECT id, sum(w) AS z, count(w) AS n FROM keyed GROUP BY id) JOIN keyed USING (id)",
-    "SELECT id, max(k) AS k, sum(w) + avg(w) + x AS v FROM keyed GROUP BY id, x",
+    "SELECT id, max(k) AS k, sum(exp(-d)) + avg(d) + x AS v FROM pairs GROUP BY id, x",
 ]
 
 
@@ -59,11 +59,19 @@ def sharding(tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture(scope="module")
+def shuffling(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("shuffling"), 2, threads=1, BATON_STRATEGY="shuffle") as cluster:
+        yield cluster
+
+
 @pytest.mark.parametrize("query", QUERIES)
-def test_the_answer_is_the_same(query, plain, sharding, tmp_path):
+def test_the_answer_is_the_same(query, plain, sharding, shuffling, tmp_path):
+    # By its prices, the planner would group so few rows on the coordinator.
+    cluster = shuffling if query.endswith("GROUP BY id, x") else sharding
     workflow, data = Case.parse("layers", WORKFLOW.replace("QUERY", query)).write(tmp_path)
     plain.run(workflow, data, tmp_path / "want")
     run = f"layers-{QUERIES.index(query)}"
-    sharding.command("run", workflow, "--data", data, "--out", tmp_path / "got", "--id", run)
+    cluster.command("run", workflow, "--data", data, "--out", tmp_path / "got", "--id", run)
     oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
-    assert "in layers" in sharding.command("explain", run).output
+    assert "in layers" in cluster.command("explain", run).output

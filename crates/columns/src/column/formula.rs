@@ -49,7 +49,7 @@ impl Column {
 
     /// `f` of each of its floats, once that is read. `effort` is about how many additions `f` is worth.
     #[inline(always)]
-    pub fn map_floats(&self, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Self {
+    pub(crate) fn map_floats(&self, effort: usize, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Self {
         Self::formula(&[self], self.nulls().cloned(), effort, move |x, _, _, out| match x {
             Side::Constant(x) => Some(f(x)),
             Side::Slots(x) => {

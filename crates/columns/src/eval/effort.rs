@@ -72,11 +72,7 @@ fn passes(function: &Function, form: &Form, nodes: &[Node]) -> usize {
         // A function of one dictionary is remembered for each entry anyway.
         _ if types().eq([&DataType::Utf8]) => 1,
         Function::Binary(operator) if operator.supports_propagation() && form.data_type == DataType::Boolean => {
-            if types().any(|of| of == &DataType::Utf8) {
-                PLAIN
-            } else {
-                1
-            }
+            types().find(|of| **of == DataType::Utf8).map_or(1, |_| PLAIN)
         }
         _ if !types().chain([&form.data_type]).all(is_simple) => PLAIN,
         Function::Binary(Operator::Divide | Operator::Modulo) if form.is_literal[1] => 3,
