@@ -87,6 +87,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [earlier-figures](earlier-figures.md): The times on one machine up to 05b55ff, against DuckDB and Spark, and what the later checks first cost.
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
+- [every-row](every-row.md): Tiles, layers and clustered categories, for loops that can skip nothing; the floors in C, which were not reached.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.
