@@ -1,4 +1,4 @@
-"""Rows that meet a few rows of the state each, in every wording: the same bits as with no rule and no kernel of ours."""
+"""Rows that meet a few rows of the state each, in any wording: the same bits as with no rule and no kernel of ours."""
 
 import pytest
 
@@ -42,7 +42,7 @@ QUERIES = [
     "SELECT id, k, d - (SELECT max(d) FROM pairs o WHERE o.id = p.id) AS v FROM pairs p",
     "SELECT id, k, d AS v FROM pairs WHERE (id, d) IN (SELECT id, min(d) FROM pairs GROUP BY id)",
     "SELECT id, k, w / sum(w) OVER (PARTITION BY id) AS v FROM keyed",
-    "SELECT id, k, w * n / z AS v FROM (SELECT id, sum(w) AS z, count(w) AS n FROM keyed GROUP BY id) JOIN keyed USING (id)",
+    "SELECT id, k, w * n / z v FROM (SELECT id, sum(w) z, count(w) n FROM keyed GROUP BY id) JOIN keyed USING (id)",
     "SELECT id, max(k) AS k, sum(exp(-d)) + avg(d) + x AS v FROM pairs GROUP BY id, x",
 ]
 
