@@ -24,7 +24,7 @@ waits for every witness, or for `forget`. Each step may be repeated, and a worke
 
 ## Results
 
-| | fc3fce1 | now |
+| | fc3fce1 | with mirrors (fd2870d) |
 | --- | --- | --- |
 | every node is killed, and one machine of 20 stays dead: the time until eight streams have all saved again | until `baton forget` | 3.2 to 3.5 s |
 | the same with two of 40 dead; and with the catalog's disks emptied too | until `baton forget` | 3.4 to 4.0 s; 2.4 to 5.0 s |
