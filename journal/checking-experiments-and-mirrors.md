@@ -37,6 +37,18 @@ Each scene ran once with seed 1, on four cores of a busy host, as the parts were
 
 One more play of `brief` was cut off unjudged, as its analysts went on forking after the faults. Each such fork repeated up to 2,000 iterations, in 40 s. They now stop with the faults.
 
+## After the last change of the engine
+
+| scene | faults | operations recorded | breaches |
+| --- | --- | --- | --- |
+| `power` | 10 | 4,599 | none |
+| `experiments`, with `raking`, `segments` and `mixture` added to its load | 10 | 4,267 | none |
+| `stragglers` | 4 of 9 | 6,750 | **It did not finish.** |
+
+`stragglers` cut the worker at the first address off from the catalog. That one takes 5 s to refuse a list of runs, and a list is not hedged, so the
+scene's `status --timeout 2` failed 25 times in a row, until the scene gave up. Runs were saved all along, and the record has no wrong row and no order that was undone.
+Its closing reads were never made. It was not played again, and the slow refusal is not mended.
+
 ## What staged histories found
 
 | history | finding |
