@@ -67,7 +67,7 @@ On the EPYC the division shows no gain in a whole run.
 - **`exp` of 16 to 32 values at once**, as arrays, took 3.9 to 5.7 ns. With 64 it was as quick as two passes, which are simpler.
 - **A tile's greatest exponent and its sum in one pass** took 0.26 ns a term against 0.29, and was left out.
 
-The code of the first two is on the branch `loops-lazy-projections`.
+The code of the first two is in [a patch](every-row-lazy-projections.patch) for commit 52e6c71.
 
 ## What is left
 
