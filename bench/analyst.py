@@ -65,7 +65,7 @@ def models(folder: Path, draw: np.random.Generator) -> None:
 
 
 def in_duckdb(folder: Path, query: str) -> Any:
-    return duckdb.sql(f"WITH t AS (FROM '{folder}/t.parquet') {query}").fetchall()[0][0]
+    return duckdb.execute(f"WITH t AS (FROM '{folder}/t.parquet') {query}").fetchall()[0][0]
 
 
 def statistics(folder: Path, draw: np.random.Generator) -> None:

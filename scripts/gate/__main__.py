@@ -1,7 +1,9 @@
 """What a change must pass, as stages. `scripts/test` and `scripts/quick` start this. See journal/the-gate.md."""
 
 import os
+import shutil
 import sys
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,9 +15,14 @@ MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 # A test that is marked `alone` takes up to 35 GB. The others take less than 2 GiB a core together.
 HAS_ROOM_FOR_ALL = (40 + 2 * len(CORES)) << 30 <= MEMORY_BYTES
 LEAST_CORES_TO_DIVIDE = 8
+# Side by side, the stages sync more than one disk can take. So on a large machine only the timed tests use it.
+MEMORY_FOLDER = Path("/dev/shm")
+HAS_ROOM_FOR_FILES = HAS_ROOM_FOR_ALL and MEMORY_FOLDER.is_dir() and shutil.disk_usage(MEMORY_FOLDER).free >= 48 << 30
+SCRATCH = tempfile.TemporaryDirectory(prefix="baton-", dir=MEMORY_FOLDER if HAS_ROOM_FOR_FILES else None)
+OFF_THE_DISK = ["env", f"TMPDIR={SCRATCH.name}"]
 
 BUILD = ["cargo", "build", "--release", "--workspace", "--bins", "--example", "simulate"]
-NEXTEST = [".venv/servers/bin/cargo-nextest", "nextest", "run", "--release"]
+NEXTEST = [*OFF_THE_DISK, ".venv/servers/bin/cargo-nextest", "nextest", "run", "--release"]
 
 
 def lints() -> list[Stage]:
@@ -43,7 +50,8 @@ def python_tests() -> list[Stage]:
     marks = {"answers": "answers", "timed": "not answers and not alone", "alone": "alone"}
 
     def stage(name: str, processes: int, after: Sequence[str] = (), cores: Sequence[int] = ()) -> Stage:
-        return Stage(name, pytest(marks[name], processes), needs=["setup", "build"], after=after, cores=cores)
+        command = [*([] if name == "timed" else OFF_THE_DISK), *pytest(marks[name], processes)]
+        return Stage(name, command, needs=["setup", "build"], after=after, cores=cores)
 
     rust = ["clippy", "rust-tests", "simulator", "doctests", "memcheck"]
     last = [*rust, "answers", "timed"]
@@ -90,4 +98,5 @@ def likely(since: str) -> list[Stage]:
 
 
 chosen = likely(sys.argv[1]) if sys.argv[1:] else everything()
-sys.exit(0 if Schedule(chosen, Path("target/gate")).run() else 1)
+with SCRATCH:
+    sys.exit(0 if Schedule(chosen, Path("target/gate")).run() else 1)
