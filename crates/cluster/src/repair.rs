@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use baton_mirror::Term;
 use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
     record::RunRecord,
@@ -186,16 +187,25 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> bool {
     let is_wanted = is_wanted.boxed().shared();
     let (irreplaceable, others): (Vec<_>, Vec<_>) = files.iter().copied().partition(FileName::is_irreplaceable);
     let groups = others.chunk_by(|a, b| a.group == b.group).chain([&irreplaceable[..]]);
+    let term = if cluster.fleet.is_draining() { term_that_lacks_nothing(cluster).await } else { None };
     for group in Vec::from_iter(groups.filter(|group| !group.is_empty())) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
         let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
         has_too_few |= machines < cluster.store.needed_copies(&group[0]);
-        if machines >= cluster.store.needed_copies(&group[0]) && purpose == Purpose::Handover {
+        let is_handed_over = machines >= cluster.store.needed_copies(&group[0]) && term.is_some();
+        if is_handed_over && term_that_lacks_nothing(cluster).await == term {
             for file in group {
                 cluster.local_store.remove(run, file).await;
             }
         }
     }
     has_too_few || is_wanted.peek().is_some()
+}
+
+/// The catalog's term, unless it cannot be read or has lost what this disk has. A handover must begin and end in one such term.
+/// Otherwise those who take the files may go by a record that lacks them, and remove them as garbage.
+async fn term_that_lacks_nothing(cluster: &Cluster) -> Option<Term> {
+    let (pass, _) = cluster.registry.gate.read(&[]).await.ok()?;
+    (!cluster.awaits_rescue()).then_some(pass.term)
 }
