@@ -47,7 +47,8 @@ type Split = fn(&Expr) -> Option<(Expr, Expr)>;
 
 /// Computes the largest wanted parts at the first target below their reader, and passes their values up.
 pub(super) fn move_parts(mut graph: Graph, goal: Goal) -> Graph {
-    let mut hoister = Hoister { goal, extras: vec![Vec::new(); graph.nodes.len()] };
+    let mut hoister =
+        Hoister { is_stuck: stuck_columns(&graph, &goal), goal, extras: vec![Vec::new(); graph.nodes.len()] };
     let mut reads_extras = vec![false; graph.nodes.len()];
     let mut rewritten = graph.nodes.clone();
     for (id, node) in rewritten.iter_mut().enumerate() {
@@ -75,6 +76,23 @@ pub(super) fn move_parts(mut graph: Graph, goal: Goal) -> Graph {
         wide.push(with_extras);
         narrow
     })
+}
+
+/// For each column of each node, whether it cannot come down to a target. Nor can a part that reads it, and to find that
+/// out by taking each part down, as it grows with each node, takes seconds in a deep workflow.
+fn stuck_columns(graph: &Graph, goal: &Goal) -> Vec<Vec<bool>> {
+    let mut is_stuck: Vec<Vec<bool>> = Vec::new();
+    for node in 0..graph.nodes.len() {
+        let is_stuck_below =
+            |Descent { input, exprs, .. }| columns_of(&exprs).into_iter().any(|it| is_stuck[input][it]);
+        let of = |column| !goal.is_target[node] && descend(graph, node, &[column], is_fixed).is_none_or(is_stuck_below);
+        is_stuck.push(graph.columns(node).into_iter().map(of).collect());
+    }
+    is_stuck
+}
+
+fn is_fixed(expr: &Expr) -> bool {
+    !expr.depends_on_version()
 }
 
 /// A value that a node is to give after its own columns.
@@ -105,6 +123,7 @@ impl Use {
 
 struct Hoister {
     goal: Goal,
+    is_stuck: Vec<Vec<bool>>,
     extras: Vec<Vec<Extra>>,
 }
 
@@ -114,6 +133,7 @@ impl Hoister {
         if !expr.depends_on_version()
             && (used == Use::InPlaceOfText || (self.goal.is_wanted)(expr))
             && !columns_of([&*expr]).is_empty()
+            && !columns_of([&*expr]).into_iter().any(|column| self.is_stuck[input][column])
             && let Some((position, rest)) = self.request(graph, reader, input, expr.clone(), used)
         {
             *expr = rest.renumbered(|_| graph.width(input) + position);
@@ -154,7 +174,7 @@ impl Hoister {
             {
                 return None;
             }
-            let Descent { side, input, mut exprs } = descend(graph, node, &[expr], |made| !made.depends_on_version())?;
+            let Descent { side, input, mut exprs } = descend(graph, node, &[expr], is_fixed)?;
             let keeps_rows = keeps_rows_at_first(graph, node, side);
             let (position, rest) = self.request(graph, reader, input, exprs.pop()?, used.unless(!keeps_rows))?;
             (Extra::Passed { side, position }, rest)
