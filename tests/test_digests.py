@@ -25,6 +25,7 @@ MAY_USE_A_WEAK_HASH = {
     "columns/src/row_hash.rs",
     "operators/src/keys/bytes.rs",
     # Choices that change no answer.
+    "connectors/src/split.rs",
     "inputs/src/digests.rs",
     "optimizer/src/layout/mod.rs",
     "optimizer/src/layout/traffic.rs",

@@ -9,7 +9,6 @@ use baton_protocol::{
     delivery::{Delivery, Wanted},
     view::{Page, SavedVersion},
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     sandboxed::Encoded,
@@ -75,7 +74,7 @@ pub async fn digest(writer: &SinkWriter, run: &Run, page: &Page, saved: &SavedVe
 
 /// Digests are combined by XOR, so two sinks with the same rows must have different ones. It leaves the sign's bit free.
 fn in_sink(position: usize, version: Version, of_rows: u64) -> u64 {
-    xxh3_64([position as u64, version, of_rows].map(u64::to_le_bytes).as_flattened()) >> 1
+    baton_digest::Digest::of_parts([position as u64, version, of_rows].map(u64::to_le_bytes)).0 as u64 >> 1
 }
 
 /// Where the page has each of the run's sinks.

@@ -3,14 +3,14 @@
 //! It has a row in the progress table, so that it is committed and restored with the rows, and needs no other right. Its `uid`
 //! is no run's, its `run` is `AFTER LAST CLUSTER`, and its `version` is the digest, made negative.
 
+use baton_digest::Digest;
 use baton_protocol::delivery::PROGRESS_TABLE;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::sink::{Receipt, Run};
 
 /// See [`Kind::digest`](crate::sink::Kind::digest). It leaves the sign's bit free.
 pub fn digest(lines: &[u8]) -> u64 {
-    lines.split_inclusive(|&byte| byte == b'\n').fold(0, |digest, line| digest ^ (xxh3_64(line) >> 1))
+    lines.split_inclusive(|&byte| byte == b'\n').fold(0, |digest, line| digest ^ (Digest::of(line).0 as u64 >> 1))
 }
 
 /// The statement that adds a receipt to the one that it follows, or else replaces that.
