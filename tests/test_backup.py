@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 
 import pytest
 
@@ -96,6 +97,8 @@ def test_a_second_backup_copies_only_what_is_new_and_damage_costs_only_its_run(t
 
         new.command("results", "first", "--out", tmp_path / "got", check=False)
         oracle.compare(tmp_path / "want", tmp_path / "got")
+        # That is how long a worker may take to hear of a revocation.
+        time.sleep(1)
         assert "revoked" in new.request("GET", "/v1/runs", eve).json["unauthenticated"]
         assert "another cluster" in new.request("GET", "/v1/runs", ann).json["unauthenticated"]
         assert "another cluster" in new.command("backup", "--to", place, check=False).stderr

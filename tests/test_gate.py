@@ -44,7 +44,8 @@ def test_each_likely_test_exists():
 
 def test_the_tests_turn_on_no_feature_that_the_command_lacks():
     def features(*options):
-        command = ["cargo", "tree", "--locked", "--prefix=none", "--format={p} {f}", *options]
+        # Without a target, a tree with dev-dependencies shows one copy of a crate that build scripts use too.
+        command = ["cargo", "tree", "--locked", "--target=host-tuple", "--prefix=none", "--format={p} {f}", *options]
         listed = subprocess.run(command, cwd=ROOT, check=True, capture_output=True, text=True).stdout
         return {line.removesuffix(" (*)").strip() for line in listed.splitlines()}
 

@@ -1,6 +1,10 @@
 @column = h ; i ; n ; b ; w ; m ; r ; x ; f
 
 (SELECT {{sum ; avg ; min ; max ; count ; var_samp ; var_pop ; variance ; stddev ; stddev_pop}}(@column) FROM t)
+(SELECT {{covar_samp ; covar_pop ; corr ; regr_slope ; regr_intercept}}({{i, k ; m, x ; r, h}}) FROM t)
+(SELECT {{median(@column) ; quantile_cont(@column, 0.25) ; quantile_disc(@column, 0.6) ; quantile(@column, 0.5)}} FROM t) -- as DuckDB
+(SELECT {{arg_min ; arg_max ; argmin ; argmax ; min_by ; max_by}}({{s, i ; d, x ; m, d}}) FROM t) -- as DuckDB
+(SELECT {{array_agg(i ORDER BY id DESC) ; string_agg(p, '-' ORDER BY i)}} FROM t)
 (SELECT {{sum ; avg ; count}}(DISTINCT {{abs(i) ; abs(x) ; abs(k) * m}}) FROM t)
 (SELECT {{sum ; avg ; max ; count ; stddev ; var_pop}}({{i ; m}}) {{FILTER (WHERE ok) FROM t ; FROM t WHERE id > 9 ; FROM t WHERE id = 0}})
 (SELECT {{min ; max ; count}}({{s ; digits ; d ; opened ; tz ; tm ; ok ; l ; closed - opened}}) FROM t)
