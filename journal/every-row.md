@@ -61,6 +61,9 @@ On the EPYC the division shows no gain in a whole run.
 
 ## What failed
 
+- **Narrow features made planning slower.** Like hoisting, they take each part down through the projections until it gets stuck, and it grows on the way.
+  Checking 16 layers of 160 columns had taken 11 s of processor time, and then passed the limit of 15 s. Which columns get stuck is now found once, from the
+  bottom up, and that check takes 1.5 s of wall time instead of 5.6 s.
 - **Lazy projections**, so that a whole stage is one loop over tiles. The guess was that reading memory would then overlap with
   the sums. It gained nothing, and loops with layers took up to a third longer. A projection writes its results out.
 - **Prefetching a little before each step**, in place of a whole tile at once, changed nothing.

@@ -46,6 +46,10 @@ One more run was stopped before its power cut, as etcd had been losing its quoru
 
 ## Wrong guesses
 
+- **A drain lost saved versions.** The old code ended a handover with a check of the term, which went with the witnesses. The guess was that a worker which
+  cannot talk to its peers until it has their tag also knows of a restore by then. It had the tag half a second earlier, and in that time handed its files to peers whose
+  record lacked them. Seed 3067000005 of `outdated_drain` showed it, once other changes had shifted its timing. A handover now counts only if it
+  begins and ends in one term that lacks nothing of this disk. The check after it alone is not enough: a rescue may end between the peers' removal and that check. 400 seeds pass.
 - The plan put `mirrors/` and the migration at 1,320 lines. They have twice that: catching up, snapshots, scrubbing and the choice of whom to ask are not in the rule.
 - It had the launcher's reading of etcd's files go, some 850 lines. Tests that lose every worker's disk rely on the catalog's last one, so that stays.
 

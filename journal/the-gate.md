@@ -26,6 +26,7 @@ So the floor on 32 cores was about 11 minutes, and no Python test can begin befo
 | Tests of answers have a few processes, on a quarter of the cores | Each process that touches the shared clusters keeps 20 workers, and idle workers cost processor time. Fault tests no longer pay for them. |
 | Timed tests have the other cores, and two processes for every three | Many only wait. |
 | `cargo-nextest` runs the Rust tests | `cargo test` runs one binary after another. A sweep of the simulator counts as four tests, as it starts its own threads. |
+| On a large machine, all but the timed tests keep their files in memory | See below. |
 
 The gain of each alone was not measured, but for the first: a run takes too long to repeat for each.
 
@@ -35,5 +36,8 @@ The gain of each alone was not measured, but for the first: a run takes too long
 - The test of an idle worker's memory failed by chance. The guess was a leak. It was transparent huge pages, which held about 14 MB of zeros:
   fc3fce1 had 53 to 57 MB, with huge pages off 40, with mimalloc's purge delay at 0 48, and with the idle pages split by `MADV_COLD` 41 to 43.
   The last was kept, as it leaves huge pages to the runs.
+- With every stage on one disk, it had 16,000 writes and 2,300 flushes a second, and stalled for up to a minute. Four tests failed for that, one of them in
+  the catalog. The cause of the stalls themselves was not found; the host was shared. Tests that kill processes cannot see whether a sync reached a disk,
+  so the untimed ones and the Rust tests moved to memory. The fault tests on real processes keep the disk, and now have it to themselves.
 - Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
   `scripts/quick` guesses by folder, and cannot find such cases.
