@@ -94,12 +94,14 @@ def test_a_second_backup_copies_only_what_is_new_and_damage_costs_only_its_run(t
         assert outcome["runs"] == 1 and "is damaged" in outcome["failures"]["second"]
         blob.write_bytes(intact)
         assert answer(new, "restore", "--from", place)["runs"] == 2
+        change = {"id": "late", "workflow": FAILING, "data": str(new.data), "owner": "eve"}
+        assert "revoked" in str(new.request("POST", "/v1/runs", eve, change).json)
+        # Only a read may be answered for another second.
+        time.sleep(1)
+        assert "revoked" in new.request("GET", "/v1/runs", eve).json["unauthenticated"]
 
         new.command("results", "first", "--out", tmp_path / "got", check=False)
         oracle.compare(tmp_path / "want", tmp_path / "got")
-        # That is how long a worker may take to hear of a revocation.
-        time.sleep(1)
-        assert "revoked" in new.request("GET", "/v1/runs", eve).json["unauthenticated"]
         assert "another cluster" in new.request("GET", "/v1/runs", ann).json["unauthenticated"]
         assert "another cluster" in new.command("backup", "--to", place, check=False).stderr
 
