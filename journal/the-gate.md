@@ -21,10 +21,10 @@ So the floor on 32 cores was about 11 minutes, and no Python test can begin befo
 | change | why |
 | --- | --- |
 | Tokio has `test-util` in every build | That one feature was the only cause of the second build of DataFusion, which took 160 s. |
-| Stages run side by side (`scripts/gate`) | Set-up and the lints now overlap the build, and the Rust tests overlap the Python tests. |
-| What has no time limit runs at the lowest priority | The simulator and the builds then take only what the timed tests leave. |
-| Tests of answers have a few processes, on a quarter of the cores | Each process that touches the shared clusters keeps 20 workers, and idle workers cost processor time. Fault tests no longer pay for them. |
-| Timed tests have the other cores, and two processes for every three | Many only wait. |
+| Stages run side by side (`scripts/gate`) | Set-up and the lints overlap the build, the simulator the tests of answers, and the Rust tests the timed ones. |
+| What has no time limit runs at the lowest priority | The simulator and the builds then take only what the tests of answers leave. |
+| Tests of answers have processes of their own | Each process that touches the shared clusters keeps 20 workers, and idle workers cost processor time. Fault tests no longer pay for them. |
+| Timed tests begin when the busy stages have ended, with a process for every two cores | Many only wait. See below. |
 | `cargo-nextest` runs the Rust tests | `cargo test` runs one binary after another. A sweep of the simulator counts as four tests, as it starts its own threads. |
 | On a large machine, all but the timed tests keep their files in memory | See below. |
 
@@ -39,5 +39,8 @@ The gain of each alone was not measured, but for the first: a run takes too long
 - With every stage on one disk, it had 16,000 writes and 2,300 flushes a second, and stalled for up to a minute. Four tests failed for that, one of them in
   the catalog. The cause of the stalls themselves was not found; the host was shared. Tests that kill processes cannot see whether a sync reached a disk,
   so the untimed ones and the Rust tests moved to memory. The fault tests on real processes keep the disk, and now have it to themselves.
+- At first everything ran at once, with the timed tests on 24 cores of their own. That took 1,094 s with the dependencies built. But the host of a virtual machine
+  knows nothing of those cores or of `nice`. When it took up to 76% of the processor time, the load was 240, and three tests missed their limits. So timed tests now
+  wait for the busy stages. No limit was changed.
 - Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
   `scripts/quick` guesses by folder, and cannot find such cases.

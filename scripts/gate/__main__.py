@@ -14,7 +14,10 @@ CORES = sorted(os.sched_getaffinity(0))
 MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 # A test that is marked `alone` takes up to 35 GB. The others take less than 2 GiB a core together.
 HAS_ROOM_FOR_ALL = (40 + 2 * len(CORES)) << 30 <= MEMORY_BYTES
-LEAST_CORES_TO_DIVIDE = 8
+LEAST_CORES_TO_OVERLAP = 8
+# These fill every core. Timed tests wait for them, as a virtual machine's host knows nothing of `nice`.
+BUSY_RUST = ["clippy", "build-tests", "simulator", "doctests", "memcheck"]
+BUSY = [*BUSY_RUST, "answers"] if len(CORES) >= LEAST_CORES_TO_OVERLAP else BUSY_RUST
 # Side by side, the stages sync more than one disk can take. So on a large machine only the timed tests use it.
 MEMORY_FOLDER = Path("/dev/shm")
 HAS_ROOM_FOR_FILES = HAS_ROOM_FOR_ALL and MEMORY_FOLDER.is_dir() and shutil.disk_usage(MEMORY_FOLDER).free >= 48 << 30
@@ -49,19 +52,18 @@ def python_tests() -> list[Stage]:
     """The three kinds that tests/conftest.py tells apart. A small machine takes them in turn, after all else."""
     marks = {"answers": "answers", "timed": "not answers and not alone", "alone": "alone"}
 
-    def stage(name: str, processes: int, after: Sequence[str] = (), cores: Sequence[int] = ()) -> Stage:
+    def stage(name: str, processes: int, after: Sequence[str] = ()) -> Stage:
         command = [*([] if name == "timed" else OFF_THE_DISK), *pytest(marks[name], processes)]
-        return Stage(name, command, needs=["setup", "build"], after=after, cores=cores)
+        return Stage(name, command, needs=["setup", "build"], after=after)
 
-    rust = ["clippy", "rust-tests", "simulator", "doctests", "memcheck"]
+    rust = [*BUSY_RUST, "rust-tests"]
     last = [*rust, "answers", "timed"]
-    if len(CORES) < LEAST_CORES_TO_DIVIDE:
+    if len(CORES) < LEAST_CORES_TO_OVERLAP:
         return [stage("answers", 2, rust), stage("timed", 2, [*rust, "answers"]), stage("alone", 1, last)]
-    shared, own = CORES[: len(CORES) // 4], CORES[len(CORES) // 4 :]
     return [
-        stage("answers", len(shared) * 3 // 4, cores=shared),
-        stage("timed", len(own) * 2 // 3, cores=own),
-        stage("alone", 1, cores=shared) if HAS_ROOM_FOR_ALL else stage("alone", 1, last),
+        stage("answers", len(CORES) * 3 // 8),
+        stage("timed", len(CORES) // 2, BUSY),
+        stage("alone", 1, () if HAS_ROOM_FOR_ALL else last),
     ]
 
 
@@ -72,7 +74,7 @@ def everything() -> list[Stage]:
         *lints(),
         Stage("build", [*BUILD, "--quiet"]),
         Stage("build-tests", [*test, "--no-run"], needs=["build"], background=True),
-        Stage("rust-tests", [*NEXTEST, "--workspace", "-E", "not package(baton-sim)", *few_threads()], needs=built),
+        Stage("rust-tests", [*NEXTEST, "--workspace", "-E", "not package(baton-sim)", *few_threads()], built, BUSY),
         Stage("simulator", [*NEXTEST, "--workspace", "-E", "package(baton-sim)"], needs=built, background=True),
         Stage("doctests", [*test, "--doc"], needs=built, background=True),
         Stage("memcheck", ["scripts/memcheck"], needs=built, background=True),
@@ -83,7 +85,7 @@ def everything() -> list[Stage]:
 
 def few_threads() -> list[str]:
     """Some Rust tests go by the real clock, so they cannot be in the background. They must not crowd out the rest."""
-    return [f"--test-threads={max(2, len(CORES) // 4)}"]
+    return [f"--test-threads={max(2, len(CORES) // 6)}"]
 
 
 def likely(since: str) -> list[Stage]:

@@ -22,8 +22,6 @@ class Stage:
     needs: Sequence[str] = ()
     # It only waits for these.
     after: Sequence[str] = ()
-    # It runs only on these. With none, it runs on any.
-    cores: Sequence[int] = ()
     # It has no time limits, so it gets only the processor time that other stages leave.
     background: bool = False
 
@@ -71,8 +69,6 @@ class Schedule:
                 self._note(stage.name, self._now(), "NOT RUN")
                 continue
             command = [*(IN_THE_BACKGROUND if stage.background else []), *stage.command]
-            if stage.cores:
-                command = ["taskset", "--cpu-list", ",".join(map(str, stage.cores)), *command]
             with self._log(stage.name).open("wb") as log:
                 process = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
