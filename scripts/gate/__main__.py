@@ -22,6 +22,8 @@ BUSY = [*BUSY_RUST, "answers"] if len(CORES) >= LEAST_CORES_TO_OVERLAP else BUSY
 MEMORY_FOLDER = Path("/dev/shm")
 HAS_ROOM_FOR_FILES = HAS_ROOM_FOR_ALL and MEMORY_FOLDER.is_dir() and shutil.disk_usage(MEMORY_FOLDER).free >= 48 << 30
 SCRATCH = tempfile.TemporaryDirectory(prefix="baton-", dir=MEMORY_FOLDER if HAS_ROOM_FOR_FILES else None)
+# PostgreSQL runs as another user.
+os.chmod(SCRATCH.name, 0o755)
 OFF_THE_DISK = ["env", f"TMPDIR={SCRATCH.name}"]
 
 BUILD = ["cargo", "build", "--release", "--workspace", "--bins", "--example", "simulate"]
