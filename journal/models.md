@@ -28,3 +28,8 @@ Found by comparing with LightGBM 4.7 and XGBoost 3.2, which `tests/test_models.p
   codes would give wrong numbers in silence. So such a feature takes the categories' values.
 - LightGBM does not say which list of categories is which feature's. If the counts do not match, the model is refused.
 - XGBoost counts a category's characters and cuts its bytes by that, so `é` is saved as half a character. Those features take only codes.
+
+## What it costs
+
+It takes [0.4 of LightGBM's time and 0.7 of XGBoost's](../docs/performance.md#models-and-statistics). The guess was a few cycles for each row and tree; on a busy host it was
+29 ns. It has not been profiled, and it uses no vectors wider than the baseline's.

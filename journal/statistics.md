@@ -27,3 +27,8 @@ every window frame and every plan that `min` has. Ties go to the least value bec
 which knows only byte strings. An accumulator for each function and type would be quicker, and was not built.
 
 DataFusion refuses an `ORDER BY` inside a window's aggregate. So the keys become arguments before it sees the query, in groups too.
+
+## What it costs
+
+These take [2.4 to 3.7 times DuckDB's processor time](../docs/performance.md#models-and-statistics), and none has been tuned. For the median the next step is to
+sort only the range that holds its place, as is [done for ranks](sorting-less.md).
