@@ -42,5 +42,7 @@ The gain of each alone was not measured, but for the first: a run takes too long
 - At first everything ran at once, with the timed tests on 24 cores of their own. That took 1,094 s with the dependencies built. But the host of a virtual machine
   knows nothing of those cores or of `nice`. When it took up to 76% of the processor time, the load was 240, and three tests missed their limits. So timed tests now
   wait for the busy stages. No limit was changed.
+- `rules_that_fill_a_worker` has a minute, and compiles rules until its worker is full in each of four plans. Beside other tests that took 10 to 17 s a plan, and
+  it failed twice. It now runs with nothing beside it. The cause stays: a rule takes about 70 µs to compile, on one thread, and no plainer plan can help such a run.
 - Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
   `scripts/quick` guesses by folder, and cannot find such cases.

@@ -51,21 +51,23 @@ def pytest(marks: str, processes: int, paths: Sequence[str] = ("tests",)) -> lis
 
 
 def python_tests() -> list[Stage]:
-    """The three kinds that tests/conftest.py tells apart. A small machine takes them in turn, after all else."""
-    marks = {"answers": "answers", "timed": "not answers and not alone", "alone": "alone"}
+    """The kinds that tests/conftest.py tells apart. A small machine takes them in turn, after all else."""
+    marks = {"answers": "answers", "timed": "not (answers or alone or quiet)", "alone": "alone", "quiet": "quiet"}
 
     def stage(name: str, processes: int, after: Sequence[str] = ()) -> Stage:
-        command = [*([] if name == "timed" else OFF_THE_DISK), *pytest(marks[name], processes)]
+        command = [*([] if name in ("timed", "quiet") else OFF_THE_DISK), *pytest(marks[name], processes)]
         return Stage(name, command, needs=["setup", "build"], after=after)
 
     rust = [*BUSY_RUST, "rust-tests"]
     last = [*rust, "answers", "timed"]
+    quiet = stage("quiet", 1, [*last, "alone"])
     if len(CORES) < LEAST_CORES_TO_OVERLAP:
-        return [stage("answers", 2, rust), stage("timed", 2, [*rust, "answers"]), stage("alone", 1, last)]
+        return [quiet, stage("answers", 2, rust), stage("timed", 2, [*rust, "answers"]), stage("alone", 1, last)]
     return [
         stage("answers", len(CORES) * 3 // 8),
         stage("timed", len(CORES) // 2, BUSY),
         stage("alone", 1, () if HAS_ROOM_FOR_ALL else last),
+        quiet,
     ]
 
 
@@ -81,7 +83,7 @@ def everything() -> list[Stage]:
         Stage("doctests", [*test, "--doc"], needs=built, background=True),
         Stage("memcheck", ["scripts/memcheck"], needs=built, background=True),
         *python_tests(),
-        Stage("known-bugs", ["scripts/known-bugs"], needs=["setup", "build"], after=["answers", "timed", "alone"]),
+        Stage("known-bugs", ["scripts/known-bugs"], needs=["setup", "build"], after=["quiet"]),
     ]
 
 

@@ -30,6 +30,7 @@ class HostileCase:
     resume_and_cancel: bool = False
     most_mib: int | None = None
     falls_back: bool | None = None
+    quiet: bool = False
     known_bug: str | None = None
 
     def write(self, folder, claims):

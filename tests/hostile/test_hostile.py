@@ -35,7 +35,9 @@ def innocent(tmp_path_factory):
     return workflow, data, case.answer(data, folder / "want")
 
 
-@pytest.mark.parametrize("case", load_hostile_cases())
+@pytest.mark.parametrize(
+    "case", [pytest.param(case, marks=[pytest.mark.quiet] * case.quiet) for case in load_hostile_cases()]
+)
 def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path, request):
     if case.known_bug:
         request.applymarker(pytest.mark.xfail(reason=case.known_bug, strict=False))

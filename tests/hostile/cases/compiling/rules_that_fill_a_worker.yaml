@@ -12,4 +12,5 @@ sinks:
 outcome: paused
 mentions: [too little room]
 most_mib: 900
+quiet: true
 repeat: {queries: ["SELECT sum(rule_score(rules)) AS n FROM (SELECT day FROM claims) c{n} UNION ALL ", 4]}
