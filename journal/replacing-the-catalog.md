@@ -40,6 +40,8 @@ One more run was stopped before its power cut, as etcd had been losing its quoru
 
 - A confirmed write is two writes to etcd, not one. A stream's versions wait for that, so their batches are pinned 16 ahead, not 8. With 8, the tenth of 16 versions
   in flight opened 0.2 to 0.5 s after the batches came, and once over 1.5 s; the witnesses took 0.2 to 0.4 s, and once 0.8 (six runs each, in pairs, on an overloaded host).
+- Pinning further ahead was not the cure that it seemed. A batch that was looked for too early was never pinned ahead again, so after a wait each of the next 16
+  versions had a write of its own: 0.4 to 0.6 s each on a busy disk, and the test of 200 markers failed again. Such a batch is now looked for whenever a version opens.
 - With no spare machine, a restart of the catalog waits for every machine, even if the workers have kept running. Before, one could be absent then.
 - With spare machines, two survivors no longer carry on. The tests of that run with `BATON_SPARE_MACHINES=0`, and each has a twin under the default.
 - [Machines that join a fleet of two](bugs/N-cluster-newcomers-wait-for-one-of-two-machines.md) still wait for both. That is line 5 of the rule.

@@ -300,7 +300,8 @@ pub(crate) fn pin_ahead(
             let found = pin_batches(root, worker_group, &scopes, version, asking).await;
             for (input, batch) in streams.into_iter().zip(found) {
                 let Ok(Arrival::Pinned(files)) = batch else {
-                    early.lock().retain(|&other, _| other != version || asking != Asking::IfSmall);
+                    // The next version to open looks again, so that batches which arrive together share one write.
+                    early.lock().retain(|&other, _| other != version || asking == Asking::Once);
                     return;
                 };
                 batches[input] = files;
