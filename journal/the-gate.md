@@ -46,3 +46,9 @@ The gain of each alone was not measured, but for the first: a run takes too long
   it failed twice. It now runs with nothing beside it. The cause stays: a rule takes about 70 µs to compile, on one thread, and no plainer plan can help such a run.
 - Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
   `scripts/quick` guesses by folder, and cannot find such cases.
+
+## Result
+
+At 2dbd1a2 it took 1,031 s, with set-up done and the dependencies built: the build ended after 139 s, the busy stages after 378 s, and the timed ones after 1,002 s.
+A fresh clone takes some minutes more, so the aim is not shown to be met. One test failed: `proof_of_a_guarded_function`, which takes 8 s alone, missed its minute
+while the host took 88% of the processor time. No schedule helps against that. There have not been three green runs in a row.
