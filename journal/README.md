@@ -82,6 +82,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 ## Speed on one machine
 
+- [measurements](measurements.md): The runs behind docs/performance.md, with their ranges, and every workflow against 05b55ff.
 - [baseline](baseline.md): The first version's commit, and its time.
 - [earlier-fleet-figures](earlier-fleet-figures.md): The times on up to 64 one-core machines, of 1,000 processes, and of 120 analysts, before 05b55ff.
 - [earlier-figures](earlier-figures.md): The times on one machine up to 05b55ff, against DuckDB and Spark, and what the later checks first cost.
@@ -142,10 +143,12 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 ## Checking it
 
+- [why-the-promises-hold](why-the-promises-hold.md): The argument and the tests for each guarantee.
+- [promises](promises.md): Every promise as one checkable statement, with its state and its evidence.
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
 - [the-gate](the-gate.md): Stages overlap, and what has no time limit takes only spare processor time.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
-- [checking-the-promises](checking-the-promises.md): The recorded checks behind docs/promises.md, with their seeds and counts.
+- [checking-the-promises](checking-the-promises.md): The recorded checks behind that list, with their seeds and counts.
 - [checking-experiments-and-mirrors](checking-experiments-and-mirrors.md): Amendments, forks, changing tables and backups, recorded through power cuts; the tests that were replaced.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.
 - [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.

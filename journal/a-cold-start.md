@@ -125,4 +125,4 @@ at best of 40 turns on a crowded Xeon. Neither was kept.
 | The same, and a value of up to 8 bytes is put together in a register | 0.67 to 0.90 | 1.31 |
 
 That would be 5% of the iteration, for 100 lines of unsafe code. On that host the iteration took 1.9 times what Polars takes to decode, for 20 million claims on 4 cores, while pages were still
-decompressed twice. [The figure on a quiet one](../docs/performance.md#lakes-forks-and-sweeps) is better, and we did not tell the two causes apart.
+decompressed twice. [The figure on a quiet one](measurements.md#lakes-forks-and-sweeps) is better, and we did not tell the two causes apart.

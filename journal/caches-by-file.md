@@ -41,4 +41,4 @@ The dry run keeps the filter, as forks and the queue must still tell the subsets
 
 Shuffled and aggregated tables go by the whole input.
 
-[After an append of 1%](../docs/performance.md#lakes-forks-and-sweeps) a run takes 1.06 times a warm one. Both still hash the 2.4 GB that they could read, unless the input is a table with a log.
+[After an append of 1%](measurements.md#lakes-forks-and-sweeps) a run takes 1.06 times a warm one. Both still hash the 2.4 GB that they could read, unless the input is a table with a log.

@@ -1,6 +1,6 @@
 # Checking experiments, tables, mirrors and backups
 
-An independent check of what came after fc3fce1. Its promises are P100 to P108 in [docs/promises.md](../docs/promises.md).
+An independent check of what came after fc3fce1. Its promises are P100 to P108 in [journal/promises.md](promises.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Checking the promises
 
-[docs/promises.md](../docs/promises.md) lists what Baton promises. An independent check records what clients send and get
+[journal/promises.md](promises.md) lists what Baton promises. An independent check records what clients send and get
 back while nodes fail under load, and judges that record against the list. Every node is a process, the catalog is three
 members of etcd, and each machine is a network namespace of one host. The answers come from runs without faults, which
 are first compared with DuckDB.
@@ -191,7 +191,7 @@ The first five scenes had 150 s of faults. Of the seventeen staged histories, wi
   a worker whose disk had been stalled on purpose. The last came 1.3 s after the stall.
 - **P76 was the checker's error,** here (280 ahead) and at f90e28f. The history was staged three more times, and the catalog read directly. Each
   time exactly 256 versions were open beyond the last commit, and the catalog had that commit or the next. The last machine showed the
-  [high watermark](../docs/guarantees.md#4-only-saved-versions-in-increasing-order), which was 9 to 21 versions behind the commit. The history was
+  [high watermark](why-the-promises-hold.md#4-only-saved-versions-in-increasing-order), which was 9 to 21 versions behind the commit. The history was
   changed **in a copy**, which compares with the trace's last commit, and allows 256 where it allowed 259. That copy passed with the seed 279607.
   The original, which is not part of this repository, is as it was, and can still fail in this way. [Another check](bugs/attempts-three-late-fixes-and-five-changed-tests.md#the-changed-tests) has read the change.
 
@@ -264,7 +264,7 @@ hand, below, and that about P76 was settled only by the next check.
 The seventeen staged histories had the seed 278606, and ran in three groups side by side. Sixteen showed no breach.
 
 - **P45, 28 statuses.** They said that a worker `is left out, as its disk does not answer`. The checker's list of reasons is older than
-  [the table](../docs/operations.md#why-a-run-is-not-moving), which has this one. So it was judged by whether it was true. It was: the named
+  [the table](../docs/reasons.md), which has this one. So it was judged by whether it was true. It was: the named
   workers had logged a stalled disk, in the same seconds in all three scenes. But it outlasted the stall, by up to 2 s in `tiny` and 6 s in `wide`.
 - **P24.** In `wide`, a stream saved nothing for 24 s, where the checker allows 20. No fault was being made. Workers of three scenes logged stalled
   disks in that time, and the status said from the seventh second that two machines had yet to sync. This is put down to the host's disk, which
@@ -364,7 +364,7 @@ The seventeen staged histories, with the seed 276606, showed no breach.
 | `wide` | 276505 | 7 | 27 | 9,409 | no breach |
 
 **P45.** While a machine's disk stalled for 25 s, 25 statuses gave a reason such as `worker-0 and 1 more are left out, as their disks do not answer`,
-which the checker's list lacks. That list is older than this reason. [operations.md](../docs/operations.md#why-a-run-is-not-moving) had it, though only
+which the checker's list lacks. That list is older than this reason. [docs/reasons.md](../docs/reasons.md) had it, though only
 in its wording for one worker, and the stalled machine had two. The reason was true, and the handbook now has both wordings.
 
 The scripts of the bugs were not run again. What the check of 7fea1af did not cover was not covered here either, but for that stall.

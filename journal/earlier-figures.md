@@ -1,6 +1,6 @@
 # Earlier figures on one machine
 
-These two sections stood in [docs/performance.md](../docs/performance.md#on-one-machine) until the figures of commit cb4532a
+These two sections stood in [journal/measurements.md](measurements.md#on-one-machine) until the figures of commit cb4532a
 replaced them. Only their links have been changed, so "this page" means that one, and the aims are those of their time.
 Several things here have not been measured again, such as Spark, the cost of saving, and the other workflows against DuckDB.
 

@@ -1,6 +1,6 @@
 # Earlier figures on fleets
 
-These sections stood in [docs/performance.md](../docs/performance.md#on-a-fleet) until the figures from 40 machines of 8 cores replaced
+These sections stood in [journal/measurements.md](measurements.md#on-a-fleet) until the figures from 40 machines of 8 cores replaced
 them. Only their links have been changed, so the aims are those of their time. `bench/fleet` no longer needs `--out`.
 
 ## On a fleet

@@ -1,7 +1,7 @@
 # What a run and an iteration cost without data
 
 **Problem.** On a standing cluster, a run of ten iterations over 10,000 claims took 155 ms, and an iteration of calibrate 2.2 ms. The aims were a third and
-0.4 of that. **Both are missed**; [the figures](../docs/performance.md#sharing-a-fleet-and-fixed-costs) are from `bench/fixed-costs`.
+0.4 of that. **Both are missed**; [the figures](measurements.md#sharing-a-fleet-and-fixed-costs) are from `bench/fixed-costs`.
 
 ## What changed
 

@@ -43,7 +43,7 @@ It took 4 s after 100,000 versions, as it searched them all, also with `--at`. A
 ## Sweeps share their reading, and not their passes
 
 A sweep fixes its inputs once, and the queue lets one run prepare the tables for all. In a sweep of six, five runs decoded no value. But on 10 million claims that is the smaller part:
-a warm run of `calibrate` with another value takes 3.5 s of processor time, and a cold one 5.0 s. So [the aim of 4 cold runs for 20 values](../docs/performance.md#lakes-forks-and-sweeps) leaves 0.9 s for each loop,
+a warm run of `calibrate` with another value takes 3.5 s of processor time, and a cold one 5.0 s. So [the aim of 4 cold runs for 20 values](measurements.md#lakes-forks-and-sweeps) leaves 0.9 s for each loop,
 and is missed by far. Each run even takes a third more in the sweep than warm and alone. We did not find out why; a stage's settled rows are lent to one run at a time, so the others must find their own.
 
 | option | verdict |

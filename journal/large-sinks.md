@@ -10,7 +10,7 @@ sink outgrew the coordinator. But most sinks have a few thousand rows a version,
 
 ## The design
 
-[The architecture](../docs/architecture.md#large-sinks) has the steps. These were the choices.
+[The architecture](../crates/README.md#large-sinks) has the steps. These were the choices.
 
 - **A small sink is its own sample.** A sample sort has two more rounds of messages than sending rows to one worker. Here
   a worker with few rows sends those in place of a sample, and is done. So a small sink costs one message from each worker,

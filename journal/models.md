@@ -31,5 +31,5 @@ Found by comparing with LightGBM 4.7 and XGBoost 3.2, which `tests/test_models.p
 
 ## What it costs
 
-It takes [0.4 of LightGBM's time and 0.7 of XGBoost's](../docs/performance.md#models-and-statistics). The guess was a few cycles for each row and tree; on a busy host it was
+It takes [0.4 of LightGBM's time and 0.7 of XGBoost's](measurements.md#models-and-statistics). The guess was a few cycles for each row and tree; on a busy host it was
 29 ns. It has not been profiled, and it uses no vectors wider than the baseline's.

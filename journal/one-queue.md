@@ -44,7 +44,7 @@ scheduler was killed at the peak. Every run's digest was the same in both. The t
 The aims were 4, and 6 with the kill. The second row also has checkpoints that grow rarer as an epoch ages, since they outrank every run; the two
 were not timed apart. Arrivals are spaced by each build's own processor time, and fc3fce1's turn was the noisier. **No fleet was measured.**
 
-[The current figures](../docs/performance.md#sharing-a-fleet-and-fixed-costs) are from a later sitting, after mirrors had replaced witnesses, with the first seed and a third. There
+[The current figures](measurements.md#sharing-a-fleet-and-fixed-costs) are from a later sitting, after mirrors had replaced witnesses, with the first seed and a third. There
 all had ended after 85 and 96 s. One small run came just at the kill and took 1.3 s, which the 99th percentile of 200 leaves out.
 
 ## A machine's death

@@ -5,7 +5,7 @@ back when they are needed, which is called spilling. This entry describes that m
 hold for the real size of the process.
 
 The aim: with a quarter of the memory that a run would like, the same answer, within the budget, in at most 3 times the
-time. [earlier-figures](earlier-figures.md#on-one-machine) has the result, and [docs/performance.md](../docs/performance.md#the-aims) a later one.
+time. [earlier-figures](earlier-figures.md#on-one-machine) has the result, and [journal/measurements.md](measurements.md#the-aims) a later one.
 
 Operators do not spill. Rows at rest do, a batch at a time, and a run that will not fit is cut into more shards, of which
 each thread holds one. That keeps disks out of `operators`, and one mechanism serves joins, aggregates and windows. Its

@@ -32,7 +32,7 @@ simulator's operator demanded progress there, and now demand the wait and then t
 
 ## Many files
 
-Confirming is one `stat` for each file on each of most machines. With 100,000 files and 64 machines [that misses its aim by far](../docs/performance.md#lakes-forks-and-sweeps): 205 times
+Confirming is one `stat` for each file on each of most machines. With 100,000 files and 64 machines [that misses its aim by far](measurements.md#lakes-forks-and-sweeps): 205 times
 the processor time of 10 files, where fc3fce1 had 258 and the aim is 25. The aim leaves 5 s for all machines together, and 33 of them make 3.3 million calls. A profile on 16 machines is flat, with
 half of its samples on the threads that list and open. Comparing only the folders' own times would spare those calls, but a copy of a disk has those too, with stale files in it.
 So the ways out are a table with a log, or a few named reference machines.

@@ -29,7 +29,8 @@ def test_systemd_finds_no_fault_with_the_units(unit, tmp_path):
 
 def test_each_reason_in_the_handbook_is_one_that_baton_gives():
     source = "".join(file.read_text() for file in (ROOT / "crates").glob("*/src/**/*.rs"))
-    reasons = re.findall(r"^\| (?:paused|queued|running) \| `(.*?)`", HANDBOOK, re.MULTILINE)
+    table = (ROOT / "docs/reasons.md").read_text()
+    reasons = re.findall(r"^\| (?:paused|queued|running) \| `(.*?)`", table, re.MULTILINE)
     assert len(reasons) >= 10
     assert not [reason for reason in reasons if f'"{reason}' not in source.replace("{DURABLE_COPIES}", "2")]
 

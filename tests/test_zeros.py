@@ -1,6 +1,6 @@
 """`-0.0` equals `0.0` and every NaN equals every other, but an expression can tell the zeros apart.
 
-docs/workflows.md says which zero comes out where such values are keys. It must not depend on the order of the rows, on
+docs/sql-details.md says which zero comes out where such values are keys. It must not depend on the rows' order, on
 the files or on the plan. The other tests compare with DuckDB, which gives whichever zero it met first.
 """
 

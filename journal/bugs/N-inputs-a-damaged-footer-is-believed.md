@@ -33,7 +33,7 @@ the ways above is not looked for. See [the attempts](attempts-inputs.md#a-third-
 `test_a_footer_that_contradicts_itself_or_its_values_is_not_believed`.
 
 **Cost.** That page is decompressed twice, by each reader of a part of the chunk. Where a chunk has only one page, as is
-usual with DuckDB, that is all of its data. It is the likeliest cause of most of [what TPC queries now cost](../../docs/performance.md#what-the-fixes-since-ae3bbdf-cost).
+usual with DuckDB, that is all of its data. It is the likeliest cause of most of [what TPC queries now cost](../measurements.md#what-the-fixes-since-ae3bbdf-cost).
 A file from a parquet-mr so old that it really packs its levels is refused. So is one that stores a chunk once for two columns, and,
 if its sizes happen to fit another footer, one whose pages are padded with other bytes than zeros. No such writer is known.
 The footer of a file with integers of 8 or 16 bits is decoded twice, which was not measured.

@@ -20,4 +20,4 @@ copies, have changed, so the format on disk and the protocol have.
 
 The hash was not timed by itself. At commit c3446c1, which had it and many other fixes, `calibrate` on 20 million claims took
 0.66 s against 0.62 s, and TPC queries took 15% more processor time, which bounds what it costs there.
-[Later fixes cost more](../../docs/performance.md#what-the-fixes-since-ae3bbdf-cost).
+[Later fixes cost more](../measurements.md#what-the-fixes-since-ae3bbdf-cost).

@@ -22,9 +22,7 @@ pub fn instead_of(function: &str) -> Option<String> {
         "percentile_cont" | "approx_percentile_cont" => {
             "write `SELECT key, quantile_cont(x, 0.9) FROM t GROUP BY key`".into()
         }
-        "mode" => {
-            "there is no short formula for it; docs/workflows.md lists the aggregates and window functions".into()
-        }
+        "mode" => "there is no short formula for it; docs/sql.md lists the aggregates and window functions".into(),
         _ => return None,
     })
 }

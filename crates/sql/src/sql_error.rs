@@ -43,7 +43,7 @@ impl SqlError {
     }
 
     pub fn unsupported(what: &str) -> Self {
-        Self::new(format!("{what} is not supported"), "say it another way; docs/workflows.md lists the SQL that runs")
+        Self::new(format!("{what} is not supported"), "say it another way; docs/sql.md lists the SQL that runs")
     }
 
     pub fn unrepeatable(function: &str) -> Self {
@@ -185,7 +185,7 @@ fn from_message(message: &str) -> SqlError {
         }
         _ if cause.contains("syntax for type interval") => "name each unit, as in '-1 day 2 hours 30 minutes'".into(),
         _ if cause.contains("oerce") || cause.contains("type") => "check the types here; CAST converts a value".into(),
-        _ => "correct the query; docs/workflows.md describes the SQL".into(),
+        _ => "correct the query; docs/sql.md describes the SQL".into(),
     };
     // Such messages quote the function first: 'abs(Utf8)'.
     let quoted = cause.split('\'').nth(1).and_then(|quoted| quoted.split('(').next());

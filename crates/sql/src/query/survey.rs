@@ -232,7 +232,7 @@ impl Surveyor<'_> {
             let hint = suggest(&name, "functions", REGISTRY.names().chain(own()));
             let hint = Some(hint).filter(|hint| hint.starts_with("did you"));
             let hint = crate::dialects::instead_of(&name).or(hint);
-            let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/workflows.md".into());
+            let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/sql.md".into());
             return Err(SqlError::new(format!("there is no function `{name}`"), hint));
         }
         Ok(())

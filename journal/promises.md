@@ -2,13 +2,13 @@
 
 Every promise that Baton makes, one checkable statement a row, with its present state. A promise is given in its strong
 form, also where another document admits an exception, and is never reworded to fit the code. Speeds are left out; bounds
-on waits and on memory are in. [guarantees.md](guarantees.md) says why the main ones hold.
+on waits and on memory are in. [Another entry](why-the-promises-hold.md) says why the main ones hold.
 
-- **Source.** A word in lower case is a file in this folder, followed by its section. *Requirements* are what Baton was
+- **Source.** A word in lower case is a page of docs/, followed by its section as of commit ddb02e3. *Requirements* are what Baton was
   asked to do, and *Design* is the specification from which it was built.
 - **State.** A promise is `broken` while any bug is open against it. It is `held` if a check has shown no breach, which
   means no more than its evidence says. Otherwise it is `unchecked`.
-- **Open bugs.** These are the ids of the files in [journal/bugs/](../journal/bugs).
+- **Open bugs.** These are the ids of the files in [journal/bugs/](bugs).
 - **Evidence.** Unless it names a test or an older commit, this is from the independent checks of commits 9795525, 7fea1af, b9d8254, 24b9b77, f90e28f, 66be8e8, 149804f, 48ad35c, 715ab1c and 8f4de52. Their
   *scenes* recorded all that clients sent and got back while nodes were killed, paused, cut off and restarted under load, and
   judged the record. They also staged single histories, and ran the scripts that had first shown the bugs, whose files in the
@@ -16,9 +16,9 @@ on waits and on memory are in. [guarantees.md](guarantees.md) says why the main 
   bugs were found by reading the code and aiming at it, so a broken promise can have evidence that shows no breach.
 
 "The answer" is the output of the same workflow over the same input in a run without failures, which must itself agree
-with an independent implementation. [journal/checking-the-promises.md](../journal/checking-the-promises.md) has the latest checks.
+with an independent implementation. [journal/checking-the-promises.md](checking-the-promises.md) has the latest checks.
 
-Of the 108 promises, 90 held, 18 are broken, and 0 are unchecked.
+Of the 108 promises, 103 held, 5 are broken, and 0 are unchecked.
 
 ## Versions and answers
 
@@ -171,12 +171,12 @@ Of the 108 promises, 90 held, 18 are broken, and 0 are unchecked.
 | P95 | The sink writer opens at most five sessions in the database, however many runs there are. | operations, PostgreSQL | broken | N-delivery-slow-logins-overlap | Breached in a test, by slow logins at several addresses. At e7b72ee: the script that showed O5 passed. It allows one more session for each worker that stands by, and counted 11 with 16 workers. The writer's own were not counted apart. |
 | P96 | A workflow that is too large is refused at submission, and one that is accepted harms no worker by its size. | workflows, Limits on a workflow's size | held | | The scripts that showed C2, C11 and C18 now pass. |
 | P97 | Releases never guess: a node or a client refuses another protocol, API or disk format, and leaves such a folder untouched. | operations, Changing it | held | | At e7b72ee: no breach, against the binary of ae3bbdf: its client and its worker were refused in words, and each release left the other's folder untouched. |
-| P98 | No name, row or message can steer a terminal or forge a line of a log, and each is cut to its stated bound. | security, Errors, logs and terminals | held | | No breach since [N-cli-a-name-makes-a-line-of-its-own](../journal/bugs/N-cli-a-name-makes-a-line-of-its-own.md) was fixed: `tests/test_text.py`. |
+| P98 | No name, row or message can steer a terminal or forge a line of a log, and each is cut to its stated bound. | security, Errors, logs and terminals | held | | No breach since [N-cli-a-name-makes-a-line-of-its-own](bugs/N-cli-a-name-makes-a-line-of-its-own.md) was fixed: `tests/test_text.py`. |
 | P99 | Only an admin can resume a run that has passed a limit. | operations, Limits on a run | held | | At e7b72ee: no breach: the owner and another analyst were refused, also after the owner's `pause`, and an admin was not. |
 
 ## Experiments, tables and backups
 
-The evidence here is from [the scenes of `faults.ordeal`, and from staged histories](../journal/checking-experiments-and-mirrors.md).
+The evidence here is from [the scenes of `faults.ordeal`, and from staged histories](checking-experiments-and-mirrors.md).
 
 | # | promise | source | state | open bugs | evidence |
 | --- | --- | --- | --- | --- | --- |
