@@ -150,6 +150,8 @@ def kill_with_markers_in_flight(folder, phase, kill_coordinator, cache, *, worke
         run = FedRun(fleet, folder / "run", case="traced/wide")
         follow = [fleet.binary, "state", run.id, "--follow", "--json", "--cluster", fleet.addresses]
         follower = subprocess.Popen(follow, stdout=subprocess.PIPE, env=fleet.processes.env)
+        # The catalog notes these beforehand. A write for each would race the moment when the frozen one is given up.
+        run.hand_over(range(22 if phase == "open" else 23, run.last + 1))
         coordinator = fleet.worker(run.advance(20)["coordinator"])
         frozen = next(worker for worker in fleet.workers if worker is not coordinator)
 

@@ -228,6 +228,7 @@ class Fleet(Client):
 
         def probe():
             done = self.command("status", run, "--json", check=False)
+            print(done.stderr, end="", file=sys.stderr)
             return done.returncode == 0 and json.loads(done.stdout)
 
         return wait_for(f"the status of {run}", probe)

@@ -7,16 +7,31 @@ import pytest
 
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, stallable_disks, start
+
+
+def checkpoint_files(worker):
+    """By name. Files of epoch 0 are spare copies of submissions."""
+    files = (file for file in worker.files() if file.parent.parent.name.startswith("checkpoints"))
+    return {file.name: file for file in files if not file.name.startswith("0-0-")}
 
 
 def replicas(fleet):
-    """The workers that have a file of a checkpoint. Files of epoch 0 are spare copies of submissions."""
+    """The three workers with the most files of checkpoints, and as many more as it takes to have every file."""
+    held = {worker: set(checkpoint_files(worker)) for worker in fleet.workers}
+    chosen, covered = [], set()
+    for worker in sorted(held, key=lambda worker: -len(held[worker])):
+        if len(chosen) < 3 or not held[worker] <= covered:
+            chosen.append(worker)
+            covered |= held[worker]
+    return chosen
 
-    def is_of_checkpoint(file):
-        return file.parent.parent.name.startswith("checkpoints") and not file.name.startswith("0-0-")
 
-    return [worker for worker in fleet.workers if any(map(is_of_checkpoint, worker.files()))]
+def leave_copies_only_on(holders, fleet):
+    """While disks are slow, a file goes to one further machine after another, and so perhaps to all."""
+    for worker in set(fleet.workers) - set(holders):
+        for file in checkpoint_files(worker).values():
+            file.unlink(missing_ok=True)
 
 
 def assert_waits(run, seconds):
@@ -39,18 +54,29 @@ def test_a_run_waits_for_replicas_that_are_cut_off(batch, namespaces, tmp_path):
         shutil.rmtree(run.batches / str(batch))
         away = replicas(fleet)
         fleet.cut(away, fleet.others(away))
+        leave_copies_only_on(away, fleet)
         assert_waits(run, 10)
         fleet.network.heal()
         run.finish()
 
 
-def test_a_run_waits_for_replicas_that_boot_late(tmp_path):
-    with Fleet(tmp_path, 7, members=1) as fleet:
+@pytest.mark.parametrize("disks", ["quick", "slow for a while"])
+def test_a_run_waits_for_replicas_that_boot_late(disks, cache, tmp_path):
+    with Fleet(tmp_path, 7, members=1, **stallable_disks(cache)) as fleet:
         run = FedRun(fleet, tmp_path / "run")
+        if disks != "quick":
+            run.advance(3)
+            for worker in fleet.workers:
+                worker.stall_disk()
+            run.feed(5)
+            time.sleep(6)
+            for worker in fleet.workers:
+                worker.free_disk()
         run.advance(5)
         kill(fleet.workers)
         shutil.rmtree(run.batches / "1")
         late = replicas(fleet)
+        leave_copies_only_on(late, fleet)
         start(fleet.others(late))
         assert_waits(run, 12)
         start(late)

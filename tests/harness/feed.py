@@ -23,14 +23,18 @@ class FedRun:
         self.batches = self.data / workflow.inputs[stream].split("/")[0]
         self._held_back = shutil.move(self.batches, folder / "held-back")
         self.batches.mkdir()
-        self._fed = 0
+        self._fed = set()
         self.feed(1)
         self.id = cluster.submit(self.workflow, root or self.data, *submit_options)
 
     def feed(self, through):
-        for batch in range(self._fed + 1, through + 1):
+        self.hand_over(range(1, through + 1))
+
+    def hand_over(self, batches):
+        """Those of the batches that it has not had. The run stops at the first that it lacks."""
+        for batch in sorted(set(batches) - self._fed):
             (self._held_back / str(batch)).rename(self.batches / str(batch))
-        self._fed = through
+            self._fed.add(batch)
 
     def advance(self, through):
         self.feed(through)
