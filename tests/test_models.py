@@ -104,6 +104,21 @@ def test_a_prediction_is_the_librarys_own(train, kinds, rows, run_every_way, tmp
         np.testing.assert_allclose(predictions(out, f"of_{name}"), want, rtol=1e-6, atol=1e-6, err_msg=str(options))
 
 
+@pytest.mark.parametrize("per_round", [1, 3])
+def test_a_model_that_stopped_early_predicts_as_the_class_that_saved_it(per_round, rows, cluster, tmp_path):
+    with_xgboost(tmp_path / "m.json", num_parallel_tree=per_round, subsample=0.5)
+    model, matrix = xgboost.Booster(model_file=tmp_path / "m.json"), xgboost.DMatrix(rows, enable_categorical=True)
+    model.set_attr(best_iteration="4")
+    model.save_model(tmp_path / "booster.json")
+    model.set_attr(scikit_learn='{"_estimator_type": "classifier"}')
+    model.save_model(tmp_path / "classifier.json")
+    wanted = {"booster": model.predict(matrix), "classifier": model.predict(matrix, iteration_range=(0, 5))}
+    steps = {f"of_{name}": f"SELECT id, predict({name}, {FEATURES}) AS p FROM t" for name in wanted}
+    cluster.run(workflow(tmp_path, steps, {name: f"{name}.json" for name in wanted}), tmp_path, tmp_path / "out")
+    for name, want in wanted.items():
+        np.testing.assert_allclose(predictions(tmp_path / "out", f"of_{name}"), want, atol=1e-6)
+
+
 def test_a_run_keeps_its_model_and_the_next_gets_the_new_one(rows, tmp_path):
     old = with_lightgbm(tmp_path / "m.txt", rounds=500, num_leaves=63, min_data_in_leaf=2)(rows)
     (tmp_path / "ticks/1").mkdir(parents=True)

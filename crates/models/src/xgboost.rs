@@ -17,10 +17,26 @@ struct File {
 #[derive(Deserialize)]
 struct Learner {
     #[serde(default)]
+    attributes: Attributes,
+    #[serde(default)]
     feature_names: Vec<String>,
     gradient_booster: Booster,
     learner_model_param: Param,
     objective: Objective,
+}
+
+#[derive(Default, Deserialize)]
+struct Attributes {
+    best_iteration: Option<String>,
+    scikit_learn: Option<String>,
+}
+
+impl Attributes {
+    /// After early stopping, `XGBClassifier` and its kin predict with the rounds up to the best. A `Booster` uses all.
+    fn rounds(&self) -> Result<usize> {
+        let best = self.scikit_learn.as_ref().and(self.best_iteration.as_ref());
+        Ok(best.map_or(Ok(usize::MAX), |best| best.parse()).map_err(damaged)?.saturating_add(1))
+    }
 }
 
 #[derive(Deserialize)]
@@ -49,6 +65,12 @@ struct Booster {
 struct Model {
     trees: Option<Vec<Tree>>,
     cats: Option<Categories>,
+    gbtree_model_param: Option<ModelParam>,
+}
+
+#[derive(Deserialize)]
+struct ModelParam {
+    num_parallel_tree: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -92,9 +114,11 @@ pub(crate) fn read(text: &str) -> Result<Forest> {
     if !["0", "1"].contains(&&*param.num_class) || param.num_target.is_some_and(|targets| targets != "1") {
         return Err(SEVERAL_OUTPUTS.into());
     }
-    let Some(Model { trees: Some(trees), cats }) = model.or_else(|| gbtree?.model) else {
+    let Some(Model { trees: Some(mut trees), cats, gbtree_model_param }) = model.or_else(|| gbtree?.model) else {
         return Err("has no trees; only the boosters `gbtree` and `dart` are supported".into());
     };
+    let per_round = gbtree_model_param.and_then(|param| param.num_parallel_tree).map_or(Ok(1), |count| count.parse());
+    trees.truncate(learner.attributes.rounds()?.saturating_mul(per_round.map_err(damaged)?));
     let (mut names, mut encodings) = (learner.feature_names.into_iter(), cats.into_iter().flat_map(|cats| cats.enc));
     let feature = |_| Feature { name: names.next().unwrap_or_default(), labels: encodings.next().and_then(labels) };
     let count = param.num_feature.parse::<usize>().map_err(damaged)?.min(MAX_FEATURES + 1);
