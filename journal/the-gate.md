@@ -38,7 +38,7 @@ The gain of each alone was not measured, but for the first: a run takes too long
   The last was kept, as it leaves huge pages to the runs.
 - With every stage on one disk, it had 16,000 writes and 2,300 flushes a second, and stalled for up to a minute. Four tests failed for that, one of them in
   the catalog. The cause of the stalls themselves was not found; the host was shared. Tests that kill processes cannot see whether a sync reached a disk,
-  so the untimed ones and the Rust tests moved to memory. The fault tests on real processes keep the disk, and now have it to themselves.
+  so the untimed ones and the Rust tests moved to memory. The fault tests kept the disk, which was not enough: see below.
 - At first everything ran at once, with the timed tests on 24 cores of their own. That took 1,094 s with the dependencies built. But the host of a virtual machine
   knows nothing of those cores or of `nice`. When it took up to 76% of the processor time, the load was 240, and three tests missed their limits. So timed tests now
   wait for the busy stages. No limit was changed.
@@ -46,6 +46,26 @@ The gain of each alone was not measured, but for the first: a run takes too long
   it failed twice. It now runs with nothing beside it. The cause stays: a rule takes about 70 µs to compile, on one thread, and no plainer plan can help such a run.
 - Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
   `scripts/quick` guesses by folder, and cannot find such cases.
+
+## One disk for 160 machines
+
+A run from a fresh clone took 1,593 s, and two fault tests failed in it. Neither failed alone: 0 of 24 tries, and 0 of 60. Syncs that take seconds make both miss the situation
+that they are to bring about.
+
+- `test_a_run_waits_for_replicas_that_boot_late` starts the workers without a copy. The first guess was that too few were left to confirm a status, but even one answers.
+  With every disk stalled for 5 s, however, a file goes to one more machine each 400 ms, all 7 get it, and no worker is started. That would give the same failure; the failed run's own files were not kept.
+  The test now picks three holders and removes the other copies, and has a twin with such a stall.
+- The kill with 200 markers needed two writes to the catalog in a row within the 1.5 s in which a frozen worker is given up. Under load that failed once in 120 tries, with
+  0.9 s until the first version opened. All batches but one now arrive before the freeze. With the disk stalling for 10 s and a load of 330, 2 of 80 still failed.
+
+| option | verdict |
+| --- | --- |
+| Mend each test that a stall spoils | Done for these two. But no test can pass with limits of seconds while every machine and the catalog stall for ten. |
+| Fewer processes | It lengthens the longest stage, and the disk also stalls for reasons outside the gate. |
+| **Keep the timed tests' files in memory, but for those that need a disk** | Sixteen tests of ten machines each share one disk, which no fleet does. A killed process never loses unsynced writes, so no assertion changes. |
+
+The price is that a random kill falls inside a sync more rarely. An independent check accepted both changes and named the tests that stay `on_disk`: the random faults, the damaged disks, the inputs'
+identities and the stored formats. Slow and stalled disks are injected on purpose by `stall_fsync.c` and by the simulator.
 
 ## Result
 

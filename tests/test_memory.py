@@ -99,6 +99,7 @@ def test_a_value_that_is_too_large_fails_its_run(cluster, claims, tmp_path, func
     assert f"step `out`: `{function}` could make a value of" in cluster.wait_for_phase(run, "failed")["reason"]
 
 
+@pytest.mark.on_disk
 @pytest.mark.parametrize("what", PAUSING)
 def test_values_that_are_too_large_together_pause_their_run(tmp_path, what):
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:

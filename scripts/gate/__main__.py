@@ -18,7 +18,7 @@ LEAST_CORES_TO_OVERLAP = 8
 # These fill every core. Timed tests wait for them, as a virtual machine's host knows nothing of `nice`.
 BUSY_RUST = ["clippy", "build-tests", "simulator", "doctests", "memcheck"]
 BUSY = [*BUSY_RUST, "answers"] if len(CORES) >= LEAST_CORES_TO_OVERLAP else BUSY_RUST
-# Side by side, the stages sync more than one disk can take. So on a large machine only the timed tests use it.
+# Side by side, the tests sync more than one disk can take. So on a large machine only those that need it use it.
 MEMORY_FOLDER = Path("/dev/shm")
 HAS_ROOM_FOR_FILES = HAS_ROOM_FOR_ALL and MEMORY_FOLDER.is_dir() and shutil.disk_usage(MEMORY_FOLDER).free >= 48 << 30
 SCRATCH = tempfile.TemporaryDirectory(prefix="baton-", dir=MEMORY_FOLDER if HAS_ROOM_FOR_FILES else None)
@@ -52,21 +52,23 @@ def pytest(marks: str, processes: int, paths: Sequence[str] = ("tests",)) -> lis
 
 def python_tests() -> list[Stage]:
     """The kinds that tests/conftest.py tells apart. A small machine takes them in turn, after all else."""
-    marks = {"answers": "answers", "timed": "not (answers or alone or quiet)", "alone": "alone", "quiet": "quiet"}
+    marks = {"timed": "not (answers or alone or quiet or on_disk)"}
 
     def stage(name: str, processes: int, after: Sequence[str] = ()) -> Stage:
-        command = [*([] if name in ("timed", "quiet") else OFF_THE_DISK), *pytest(marks[name], processes)]
-        return Stage(name, command, needs=["setup", "build"], after=after)
+        place = [] if name == "on_disk" else OFF_THE_DISK
+        return Stage(name, [*place, *pytest(marks.get(name, name), processes)], needs=["setup", "build"], after=after)
 
     rust = [*BUSY_RUST, "rust-tests"]
-    last = [*rust, "answers", "timed"]
-    quiet = stage("quiet", 1, [*last, "alone"])
+    kinds = ["answers", "timed", "on_disk"]
+    quiet = stage("quiet", 1, [*rust, *kinds, "alone"])
     if len(CORES) < LEAST_CORES_TO_OVERLAP:
-        return [quiet, stage("answers", 2, rust), stage("timed", 2, [*rust, "answers"]), stage("alone", 1, last)]
+        in_turn = [stage(name, 2, [*rust, *kinds[:place]]) for place, name in enumerate(kinds)]
+        return [*in_turn, stage("alone", 1, [*rust, *kinds]), quiet]
     return [
         stage("answers", len(CORES) * 3 // 8),
         stage("timed", len(CORES) // 2, BUSY),
-        stage("alone", 1, () if HAS_ROOM_FOR_ALL else last),
+        stage("on_disk", len(CORES) // 8, BUSY),
+        stage("alone", 1, () if HAS_ROOM_FOR_ALL else [*rust, *kinds]),
         quiet,
     ]
 
@@ -96,7 +98,7 @@ def likely(since: str) -> list[Stage]:
     files = changes.changed_files(since)
     stages = lints()
     if tests := changes.python_tests(files):
-        command = pytest("not alone", max(2, len(CORES) // 2), tests)
+        command = pytest("not (alone or quiet)", max(2, len(CORES) // 2), tests)
         stages += [Stage("build", BUILD), Stage("python-tests", command, needs=["setup", "build"])]
     if crates := changes.crates(files):
         stages.append(Stage("rust-tests", ["scripts/test-crate", *crates], needs=["setup"], after=["build"]))

@@ -12,6 +12,8 @@ from harness.feed import FedRun
 
 from .fleet import Fleet, full, kill, stallable_disks, start
 
+pytestmark = pytest.mark.on_disk
+
 SPOILS = ["old", "empty", "damaged"]
 HOG = """
 name: hog

@@ -21,6 +21,8 @@ from harness.other_host import on_host
 from . import trace
 from .fleet import Fleet, fewest_survivors, kill, start
 
+pytestmark = pytest.mark.on_disk
+
 ROOT = "/proc/self/cwd/mount"
 # Every version depends on all of `amounts`, and the stream shows in the sink only two versions later.
 WORKFLOW = """

@@ -1,7 +1,11 @@
 """Orders, amendments, forks, inputs that change and backups, all at once, through power cuts."""
 
+import pytest
+
 from .ordeal import Ordeal
 from .scenes import SCENES
+
+pytestmark = pytest.mark.on_disk
 
 
 def test_no_promise_is_broken_in_the_brief_scene(namespaces, cache, tmp_path):

@@ -13,6 +13,8 @@ import pytest
 from .fleet import PORT, Fleet, kill, preloaded, start
 from .promises import NOTICING_S
 
+pytestmark = pytest.mark.on_disk
+
 OUTAGE_S = NOTICING_S + 4
 
 

@@ -20,7 +20,7 @@ from .host import DATA, HOME, KINDS, TOKEN_DAYS, Host
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 CERTIFICATE_DAYS = 800
 
-pytestmark = [pytest.mark.parametrize("kind", KINDS), pytest.mark.parametrize("archive", ARCHIVES)]
+pytestmark = [pytest.mark.on_disk, pytest.mark.parametrize("kind", KINDS), pytest.mark.parametrize("archive", ARCHIVES)]
 
 
 @pytest.fixture
