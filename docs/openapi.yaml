@@ -200,6 +200,16 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/FileList"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/cuts:
+    get:
+      operationId: cuts
+      summary: The batches of the run's Kafka topics, in some consecutive saved versions.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: from, in: query, schema: {type: integer}, description: "The first version. Left out, the oldest."}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/CutList"}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/runs/{id}/csv:
     get:
       operationId: csv
@@ -579,6 +589,7 @@ components:
         coordinator: {type: [string, "null"], description: The worker that coordinates the run and holds its Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}
+        lag_ms: {type: [integer, "null"], description: "For a run that reads Kafka and has not ended: how long ago the first batch ended that it has yet to save."}
         expected_end_ms: {type: [integer, "null"], description: "While it is queued or running, when it is expected to finish. Null for a run with a stream."}
         began_at_ms: {type: [integer, "null"], description: When it first left the queue.}
         ended_at_ms: {type: [integer, "null"], description: "When it finished, failed or was cancelled."}
@@ -610,6 +621,7 @@ components:
         data: {type: string, description: The data root.}
         inputs: {type: array, items: {$ref: "#/components/schemas/FixedInput"}}
         parent: {type: [object, "null"], description: "For a fork, the `run` and the `version` that it goes on from."}
+        cuts: {type: array, items: {$ref: "#/components/schemas/TopicCut"}, description: Those of the newest 20 saved versions.}
         given_state: {type: array, items: {type: string}, description: The state tables whose rows it was given when it was forked.}
         amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
     Amendment:
@@ -704,6 +716,32 @@ components:
         digest: {type: string, description: "Of the files that are read, and of a Delta table's id and version."}
         file_count: {type: integer}
         files: {type: array, items: {$ref: "#/components/schemas/FixedFile"}, description: "The first ones: at most 1,000 in all inputs."}
+    CutList:
+      type: object
+      properties:
+        uid: {type: string}
+        saved_version: {type: integer}
+        cuts: {type: array, items: {$ref: "#/components/schemas/TopicCut"}}
+    TopicCut:
+      type: object
+      description: One version's batch of one input from Kafka.
+      properties:
+        input: {type: string}
+        version: {type: integer}
+        topic_id: {type: string}
+        until_ms: {type: integer, description: The timestamp at which the batch ends.}
+        at_ms: {type: integer, description: When its end was found.}
+        partitions:
+          type: array
+          items:
+            type: object
+            properties:
+              start: {type: integer, description: The first offset.}
+              end: {type: integer, description: The one after the last.}
+              records: {type: integer, description: How many of those have a committed record.}
+              dated_ahead: {type: integer, description: How many of those were dated over an hour ahead of the clock.}
+              bytes: {type: integer}
+              digest: {type: integer, description: "64 bits, of the records' offsets, timestamps and values."}
     FixedFile:
       type: object
       required: [input, path, bytes, digest, pruned, etag, version_id]

@@ -72,6 +72,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [manifests](manifests.md): Every source gives a list of files, and a Delta table's log is replayed by its own library, in a sandbox.
 - [pruning](pruning.md): Inputs are surveyed before the dry run and pinned after it, by filters that no plan has a say in.
 - [caches-by-file](caches-by-file.md): A split is named by its own files, and a run cuts its files as the caches have them.
+- [kafka](kafka.md): The coordinator reads every record to cut and pin the batches, and a cut is saved only with its version.
 - [iceberg](iceberg.md): The format's library parses the metadata, and deletes of every kind become positions at submission.
 - [captured-inputs](captured-inputs.md): A table of PostgreSQL or of another run becomes one Parquet file that the run keeps.
 - [who-lists](who-lists.md): Most reference machines confirm a plain folder, and one that is down counts for no view.

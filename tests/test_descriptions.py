@@ -83,6 +83,7 @@ def test_every_answer_is_as_described(secured, claims):
     for name in ("status", "explain", "role", "show"):
         ask(name, id="a")
     assert ask("files", id="a", offset=1)["files"]
+    assert ask("cuts", id="a", from_=1)["cuts"] == []
     ask("csv", id="a", table="sinks/review_queue", version=1)
     assert ask("state", id="a", from_=1, wait_ms=10)["versions"]
     ask("page", id="a", from_=1, wait_ms=10, sinks="true")

@@ -43,6 +43,8 @@ class Status:
     ended_at_ms: int | None = None
     expected_end_ms: int | None = None
     """While it is queued or running, when it is expected to finish. A run with a stream has no such time."""
+    lag_ms: int | None = None
+    """For a run that reads Kafka: how long ago the first batch ended that it has yet to save."""
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

@@ -6,7 +6,7 @@ from pathlib import Path
 # For each group of crates and folders, the Python tests that most often fail when it is broken.
 LIKELY = {
     "sql expr plan optimizer columns functions operators types": "test_cases test_functions test_hints",
-    "connectors inputs submission datagen": "test_types test_pinning test_data_roots faults/test_inputs formats",
+    "connectors inputs submission datagen": "test_types test_pinning test_data_roots faults/test_inputs formats kafka",
     "cluster catalog protocol store node": "test_orders faults/test_saving faults/test_evidence formats",
     "coordinator runtime net host": "test_examples test_sinks faults/test_feared faults/test_replicas",
     "scheduler sandbox": "test_analysts test_quota",

@@ -23,7 +23,7 @@ use baton_protocol::{
     explanation::Explanation,
     listing::RunQuery,
     orders::{CommandId, Quote},
-    provenance::{FileList, Provenance},
+    provenance::{CutList, FileList, Provenance},
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use baton_security::{ISSUER, Scope, now_ms};
@@ -80,6 +80,7 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/runs/{id}/explain", get(explain))
         .route("/v1/runs/{id}/show", get(show))
         .route("/v1/runs/{id}/files", get(files))
+        .route("/v1/runs/{id}/cuts", get(cuts))
         .route("/v1/runs/{id}/role", get(role).layer(without_catalog.clone()))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/rows", get(rows))
@@ -173,6 +174,20 @@ async fn files(
     query: Result<Query<FilesQuery>, QueryRejection>,
 ) -> Answer<Json<FileList>> {
     Ok(Json(worker.input_files(&id, query?.offset).await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct CutsQuery {
+    from: u64,
+}
+
+async fn cuts(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<CutsQuery>, QueryRejection>,
+) -> Answer<Json<CutList>> {
+    Ok(Json(worker.cuts(&id, None, query?.from).await?))
 }
 
 async fn control(

@@ -172,6 +172,7 @@ pub fn load() -> Result<()> {
     config.kernels.use_everywhere();
     config.simd.use_at_most();
     baton_connectors::use_iceberg_catalogs(environment());
+    baton_connectors::use_kafka_clusters(environment());
     CONFIG.get_or_init(|| config);
     Ok(())
 }
@@ -198,7 +199,7 @@ pub fn refuse_unknown_variables(cli: &Command) -> Result<()> {
     let is_exempt = |name: &str| {
         FOREIGN_PREFIXES
             .iter()
-            .chain([&&*postgres, &baton_connectors::ICEBERG_VARIABLES])
+            .chain([&&*postgres, &baton_connectors::ICEBERG_VARIABLES, &baton_connectors::KAFKA_VARIABLES])
             .any(|prefix| name.starts_with(prefix))
     };
     // For a service called `baton` or `baton-worker`, Kubernetes sets `..._SERVICE_HOST`, `..._PORT` and their kin.

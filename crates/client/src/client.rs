@@ -6,7 +6,7 @@ use baton_protocol::{
     Version,
     explanation::Explanation,
     orders::CommandId,
-    provenance::{FileList, Provenance},
+    provenance::{CutList, FileList, Provenance},
     review::Why,
     view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
@@ -118,6 +118,13 @@ impl Client {
     pub async fn input_files(&self, id: &str, offset: usize) -> Result<FileList, Error> {
         let mut request = Request::new(Method::GET, &["v1", "runs", id, "files"]);
         request.query = vec![("offset", offset.to_string())];
+        self.call(request).await
+    }
+
+    /// The cuts of a run's Kafka topics, in some of the saved versions `from` this one on.
+    pub async fn cuts(&self, id: &str, from: u64) -> Result<CutList, Error> {
+        let mut request = Request::new(Method::GET, &["v1", "runs", id, "cuts"]);
+        request.query = vec![("from", from.to_string())];
         self.call(request).await
     }
 

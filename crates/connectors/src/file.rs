@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     InputError,
     by_column::BlockColumns,
+    source::kafka::PinnedSlice,
     split::scale,
     store::folder::{ByColumn, Digests},
 };
@@ -127,6 +128,10 @@ impl File {
         matches!(self.revision, Revision::Captured(_))
     }
 
+    pub(crate) fn slice(&self) -> Option<&PinnedSlice> {
+        if let Revision::Slice(pinned) = &self.revision { Some(pinned) } else { None }
+    }
+
     /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before
     /// it.
     pub(crate) fn is_object(&self) -> bool {
@@ -208,7 +213,8 @@ pub(crate) fn fingerprint(value: impl Hash) -> u128 {
 pub fn identity(files: &[File]) -> u128 {
     let mut digester = Digester::default();
     for file in files {
-        let contents = match &file.revision {
+        let contents: &[u8] = match &file.revision {
+            Revision::Slice(pinned) => &pinned.slice.digest.to_le_bytes(),
             Revision::Contents(digests) => digests.as_bytes(),
             Revision::Object { tag, .. } => tag.as_bytes(),
             Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } | Revision::Captured(_) => &[],
@@ -235,6 +241,8 @@ pub(crate) enum Revision {
     Logged { modified_ms: i64, is_object: bool },
     /// It exists only as the run's own copy, and has this digest.
     Captured(u128),
+    /// It is no file, but records of a Kafka topic.
+    Slice(Box<PinnedSlice>),
 }
 
 /// What the file system says about a file's last change. Stamps are compared for equality, and never put in order.

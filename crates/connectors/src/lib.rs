@@ -1,4 +1,5 @@
-//! Reads a run's inputs: Parquet and CSV files and Delta and Iceberg tables in a folder or in S3, streams of files, and synthetic claims.
+//! Reads a run's inputs: Parquet and CSV files and Delta and Iceberg tables in a folder or in S3, streams of files, Kafka
+//! topics, and synthetic claims.
 //!
 //! An input is first *pinned*, which fixes its files and their contents. That has four steps: [`list`] and [`survey`] come before
 //! the workflow is compiled, and then [`prune`] and [`digest`], which a fleet can share. The pinned files are cut into splits
@@ -60,6 +61,7 @@ pub use source::{
     captured::Capture,
     delta::DELTA_LOG_TASK,
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, use_iceberg_catalogs},
+    kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, use_kafka_clusters},
 };
 pub use split::{Cut, Split, split, split_like};
 pub use store::{

@@ -40,7 +40,7 @@ impl Probe {
         let mut files = split.pieces.iter().map(|piece| &piece.file);
         // An error about the data root names none of the files.
         let file = files.clone().find(|file| file.path == *path).or(files.next())?;
-        (!(file.is_captured() || file.is_object() && error.is_local())).then(|| Self {
+        (!(file.is_captured() || file.slice().is_some() || file.is_object() && error.is_local())).then(|| Self {
             file: file.clone(),
             offset,
             neighbours: Vec::new(),

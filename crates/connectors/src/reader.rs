@@ -175,6 +175,9 @@ impl Reader {
 }
 
 fn open(source: &dyn Source, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+    if let Some(slice) = piece.file.slice() {
+        return source::kafka::decode(slice, wanted);
+    }
     inside(&piece.file.path)?;
     match &piece.file.part.root {
         Some(root) => source::open(root)?.decode(piece, wanted),

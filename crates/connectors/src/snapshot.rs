@@ -8,7 +8,7 @@ use baton_types::{ColumnBounds, CsvOptions, Doubt, Pruned, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ColumnMapping, File, InputError, InputSpec, block_bytes,
+    ColumnMapping, File, InputError, InputSpec, PinnedTopic, block_bytes,
     error::Result,
     file::{Layout, fingerprint},
     format::{self, Opener},
@@ -75,6 +75,9 @@ pub struct Snapshot {
     /// If it is a model. It then has no columns, and its file is never read again.
     #[serde(default)]
     pub model: Option<Arc<baton_models::Forest>>,
+    /// If it is a Kafka topic. It then has no files.
+    #[serde(default)]
+    pub topic: Option<PinnedTopic>,
     /// The bytes of its file, if it has just been [captured](crate::Capture).
     #[serde(skip)]
     pub captured: Option<bytes::Bytes>,
@@ -254,6 +257,12 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 /// Finds the columns and rows of an input with these `files`, of which none [needs a digest](File::needs_early_digest) for that.
 /// Every Parquet footer is read, and all of a CSV file.
 pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
+    if let Some(topic) = spec.topic() {
+        let (survey, topic) = source::kafka::survey(topic, spec)?;
+        // Its name and its times tell it from the run's other topics, as their files would.
+        let snapshot = Snapshot { topic, lineage: fingerprint(spec), ..assemble(root, spec, Vec::new(), survey) };
+        return Ok(snapshot.with_files(Vec::new()));
+    }
     let mut survey = source::survey(root, spec, &mut files)?;
     let has_texts = |file: &File| matches!(file.layout, Layout::Records { .. }) || !file.part.partition.is_empty();
     if spec.csv != CsvOptions::default() && !spec.path.contains(ITERATION) && !files.iter().any(has_texts) {
@@ -293,6 +302,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         mapping: mapping.into(),
         table,
         model,
+        topic: None,
         captured: None,
     }
 }

@@ -301,7 +301,8 @@ impl Coordinating<'_> {
             self.lease.reservation.told_to_yield().await;
             let record = self.lease.record();
             if let Some(batch) = self.idle_until().filter(|_| record.missing.is_none()) {
-                let reason = format!("waiting for _SUCCESS in {}; other runs have its memory meanwhile", batch.folder);
+                let awaited = if batch.is_of_topic { "the next batch of" } else { "_SUCCESS in" };
+                let reason = format!("waiting for {awaited} {}; other runs have its memory meanwhile", batch.folder);
                 let reason = batch.unconfirmed.clone().map_or(reason, |(_, reason)| reason);
                 let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
                 return Outcome::Done;

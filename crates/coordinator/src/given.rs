@@ -59,6 +59,7 @@ pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submiss
     if let Some(head) = submission.inheritance.head {
         files.extend(store.files_of(&record.run, FileName::irreplaceable(head)).await?);
     }
+    files.extend(submission.inheritance.cuts.iter().map(|(_, file)| FileName::irreplaceable(*file)));
     for copy in Vec::from_iter(submission.inputs.iter().filter_map(|input| input.copy)) {
         files.extend(baton_inputs::files_of_copy(store, &record.run, copy).await?);
     }

@@ -8,7 +8,7 @@
 //! | `takeover`, `reconciler`, `offer` | finding the runs that have no coordinator, and getting them admitted |
 //! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
-//! | `preparation`, `work_stealing`, `streams` | who reads which split, before the loop and in it |
+//! | `preparation`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
 //! | `loop_end`, `batch_log`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `given` | the checkpoint that a fork begins with, and amendments |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
@@ -50,6 +50,7 @@ mod stalled_disks;
 mod stragglers;
 mod streams;
 mod takeover;
+mod topics;
 mod unreadable;
 mod work_stealing;
 mod worker_group;
@@ -72,6 +73,7 @@ pub use crate::{
     readings::Readings,
     replay::checkpoint_of,
     takeover::{CoordinatorTasks, begin, consider},
+    topics::{inherited_cuts, saved_cuts},
 };
 
 /// What a worker needs to coordinate runs, and the runs that it is coordinating.

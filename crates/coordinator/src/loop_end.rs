@@ -28,6 +28,7 @@ use crate::{
     lease::Lease,
     old_batches,
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
+    topics::{Opening, Topics},
     unreadable,
     work_stealing::SplitPool,
     worker_group::{ONE_MACHINE, Shortage},
@@ -41,6 +42,8 @@ pub(crate) struct LoopEnd {
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(crate) tracks_errors: bool,
     pub batches: Batches,
+    /// Only the opening of versions uses it.
+    topics: Mutex<Topics>,
     workers: usize,
     has_begun: Mutex<bool>,
     /// The first `in_flight` versions of the state, for as long as a `start` has yet to add to them.
@@ -73,6 +76,7 @@ impl LoopEnd {
             outgrown_at: Mutex::default(),
             tracks_errors,
             batches: Batches::default(),
+            topics: Mutex::default(),
             doubts: Shared::default(),
             workers,
             has_begun,
@@ -104,6 +108,7 @@ impl LoopEnd {
         let states = if head.version == 0 { blank() } else { head.pending.clone() };
         *self.first_states.lock() = (head.version + 1..).zip(states).collect();
         *self.replacements.lock() = replacements;
+        *self.topics.lock() = Topics::after(head);
         if head.version > 0 && head.new_tables.state.is_empty() {
             self.set_start_state(Vec::new());
         }
@@ -265,7 +270,12 @@ impl LoopEnd {
         let graph = &executor.plan.graph;
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
-        let batches = await_batches(executor, lease, submission, &self.batches, version, &self.awaited).await?;
+        let (known, reason) = (&self.batches, &self.awaited);
+        let mut batches = await_batches(executor, lease, submission, known, version, reason).await?;
+        let mut topics = std::mem::take(&mut *self.topics.lock());
+        let cuts = topics.cut(&Opening { graph, lease, submission, known, reason, version }, &mut batches).await?;
+        *self.topics.lock() = topics;
+        known.note_read(version, &batches, cuts);
         lease.real_places.lock().add(batches.iter().flatten().filter_map(File::real_place));
         // A scratch run ends here, but for its workers the iteration is what it was in its parent.
         let ends_run = last || lease.stops_after == Some(version);

@@ -178,7 +178,9 @@ impl<'a> Saver<'a> {
         (self.head.pending, self.head.new_tables) = (cut.pending, NewTables::default());
         let (mut outputs, mut inline, mut earlier_inline) = (Vec::new(), Vec::new(), Vec::new());
         for complete in cut.versions {
-            let (output, digest) = complete.output;
+            let (mut output, digest) = complete.output;
+            output.cuts = self.loop_end.batches.take_cuts(complete.version);
+            self.head.cuts.clone_from(&output.cuts);
             self.history = self.history.then(digest);
             self.output_bytes += output.stored_bytes();
             self.durability.add(&output);

@@ -10,10 +10,11 @@ use std::{
 use baton_connectors::{File, InputError};
 use baton_host::Turn;
 use baton_inputs::{Arrival, Asking, DataRoot, InputScope, pin_batches};
-use baton_plan::{Scope, Source};
+use baton_plan::{Graph, Scope, Source};
 use baton_protocol::{
     Digest, Rank, Version,
     balance::{Job, Slack, balance},
+    cuts::TopicCut,
     pause::Condition,
     record::RunRecord,
 };
@@ -58,6 +59,7 @@ pub(crate) struct Batches {
     /// When the latest versions opened.
     openings: Mutex<VecDeque<Instant>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
+    cuts: Mutex<BTreeMap<Version, Vec<TopicCut>>>,
     pub log: Arc<BatchLog>,
     /// The batch that the next version waits for, if other machines have been asked and do not confirm it.
     pub absent: Mutex<Option<AbsentBatch>>,
@@ -72,6 +74,8 @@ pub(crate) struct AbsentBatch {
     pub folder: String,
     /// If it has arrived, and too few machines confirm it: since when, and who is waited for.
     pub unconfirmed: Option<(Instant, String)>,
+    /// Whether it is that of a Kafka topic, whose time has yet to come.
+    pub is_of_topic: bool,
 }
 
 impl AbsentBatch {
@@ -97,11 +101,28 @@ impl Batches {
         openings.len() as u64 - 1
     }
 
+    /// Notes what a version reads, just before it opens.
+    pub fn note_read(&self, version: Version, batches: &[Vec<File>], cuts: Vec<TopicCut>) {
+        self.digests.lock().insert(version, digest_of(batches));
+        self.cuts.lock().insert(version, cuts);
+    }
+
+    /// The cuts of a version that is being saved.
+    pub fn take_cuts(&self, version: Version) -> Vec<TopicCut> {
+        self.cuts.lock().remove(&version).expect("a version has its batches before it opens")
+    }
+
     /// The digest of what an open version reads. It is saved with the digest of the version's rows, so a version that
     /// is computed again from another batch is found out, even if the difference has only reached a carried table.
     pub fn take_digest(&self, version: Version) -> Digest {
         self.digests.lock().remove(&version).expect("a version has its batches before it opens")
     }
+}
+
+/// The positions of the inputs whose batches arrive as files.
+fn streams_of_files(graph: &Graph) -> Vec<usize> {
+    let inputs = graph.inputs.iter().enumerate();
+    inputs.filter(|(_, input)| input.is_stream && input.spec.topic().is_none()).map(|(position, _)| position).collect()
 }
 
 /// For each input, the files that this version reads. Only the coordinator pins them, so all workers agree.
@@ -116,7 +137,7 @@ pub(crate) async fn await_batches(
 ) -> Result<Vec<Vec<File>>, Fault> {
     let inputs = &executor.plan.graph.inputs;
     let mut batches = vec![Vec::new(); inputs.len()];
-    let streams = Vec::from_iter((0..inputs.len()).filter(|&input| inputs[input].is_stream));
+    let streams = streams_of_files(&executor.plan.graph);
     let mut awaited = streams.clone();
     let folder = |&input: &usize| submission.inputs[input].scope.path.replace("{iteration}", &version.to_string());
     let early = known.early.lock().remove(&version);
@@ -166,8 +187,13 @@ pub(crate) async fn await_batches(
         *reason.lock() = unconfirmed.clone().or(incomplete);
         if asking == Asking::Always || awaited.is_empty() {
             let unconfirmed = unconfirmed_since.zip(unconfirmed);
-            *known.absent.lock() =
-                awaited.first().map(|&input| AbsentBatch { input, version, folder: folder(&input), unconfirmed });
+            *known.absent.lock() = awaited.first().map(|&input| AbsentBatch {
+                input,
+                version,
+                folder: folder(&input),
+                unconfirmed,
+                is_of_topic: false,
+            });
         }
         if !awaited.is_empty() {
             sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
@@ -189,7 +215,6 @@ pub(crate) async fn await_batches(
         }
         known.log.await_durable(version).await;
     }
-    known.digests.lock().insert(version, digest);
     Ok(batches)
 }
 
@@ -216,6 +241,9 @@ pub(crate) async fn has_arrived(
     version: Version,
     asking: Asking,
 ) -> bool {
+    if let Some(topic) = &submission.definition.inputs[input].topic {
+        return service.fleet.host.now_ms() >= topic.timetable.until_ms(version);
+    }
     let root = root_of(service, record, submission);
     let scope = std::slice::from_ref(&submission.inputs[input].scope);
     match pin_batches(root, &[], scope, version, asking).await.remove(0) {
@@ -265,7 +293,7 @@ pub(crate) fn pin_ahead(
     opened: Version,
 ) {
     let graph = &executor.plan.graph;
-    let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
+    let streams = streams_of_files(graph);
     // A request to a bucket would hold a thread that an open version may want.
     if streams.is_empty() || baton_connectors::is_bucket(&submission.definition.data) {
         return;

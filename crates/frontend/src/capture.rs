@@ -87,7 +87,7 @@ impl Captor for Capturing<'_> {
         let (capture, version) = match &spec.service {
             Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),
             Some(Service::Run { id, table }) => self.of_run(spec, id, table, sources).await?,
-            Some(Service::Iceberg(_)) | None => unreachable!("such an input is not captured"),
+            Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
         };
         let captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
         self.bytes_left = self.bytes_left.saturating_sub(captured.files[0].bytes);

@@ -246,6 +246,7 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         submitted_at_ms: 0,
         began_at_ms: None,
         expected_end_ms: None,
+        lag_ms: None,
         ended_at_ms: None,
         orders: 1,
         deliveries: vec![destination.unreported()],

@@ -22,6 +22,7 @@
 mod amend;
 mod backup;
 mod capture;
+mod cuts;
 mod deliveries;
 mod explain;
 mod forks;

@@ -78,8 +78,10 @@ impl Worker {
 
     async fn visible(&self, records: Vec<RunRecord>) -> Result<Vec<RunStatus>, Refusal> {
         let registry = &self.parts.registry;
-        let show =
-            async |record: RunRecord| registry.visible(&record).await.map(|visible| record.status().up_to(&visible));
+        let show = async |record: RunRecord| {
+            let status = RunStatus { lag_ms: record.lag_ms(self.parts.fleet.host.now_ms()), ..record.status() };
+            registry.visible(&record).await.map(|visible| status.up_to(&visible))
+        };
         let shown = Vec::from_iter(records.into_iter().filter(RunRecord::is_listed).map(show));
         stream::iter(shown).buffer_unordered(SHOWN_AT_ONCE).try_collect().await.map_err(unavailable)
     }

@@ -15,6 +15,8 @@ use crate::{Worker, forks::out_of_reach, unavailable};
 
 /// For a workflow's text and a list of files.
 const ANSWER_BYTES: usize = 4 << 20;
+/// Each version's are stored with its rows, which must be read for them.
+const SHOWN_CUTS: u64 = 20;
 
 impl Worker {
     /// See [`Provenance`]. The inputs have equal shares of the files that it may list.
@@ -25,6 +27,8 @@ impl Worker {
         if !amendments.is_empty() {
             self.parts.registry.confirm(record).await.map_err(unavailable)?;
         }
+        let has_topic = record.facts.timetable.is_some();
+        let cuts = if has_topic { self.newest_cuts(record, SHOWN_CUTS).await? } else { Vec::new() };
         self.with_submission(record, move |run, submission| {
             let amendments = shown_amendments(&amendments, &run, submission);
             let RunStatus { id, uid, owner, submitted_at_ms, parent, .. } = run;
@@ -42,6 +46,7 @@ impl Worker {
                 parent,
                 given_state: submission.inheritance.given_state.clone(),
                 amendments,
+                cuts,
             }
         })
         .await

@@ -43,6 +43,7 @@ impl Worker {
                     run_errors::status_with_data(&self.parts.store, &self.parts.registry.with_refusal(&entry, record))
                         .await
                         .up_to(&visible);
+                status.lag_ms = record.lag_ms(self.parts.fleet.host.now_ms());
                 deliveries::describe_one(&self.parts, &mut status).await;
                 baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
@@ -63,6 +64,7 @@ impl Worker {
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
                 status = status.up_to(&visible);
+                status.lag_ms = record.lag_ms(self.parts.fleet.host.now_ms());
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
                 Ok(status)
             }

@@ -101,6 +101,7 @@ impl Worker {
             settings: params::in_a_line(&submission.definition.params).into(),
             parent: None,
             stops_after: None,
+            timetable: submission.definition.inputs.iter().filter_map(|it| Some(it.topic.as_ref()?.timetable)).max(),
         };
         facts
             .destinations

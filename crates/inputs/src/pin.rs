@@ -34,6 +34,9 @@ pub struct InputScope {
     /// What it has been pruned by.
     #[serde(default)]
     pub filter: Filter,
+    /// Whether it is read from Kafka.
+    #[serde(default)]
+    pub is_topic: bool,
 }
 
 /// An input between the two steps.
@@ -83,7 +86,7 @@ pub async fn pin_input(
     let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
     let source = Source { spec, batch: None, omitted: unread.into() };
     match origin {
-        _ if source.spec.is_captured() => return Ok((snapshot, scope)),
+        _ if source.spec.is_captured() || scope.is_topic => return Ok((snapshot, scope)),
         Origin::Copies | Origin::Inherited if !more_columns && wanted.filter == scope.filter => {
             return Ok((snapshot, wanted));
         }
@@ -107,7 +110,7 @@ pub async fn pin_input(
 
 async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -> Result<Surveyed, InputError> {
     let (path, omitted, filter) = (source.spec.path.clone(), source.omitted.clone(), source.spec.filter.clone());
-    let scope = InputScope { path, omitted, filter, is_provisional: false };
+    let scope = InputScope { path, omitted, filter, is_provisional: false, is_topic: source.spec.topic().is_some() };
     let spec = source.spec.clone();
     let needs_confirmation = root.with(move |root| baton_connectors::needs_confirmation(root, &spec)).await;
     if !needs_confirmation && own.is_view(root) {

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Digest, Epoch, Fence, Rank, Version,
     copies::Member,
+    cuts::TopicCut,
     origin::{Kind, Origin, Tag},
     stored::{Stored, format8},
 };
@@ -111,6 +112,9 @@ pub struct Head {
     /// Where a fork begins: the tables that its parent lacks.
     #[serde(default)]
     pub new_tables: NewTables,
+    /// Those of `version`, from which the next batches of Kafka topics go on.
+    #[serde(default)]
+    pub cuts: Vec<TopicCut>,
 }
 
 /// The positions of the tables whose `start` has yet to run.
@@ -147,6 +151,9 @@ pub struct VersionOutput {
     /// The digest of the streams' batches that it read. Disk format 8 lacks it.
     #[serde(default)]
     pub batches: Option<Digest>,
+    /// Those of the batches that it read of Kafka topics.
+    #[serde(default)]
+    pub cuts: Vec<TopicCut>,
 }
 
 /// Consecutive rows of one version of a sink. How the rows are cut into batches is no part of the output.
@@ -275,7 +282,8 @@ impl VersionOutput {
 
     /// How much it takes in a segment, in a page or in memory.
     pub fn bytes(&self) -> usize {
-        self.state.iter().map(Bytes::len).chain(self.sinks.iter().flatten().map(SinkBatch::bytes)).sum()
+        let tables = self.state.iter().map(Bytes::len).chain(self.sinks.iter().flatten().map(SinkBatch::bytes));
+        tables.chain(self.cuts.iter().map(TopicCut::bytes)).sum()
     }
 }
 

@@ -21,6 +21,7 @@ pub mod codec;
 pub mod copies;
 pub mod crashes;
 pub mod credit;
+pub mod cuts;
 pub mod delivery;
 pub mod experiments;
 pub mod explanation;

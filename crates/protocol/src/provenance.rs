@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Version, params::Params};
+use crate::{Version, cuts::TopicCut, params::Params};
 
 /// A [`Provenance`] or a [`FileList`] has no more files than this.
 pub const MAX_LISTED_FILES: usize = 1000;
@@ -32,6 +32,19 @@ pub struct Provenance {
     pub given_state: Vec<String>,
     /// The changes to its state that it was given while it ran.
     pub amendments: Vec<ShownAmendment>,
+    /// Those of its Kafka topics, in the newest few saved versions.
+    pub cuts: Vec<TopicCut>,
+}
+
+/// The cuts of some consecutive versions of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CutList {
+    /// See [`Provenance::uid`].
+    pub uid: String,
+    /// The newest that can be listed.
+    pub saved_version: Version,
+    /// By version, and then by input.
+    pub cuts: Vec<TopicCut>,
 }
 
 /// An input as it was pinned at submission. Of a stream, that is its first batch.

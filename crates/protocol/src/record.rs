@@ -14,6 +14,7 @@ use crate::{
     amendments::Amendments,
     checkpoint::{FileName, RunKey},
     crashes::Suspicion,
+    cuts::Timetable,
     delivery::Destination,
     halt::Halt,
     layout::Layout,
@@ -164,6 +165,9 @@ pub struct Facts {
     /// and is soon deleted.
     #[serde(default)]
     pub stops_after: Option<Version>,
+    /// If it reads Kafka topics: that of the one whose batches last longest.
+    #[serde(default)]
+    pub timetable: Option<Timetable>,
 }
 
 /// The worker that holds Loop End.
@@ -455,6 +459,7 @@ impl RunRecord {
             began_at_ms: self.began_at_ms,
             ended_at_ms: self.ended_at_ms,
             expected_end_ms: self.expected_end_ms.filter(|_| self.phase == Phase::Running),
+            lag_ms: None,
             orders: self.orders,
             deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
             unconfirmed: false,
@@ -483,6 +488,7 @@ pub(crate) mod tests {
             settings: "".into(),
             parent: None,
             stops_after: None,
+            timetable: None,
         };
         let mut record = RunRecord::new("run".into(), facts, None);
         record.claim(Coordinator { name: "a".into(), address: String::new(), fence }, vec![]);

@@ -136,6 +136,9 @@ pub struct RunStatus {
     pub ended_at_ms: Option<u64>,
     /// While it is queued or running, when it is expected to finish. A run with a stream has no such time.
     pub expected_end_ms: Option<u64>,
+    /// For a run that reads Kafka and has not ended: how long ago the first batch ended that it has yet to save, or 0 if that
+    /// has not ended. Only a request for the status or for a list fills it in.
+    pub lag_ms: Option<u64>,
     /// How many submissions, pauses, resumes, cancels and deletes this id has had. An order that quotes this number is
     /// carried out only while it holds, so a copy that was held up in a frozen node cannot undo a later order.
     pub orders: u64,

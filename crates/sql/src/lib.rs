@@ -49,7 +49,7 @@ pub struct InputPath {
     pub name: String,
     /// Its path and options.
     pub spec: InputSpec,
-    /// Whether the path has `{iteration}`.
+    /// Whether the path has `{iteration}`, or it is a topic.
     pub is_stream: bool,
     /// The line of the path in the file, from 1.
     pub line: usize,

@@ -12,7 +12,7 @@ use crate::{PinnedInput, Submission};
 impl PinnedInput {
     /// Whether it has a batch for each version.
     pub fn is_stream(&self) -> bool {
-        self.scope.path.contains("{iteration}")
+        self.scope.path.contains("{iteration}") || self.scope.is_topic
     }
 }
 
@@ -20,6 +20,11 @@ impl Submission {
     /// Whether any of its inputs is a stream.
     pub fn has_stream(&self) -> bool {
         self.inputs.iter().any(PinnedInput::is_stream)
+    }
+
+    /// Whether any is a Kafka topic.
+    pub fn has_topic(&self) -> bool {
+        self.inputs.iter().any(|input| input.scope.is_topic)
     }
 
     /// Gives the `run` a durable copy of each captured input. With a stream, it also gets one of each fixed input whose

@@ -7,7 +7,7 @@ use baton_host::Turn;
 use baton_inputs::{DataRoot, InputScope, Inputs};
 use baton_plan::Graph;
 use baton_protocol::{
-    Digest,
+    Digest, Version,
     access::Sources,
     admission::Demand,
     amendments::Amendment,
@@ -20,6 +20,7 @@ use baton_protocol::{
 };
 use baton_sandbox::Supervisor;
 use baton_sql::{EDITION, InputFacts, InputPath, Workflow, as_in_edition};
+use baton_types::Service;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -120,6 +121,9 @@ pub struct Inheritance {
     pub given_state: Vec<String>,
     /// The run that has the copies of its inputs. A scratch run gets none of its own.
     pub lender: Option<RunKey>,
+    /// Irreplaceable files with the parent's cuts of Kafka topics, each with its last version, in order.
+    #[serde(default)]
+    pub cuts: Vec<(Version, Digest)>,
 }
 
 impl Stored for Submission {
@@ -266,13 +270,18 @@ impl Submission {
         let needs = plans.needs(turn, &request.workflow).await?;
         let mut settings = basis.as_ref().map(|basis| basis.settings(&needs.defaults)).unwrap_or_default();
         settings.extend(request.params.clone());
-        let (params, paths) = (needs.params(&settings)?, needs.paths);
+        let (params, mut paths) = (needs.params(&settings)?, needs.paths);
         let inherited = match &basis {
             Some(basis) => {
                 basis.inherited(&plans.needs(turn, &basis.parent.definition.workflow).await?.paths, &paths)?
             }
             None => vec![None; paths.len()],
         };
+        for input in &mut paths {
+            if let Some(Service::Kafka(topic)) = &mut input.spec.service {
+                topic.begins_later = basis.as_ref().is_some_and(|basis| !basis.reads_first_batch);
+            }
+        }
         let mut sources = crate::sources::cleared(captor.clearance(), &request.data, &paths)?;
         let inherits_rows = paths.iter().zip(&inherited).any(|(input, old)| old.is_some() && input.spec.is_captured());
         if let Some(basis) = basis.as_ref().filter(|_| inherits_rows) {

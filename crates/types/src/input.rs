@@ -39,6 +39,42 @@ pub enum Service {
         /// Such as `state/thresholds` or `sinks/queue`.
         table: String,
     },
+    /// A stream of JSON objects.
+    Kafka(Topic),
+}
+
+/// A Kafka topic, and how it is cut into batches. Times are in milliseconds since 1970.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Topic {
+    /// The connection's name.
+    pub connection: String,
+    /// The topic's.
+    pub name: String,
+    /// When the first batch begins.
+    pub from_ms: i64,
+    /// How long each lasts.
+    pub every_ms: i64,
+    /// How long after a batch's end a partition is waited for, if it has no later record.
+    pub grace_ms: i64,
+    /// Whether a record that cannot be read is left out. Otherwise it is an error.
+    pub has_rejects: bool,
+    /// If this is the table of those records: the name of the input that leaves them out, which comes just before it.
+    pub rejects_of: Option<String>,
+    /// Whether the run never reads the first batch. That is set only while it is being pinned.
+    pub begins_later: bool,
+}
+
+impl Topic {
+    /// When the batch with this number ends.
+    pub fn until_ms(&self, batch: u64) -> i64 {
+        self.from_ms.saturating_add(self.every_ms.saturating_mul(batch as i64))
+    }
+}
+
+impl std::fmt::Display for Topic {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "kafka:{}/{}", self.connection, self.name)
+    }
 }
 
 /// A table behind a connection that the operator has given the workers.
@@ -55,6 +91,7 @@ impl Service {
     pub fn connection(&self) -> Option<&str> {
         match self {
             Self::Iceberg(table) | Self::Postgres(table) => Some(&table.connection),
+            Self::Kafka(topic) => Some(&topic.connection),
             Self::Run { .. } => None,
         }
     }
@@ -65,6 +102,7 @@ impl std::fmt::Display for Service {
         match self {
             Self::Iceberg(ConnectedTable { connection, table }) => write!(out, "iceberg:{connection}/{table}"),
             Self::Postgres(ConnectedTable { connection, table }) => write!(out, "postgres:{connection}/{table}"),
+            Self::Kafka(topic) => topic.fmt(out),
             Self::Run { id, table } => write!(out, "run:{id}/{table}"),
         }
     }
@@ -101,6 +139,11 @@ impl InputSpec {
     /// Whether its rows cannot be read a second time, so that a submission copies them.
     pub fn is_captured(&self) -> bool {
         matches!(self.service, Some(Service::Postgres(_) | Service::Run { .. }))
+    }
+
+    /// Its topic, if it is read from Kafka.
+    pub fn topic(&self) -> Option<&Topic> {
+        if let Some(Service::Kafka(topic)) = &self.service { Some(topic) } else { None }
     }
 
     /// The type that is declared for a column. As in SQL, a name in lower case also stands for one with capitals.

@@ -134,6 +134,11 @@ fn add_runs(page: &Page, runs: &[RunStatus], phases: &[Phase]) {
         by_phase.with_label_values(&[phase.name()]).set(phases.iter().filter(|&&it| it == phase).count() as u64);
     }
     // A series for every run that there has ever been would swamp Prometheus.
+    let help = "For each run that reads Kafka: how long ago the first batch ended that it has yet to save.";
+    let lag = page.add(prometheus::GaugeVec::new(prometheus::opts!("baton_run_lag_seconds", help), &["run", "owner"]));
+    for (run, lag_ms) in runs.iter().filter_map(|run| Some((run, run.lag_ms?))) {
+        lag.with_label_values(&[&run.id, &run.owner]).set(lag_ms as f64 / 1000.0);
+    }
     let help = "The newest saved version of each run that has not ended.";
     let saved = page.gauges("baton_run_saved_version", help, &["run", "owner", "phase"]);
     for run in runs.iter().filter(|run| !run.phase.has_ended()) {

@@ -2,7 +2,10 @@
 
 use anyhow::{Result, ensure};
 use baton_client::{Client, Until};
-use baton_protocol::provenance::{FixedFile, FixedInput, Parent, Provenance, ShownAmendment};
+use baton_protocol::{
+    cuts::TopicCut,
+    provenance::{FixedFile, FixedInput, Parent, Provenance, ShownAmendment},
+};
 
 use crate::{
     args::RunArgs,
@@ -16,12 +19,17 @@ pub struct Args {
     /// List every file of its inputs instead, one a line
     #[arg(long)]
     files: bool,
+    /// List the offsets of every saved batch of its Kafka topics instead, one a line
+    #[arg(long, conflicts_with = "files")]
+    cuts: bool,
 }
 
 pub async fn show(args: Args, format: Format) -> Result<()> {
     let (client, id) = (args.run.cluster.client()?, &args.run.id);
     if args.files {
         return list_files(&client, id, format).await;
+    } else if args.cuts {
+        return list_cuts(&client, id, format).await;
     }
     let provenance = client.provenance(id, Until::Saved).await?;
     format.answer(&provenance, describe(&provenance));
@@ -44,6 +52,23 @@ async fn list_files(client: &Client, id: &str, format: Format) -> Result<()> {
     }
 }
 
+async fn list_cuts(client: &Client, id: &str, format: Format) -> Result<()> {
+    let mut list = client.cuts(id, 1).await?;
+    let (uid, last) = (list.uid.clone(), list.saved_version);
+    loop {
+        list.cuts.iter().for_each(|cut| format.answer(cut, cut_line(cut)));
+        let Some(newest) = list.cuts.last().filter(|cut| cut.version < last) else { return Ok(()) };
+        list = client.cuts(id, newest.version + 1).await?;
+        ensure!(list.uid == uid, "run {id} was deleted, and another has its id");
+    }
+}
+
+fn cut_line(TopicCut { input, version, until_ms, partitions, .. }: &TopicCut) -> String {
+    let records = show::count(partitions.iter().map(|slice| slice.records).sum::<u64>(), "record");
+    let offsets = Vec::from_iter(partitions.iter().map(|slice| format!("{}..{}", slice.start, slice.end))).join(" ");
+    format!("{version}  {input}  until {}  {records}  offsets {offsets}", show::moment(*until_ms as u64))
+}
+
 fn describe(provenance: &Provenance) -> Lines {
     let Provenance { id, owner, submitted_at_ms, workflow, params, data, inputs, amendments, .. } = provenance;
     let mut text = Lines::from(format!("{id}, submitted by {owner} at {}", show::moment(*submitted_at_ms)));
@@ -60,6 +85,10 @@ fn describe(provenance: &Provenance) -> Lines {
         let heading = ["INPUT", "PATH", "FILES", "BYTES", "ROWS", "DIGEST"];
         text = text.and("").and(format!("Inputs in {data}, as they were fixed (--files lists their files):"));
         text = text.and(show::table(&heading, inputs.iter().map(input_row).collect()));
+    }
+    if !provenance.cuts.is_empty() {
+        let cuts = provenance.cuts.iter().map(|cut| format!("  {}", cut_line(cut)));
+        text = text.and("").and("The newest batches of its topics (--cuts lists all):").and(Lines::from_iter(cuts));
     }
     if !amendments.is_empty() {
         let rows = amendments.iter().map(amendment_row).collect();

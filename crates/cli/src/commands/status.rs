@@ -130,6 +130,7 @@ fn describe(status: &RunStatus) -> Lines {
             .into_iter();
     let times = times.filter_map(|(event, ms)| Some(format!("{event} at {}", show::moment(ms?))));
     lines.extend(times.reduce(|began, ended| format!("{began}, {ended}")));
+    lines.extend(status.lag_ms.map(|lag_ms| format!("{:.1} s behind Kafka", lag_ms as f64 / 1000.0)));
     lines.extend(status.deliveries.iter().map(show::delivery));
     if status.unconfirmed {
         lines.push("no catalog quorum can be reached, so this status may be out of date".into());

@@ -67,6 +67,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         submitted_at_ms: 0,
         began_at_ms: None,
         expected_end_ms: None,
+        lag_ms: None,
         ended_at_ms: None,
         orders: 1,
         deliveries: vec![],

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub(crate) use self::survey::Opener;
 pub(crate) use self::{
     columns::{batch, check_spelling},
-    csv::{parse_text, survey_texts},
+    csv::{TextColumn, parse_text, survey_texts},
     declared::declare,
 };
 pub use self::{csv::csv_cells, sandboxed::DECODE_TASK};

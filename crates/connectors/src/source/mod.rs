@@ -4,6 +4,7 @@ pub(crate) mod captured;
 pub(crate) mod delta;
 mod files;
 pub(crate) mod iceberg;
+pub(crate) mod kafka;
 pub(crate) mod model;
 mod synthetic;
 pub(crate) mod table;

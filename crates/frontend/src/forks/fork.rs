@@ -46,7 +46,8 @@ impl Worker {
             given.iter().for_each(|(table, rows)| state[*table] = rows.clone());
             check_state_size(&child.graph, state)?;
         }
-        let (mut record, mut submission) = self.hand_over(&parent, child, checkpoint, (&entry, quote)).await?;
+        let (mut record, mut submission) =
+            self.hand_over(&parent, child, (checkpoint, u64::MAX), (&entry, quote)).await?;
         record.facts.request = digest;
         self.hand_over_copies(&parent, &submission, &record).await?;
         self.copy_small_inputs(&mut submission, &record).await?;

@@ -5,6 +5,7 @@ use baton_host::in_place;
 use baton_inputs::files_of_copy;
 use baton_plan::Graph;
 use baton_protocol::{
+    Version,
     checkpoint::{CarriedBatch, FileName, Head, NewTables, RunKey},
     orders::Quote,
     provenance::Parent,
@@ -63,20 +64,25 @@ impl Checkpoint {
 }
 
 impl Worker {
-    /// Gives the record and the submission of the `child`, once it has its own copy of the checkpoint.
+    /// Gives the record and the submission of the `child`, once it has its own copy of the checkpoint. It runs no
+    /// iteration after the `last`.
     pub(super) async fn hand_over(
         &self,
         parent: &LoadedRun,
         child: Offspring,
-        checkpoint: Checkpoint,
+        (checkpoint, last): (Checkpoint, Version),
         (entry, quote): (&Entry, Quote),
     ) -> Result<(RunRecord, Submission), Refusal> {
-        let Offspring { request, base, checked: (mut submission, summary, sources), .. } = child;
+        let Offspring { request, base, refresh, checked: (mut submission, summary, sources), .. } = child;
         let mut record = self.draft(entry, &request, quote, (&submission, summary, sources)).await?;
         record.facts.parent = Some(Parent { run: parent.record.run.id.clone(), version: base });
         // Its state is made from all that its parent has read.
         record.real_places.add(parent.record.real_places.iter());
         record.facts.sources.add(&parent.record.facts.sources);
+        if parent.submission.has_topic() {
+            submission.inheritance.cuts =
+                self.hand_over_cuts((parent, &record.run), (base + 1, last), &refresh).await?;
+        }
         if base == 0 {
             return Ok((record, submission));
         }
@@ -86,6 +92,9 @@ impl Worker {
         let carried = self.copy_files((&checkpoint.holder, &record.run), files, take).await?;
         let Head { pending, new_tables, .. } = checkpoint.head;
         let mut head = Head { version: base, carried, snapshot: Some(base), new_tables, ..Head::default() };
+        if parent.submission.has_topic() {
+            head.cuts = self.cuts_at(parent, base).await?;
+        }
         let (bytes, file_bytes) =
             (pending.iter().flatten().map(Bytes::len).sum(), self.parts.coordinator.tuning.file_bytes);
         if bytes <= file_bytes {

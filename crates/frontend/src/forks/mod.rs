@@ -50,6 +50,8 @@ struct Offspring {
     request: Submit,
     /// The parent's version that it goes on from.
     base: Version,
+    /// The inputs that it has fixed anew.
+    refresh: Vec<String>,
     checked: Checked,
     graph: Arc<Graph>,
 }
@@ -108,7 +110,7 @@ impl Worker {
         };
         let checked = self.check(&request, Some(basis)).await?;
         baton_coordinator::plan_ahead(&self.parts.coordinator, &request, &checked.0.definition);
-        Ok(Offspring { graph: self.graph_of(&checked.0).await?, request, base, checked })
+        Ok(Offspring { graph: self.graph_of(&checked.0).await?, request, base, refresh: refresh.into(), checked })
     }
 
     /// Gives a run a file that cannot be computed again.

@@ -64,7 +64,7 @@ impl Worker {
             let child = self.conceive((parent, base), request, refresh, Some(queries.clone())).await?;
             let checkpoint = checkpoint(child.graph.clone()).await?;
             let (mut record, mut submission) =
-                self.hand_over(parent, child, checkpoint, (&entry, Quote::default())).await?;
+                self.hand_over(parent, child, (checkpoint, stops_after), (&entry, Quote::default())).await?;
             (record.facts.request, record.facts.stops_after) = (digest, Some(stops_after));
             record.facts.iterations = stops_after;
             submission.inheritance.lender = Some(parent.record.run.clone());

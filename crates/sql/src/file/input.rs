@@ -15,6 +15,7 @@ use super::{
 };
 use crate::InputPath;
 
+pub(super) const CONNECTION_RULE: &str = "a connection's name is 1 to 24 lower-case letters, digits and underscores";
 const MAX_TABLE_NAME_BYTES: usize = 256;
 const MAX_SKIPPED_LINES: u64 = 1000;
 /// Each field is compared with all of them.
@@ -23,8 +24,8 @@ const MAX_NULLS: usize = 100;
 impl Sections {
     pub(super) fn read_input(&mut self, name: &Text, input: &Yaml) {
         let earlier_errors = self.diagnostics.len();
-        let keys = ["path", "version", "columns", "csv", "iceberg", "postgres", "run", "table"];
-        let [path, version, columns, csv, iceberg, postgres, run, table] = match input.shape {
+        let keys = ["path", "version", "columns", "csv", "iceberg", "postgres", "run", "table", "kafka", "rejects"];
+        let [path, version, columns, csv, iceberg, postgres, run, table, kafka, rejects] = match input.shape {
             Shape::Mapping(_) => self.fields(Some(input), "an input", keys),
             _ => keys.map(|key| (key == "path").then_some(input)),
         };
@@ -32,21 +33,26 @@ impl Sections {
             (Some(it), ..) => self.read_connected_table(it, "`iceberg`").map(Service::Iceberg),
             (_, Some(it), _) => self.read_connected_table(it, "`postgres`").map(Service::Postgres),
             (.., Some(_)) => self.read_run_table(name, run, table),
-            _ => None,
+            _ => kafka.and_then(|it| self.read_topic(it, rejects.is_some())),
         };
+        if let Some(option) = version.or(csv).filter(|_| kafka.is_some()) {
+            self.diagnostics.push(option.text.diagnostic("a topic has no `version` or `csv`", "remove it"));
+        } else if let Some(rejects) = rejects.filter(|_| kafka.is_none()) {
+            self.diagnostics.push(rejects.text.diagnostic("only an input with `kafka` has `rejects`", "remove it"));
+        }
         if let Some(version) = version.filter(|_| postgres.is_some()) {
             self.diagnostics.push(version.text.diagnostic("a table in PostgreSQL has no versions", "remove `version`"));
         }
-        let path = match Vec::from_iter([iceberg, postgres, run.or(table), path].into_iter().flatten())[..] {
+        let path = match Vec::from_iter([iceberg, postgres, run.or(table), kafka, path].into_iter().flatten())[..] {
             [_, second, ..] => {
-                let hint = "keep one of `path`, `iceberg`, `postgres`, and `run` with `table`";
+                let hint = "keep one of `path`, `iceberg`, `postgres`, `kafka`, and `run` with `table`";
                 self.diagnostics.push(second.text.diagnostic("an input has only one source", hint));
                 None
             }
             [only] if path.is_none() => Some(only.text.clone()),
             _ => self.required(name, "path", path).and_then(|path| self.scalar(path, "a path")),
         };
-        if let Some(option) = columns.or(csv).filter(|_| service.is_some()) {
+        if let Some(option) = columns.or(csv).filter(|_| service.is_some() && kafka.is_none()) {
             let hint = "remove `columns` and `csv`, and use CAST in a step";
             self.diagnostics.push(option.text.diagnostic("this table has types of its own", hint));
         }
@@ -59,9 +65,16 @@ impl Sections {
             csv: self.read_csv(csv),
             ..InputSpec::default()
         };
+        if spec.topic().is_some() && spec.columns.is_empty() && self.diagnostics.len() == earlier_errors {
+            let hint = "declare the fields of its records, as in `columns: {claim_id: BIGINT}`";
+            self.diagnostics.push(name.diagnostic(format!("`{}` has no `columns`", name.value), hint));
+        }
         // Files that are read without one of their options would only give misleading errors.
         let source = path.filter(|_| self.diagnostics.len() == earlier_errors);
-        self.define_input(name, spec, source);
+        self.define_input(name, spec.clone(), source.clone());
+        if let Some(rejects) = rejects {
+            self.define_rejects(rejects, name, spec, source);
+        }
     }
 
     pub(super) fn read_model(&mut self, name: &Text, path: &Yaml) {
@@ -73,8 +86,8 @@ impl Sections {
         self.define_input(name, InputSpec { is_model: true, ..path.into() }, source);
     }
 
-    fn define_input(&mut self, name: &Text, spec: InputSpec, source: Option<Text>) {
-        let is_stream = spec.path.contains("{iteration}");
+    pub(super) fn define_input(&mut self, name: &Text, spec: InputSpec, source: Option<Text>) {
+        let is_stream = spec.path.contains("{iteration}") || spec.topic().is_some();
         let kind = match spec.is_model {
             true => Kind::Model,
             false if is_stream => Kind::Stream,
@@ -92,8 +105,8 @@ impl Sections {
         let [connection, table] = self.fields(Some(value), what, ["connection", "table"]);
         let (connection, table) =
             (self.required(&value.text, "connection", connection), self.required(&value.text, "table", table));
-        let hint = "a connection's name is 1 to 24 lower-case letters, digits and underscores";
-        let connection = self.option(connection, "connection", hint, |it| is_valid_connection(it).then(|| it.into()));
+        let connection =
+            self.option(connection, "connection", CONNECTION_RULE, |it| is_valid_connection(it).then(|| it.into()));
         let table = self.option(table, "table", "give a name such as core.policies", |name| {
             let is_plain =
                 |part: &str| !part.is_empty() && part.chars().all(|it| it.is_alphanumeric() || "_-$ ".contains(it));
@@ -158,7 +171,13 @@ impl Sections {
     }
 
     /// What `parse` makes of a scalar. If that is nothing, there is a diagnostic.
-    fn option<T>(&mut self, value: Option<&Yaml>, key: &str, hint: &str, parse: fn(&str) -> Option<T>) -> Option<T> {
+    pub(super) fn option<T>(
+        &mut self,
+        value: Option<&Yaml>,
+        key: &str,
+        hint: &str,
+        parse: fn(&str) -> Option<T>,
+    ) -> Option<T> {
         let Yaml { text, shape, .. } = value?;
         let parsed = matches!(shape, Shape::Scalar | Shape::Null).then(|| parse(&text.value)).flatten();
         if parsed.is_none() {

@@ -8,6 +8,7 @@ mod params;
 mod queries;
 mod sections;
 mod text;
+mod topic;
 mod yaml;
 
 pub use assembled::Assembled;

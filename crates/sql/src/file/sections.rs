@@ -196,14 +196,19 @@ impl Sections {
     /// Reads each entry of a section whose keys are names.
     fn each(&mut self, section: Option<&Yaml>, what: &str, read: impl Fn(&mut Self, &Text, &Yaml)) {
         for (name, value) in self.entries(section, what) {
-            let is_allowed = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_' || it == '-';
-            if name.value.is_empty() || name.value.len() > 128 || !name.value.chars().all(is_allowed) {
-                let hint = "a name is lower case letters, digits and underscores, at most 128 of them";
-                self.diagnostics.push(name.diagnostic(format!("`{}` is not a valid name", name.value), hint));
-            }
-            // Readers of a name in capitals get no second complaint.
-            read(self, &Text { value: name.value.to_ascii_lowercase().into(), ..name.clone() }, value);
+            let name = self.table_name(name);
+            read(self, &name, value);
         }
+    }
+
+    pub(super) fn table_name(&mut self, name: &Text) -> Text {
+        let is_allowed = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_' || it == '-';
+        if name.value.is_empty() || name.value.len() > 128 || !name.value.chars().all(is_allowed) {
+            let hint = "a name is lower case letters, digits and underscores, at most 128 of them";
+            self.diagnostics.push(name.diagnostic(format!("`{}` is not a valid name", name.value), hint));
+        }
+        // Readers of a name in capitals get no second complaint.
+        Text { value: name.value.to_ascii_lowercase().into(), ..name.clone() }
     }
 
     pub(super) fn entries<'a>(&mut self, mapping: Option<&'a Yaml>, what: &str) -> Vec<(&'a Text, &'a Yaml)> {

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{InputError, InputSpec, error::Result, snapshot::ITERATION};
 
-pub(super) struct Column {
+pub(crate) struct Column {
     name: String,
     data_type: DataType,
     is_declared: bool,
@@ -29,8 +29,22 @@ impl Column {
 
     /// Adds a field of the sheet's current row.
     #[inline]
-    pub fn read(&mut self, field: &str, sheet: &Sheet) -> Result<()> {
+    pub(super) fn read(&mut self, field: &str, sheet: &Sheet) -> Result<()> {
         self.push(field, &sheet.notation).ok_or_else(|| self.misfit(field.trim(), sheet))
+    }
+
+    /// Adds a value from a source that has another way to write NULL, so that an empty text stays one.
+    #[inline]
+    pub fn push_value(&mut self, text: &str) -> Option<()> {
+        if let Builder::Text(texts) = &mut self.builder {
+            texts.append_value(text);
+            return Some(());
+        }
+        self.builder.push(text).or_else(|| self.push(text, &Notation::default()))
+    }
+
+    pub fn push_null(&mut self) {
+        self.builder.push("");
     }
 
     /// The values so far. It is then empty again.

@@ -24,7 +24,7 @@ mod values;
 use std::sync::Arc;
 
 pub use self::cells::csv_cells;
-pub(crate) use self::column::{parse_text, parse_texts, survey_texts};
+pub(crate) use self::column::{Column as TextColumn, parse_text, parse_texts, survey_texts};
 use super::{Format, Opener};
 use crate::{
     File, InputSpec,

@@ -1,0 +1,170 @@
+//! A client of one topic, by a connection that the operator has given this process.
+//!
+//! A connection may hold secrets. So no message quotes it, or what the library says of it.
+
+use std::{collections::HashMap, sync::OnceLock, time::Duration};
+
+use baton_types::Topic;
+use percent_encoding::percent_decode_str;
+use rdkafka::{
+    ClientConfig, Offset, TopicPartitionList,
+    config::RDKafkaLogLevel,
+    consumer::Consumer,
+    error::{KafkaError, RDKafkaErrorCode as Code},
+};
+
+use super::native::Handle;
+use crate::{InputError, error::Result};
+
+/// How the variables begin that hold the connections.
+pub const KAFKA_VARIABLES: &str = "BATON_KAFKA_";
+
+/// After brokers have been silent for so long, another worker is tried.
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+/// Each partition has a buffer in the coordinator, and a slice in every cut.
+const MAX_PARTITIONS: usize = 1024;
+
+static CONNECTIONS: OnceLock<HashMap<String, String>> = OnceLock::new();
+
+/// A connection may override these.
+const DEFAULTS: [(&str, &str); 6] = [
+    ("client.id", "baton"),
+    ("ssl.ca.location", "probe"),
+    ("reconnect.backoff.max.ms", "500"),
+    ("retry.backoff.max.ms", "500"),
+    ("fetch.error.backoff.ms", "100"),
+    ("fetch.queue.backoff.ms", "1"),
+];
+
+/// The rows depend on these.
+const FIXED: [(&str, &str); 6] = [
+    ("isolation.level", "read_committed"),
+    ("auto.offset.reset", "error"),
+    ("allow.auto.create.topics", "false"),
+    ("enable.partition.eof", "true"),
+    ("enable.auto.offset.store", "false"),
+    ("enable.auto.commit", "false"),
+];
+
+/// Gives this process its connections, from among these variables.
+pub fn use_kafka_clusters(variables: impl Iterator<Item = (String, String)>) {
+    CONNECTIONS.get_or_init(|| variables.filter(|(name, _)| name.starts_with(KAFKA_VARIABLES)).collect());
+}
+
+pub(super) struct Client {
+    pub handle: Handle,
+    /// What messages call the topic.
+    pub path: String,
+    name: String,
+    variable: String,
+}
+
+impl Client {
+    /// This does not wait for the brokers.
+    pub fn new(topic: &Topic, tuning: &[(&str, &str)]) -> Result<Self> {
+        let (path, variable) =
+            (topic.to_string(), format!("{KAFKA_VARIABLES}{}", topic.connection.to_ascii_uppercase()));
+        let Some(connection) = CONNECTIONS.get().and_then(|all| all.get(&variable)) else {
+            let advice = format!("an operator sets {variable} to its brokers, such as host:9092,other:9092");
+            return Err(InputError::missing(&path, format!("needs the connection `{}`; {advice}", topic.connection)));
+        };
+        let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
+        let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(connection)).chain(FIXED.iter().map(owned));
+        let consumer = ClientConfig::from_iter(all).set_log_level(RDKafkaLogLevel::Emerg).create();
+        let handle = consumer.and_then(|consumer| Handle::new(consumer, &topic.name)).map_err(|error| {
+            let cause = match error {
+                KafkaError::ClientConfig(_, _, key, _) if key.contains('.') => format!("`{key}` is unknown or invalid"),
+                _ => "a property is unknown, is missing or names a file that cannot be used".into(),
+            };
+            InputError::denied(&path, format!("in {variable}, {cause}"))
+        })?;
+        Ok(Self { handle, path, name: topic.name.clone(), variable })
+    }
+
+    /// The topic's id, and how many partitions it has.
+    pub fn describe(&self) -> Result<(String, usize)> {
+        let (id, partitions) = self.handle.describe().map_err(|code| self.explain(code))?;
+        let too_many = || InputError::unsupported(&self.path, format!("has over {MAX_PARTITIONS} partitions"));
+        (partitions <= MAX_PARTITIONS).then_some((id, partitions)).ok_or_else(too_many)
+    }
+
+    /// How many partitions the topic has, if it is still the one with this id.
+    pub fn partitions_of(&self, id: &str) -> Result<usize> {
+        let (found, partitions) = self.describe()?;
+        let how = "the topic was deleted, and this is another of its name";
+        (found == id).then_some(partitions).ok_or_else(|| InputError::changed(&self.path, 0, how))
+    }
+
+    /// The topic's configuration, unless that lets the brokers compact it.
+    pub fn uncompacted_settings(&self) -> Result<HashMap<String, String>> {
+        let settings = self.handle.settings().map_err(|code| self.explain(code))?;
+        if settings.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
+            let problem = "is compacted, so its batches would depend on when they are read; use a topic with cleanup.policy=delete";
+            return Err(InputError::unsupported(&self.path, problem));
+        }
+        Ok(settings)
+    }
+
+    /// For each of so many partitions: its beginning, the end of what is committed, or its first offset with at least some
+    /// timestamp, if it has one.
+    pub fn offsets(&self, partitions: usize, at: Offset) -> Result<Vec<Option<i64>>> {
+        let ask = || {
+            let mut asked = TopicPartitionList::new();
+            asked.add_partition_range(&self.name, 0, partitions as i32 - 1);
+            asked.set_all_offsets(at)?;
+            let mut offsets = vec![None; partitions];
+            for answer in self.handle.consumer.offsets_for_times(asked, PATIENCE)?.elements() {
+                answer.error()?;
+                offsets[answer.partition() as usize] = answer.offset().to_raw().filter(|offset| *offset >= 0);
+            }
+            Ok(offsets)
+        };
+        ask().map_err(|error: KafkaError| self.explain(error.rdkafka_error_code().unwrap_or(Code::Fail)))
+    }
+
+    /// The same for the beginning or the end, which every partition has.
+    pub fn edges(&self, partitions: usize, edge: Offset) -> Result<Vec<i64>> {
+        Option::from_iter(self.offsets(partitions, edge)?).ok_or_else(|| self.explain(Code::LeaderNotAvailable))
+    }
+
+    pub fn explain(&self, code: Code) -> InputError {
+        let Self { path, variable, .. } = self;
+        match code {
+            Code::UnknownTopic | Code::UnknownTopicOrPartition => {
+                InputError::missing(path, "is no topic of those brokers")
+            }
+            Code::Authentication => InputError::denied(path, format!("the brokers refuse the login in {variable}")),
+            Code::SSL => {
+                InputError::denied(path, format!("TLS has failed; check the certificates that {variable} names"))
+            }
+            Code::TopicAuthorizationFailed => {
+                InputError::denied(path, format!("the user in {variable} needs Read and DescribeConfigs on the topic"))
+            }
+            Code::OperationTimedOut => InputError::unsettled(path, format!("the brokers in {variable} do not answer")),
+            _ => InputError::unsettled(path, code),
+        }
+    }
+
+    /// The same, for an error in fetching from an offset of a partition of the topic with this id.
+    pub fn explain_fetch(&self, code: Code, id: &str, (partition, offset): (usize, i64)) -> InputError {
+        if code == Code::OperationTimedOut {
+            return self.explain(code);
+        }
+        let how = format!("offset {offset} of partition {partition} has expired, or the brokers have lost it");
+        match (self.partitions_of(id), code) {
+            (Err(error), _) => error,
+            (_, Code::AutoOffsetReset | Code::LogTruncation) => InputError::changed(&self.path, 0, how),
+            _ => self.explain(code),
+        }
+    }
+}
+
+/// Those of `host:9092,other:9092?key=value&...`. The keys are librdkafka's.
+fn properties(connection: &str) -> impl Iterator<Item = (String, String)> {
+    let (brokers, query) = connection.split_once('?').unwrap_or((connection, ""));
+    let pairs = query.split('&').filter(|pair| !pair.is_empty()).map(|pair| pair.split_once('=').unwrap_or(("", "")));
+    // A run keeps its own offsets, and a member of a group could not read at will.
+    let pairs = pairs.filter(|(key, _)| *key != "group.id");
+    let all = pairs.chain([("bootstrap.servers", brokers.trim_start_matches("kafka://").trim_end_matches('/'))]);
+    all.map(|(key, value)| (key.into(), percent_decode_str(value).decode_utf8_lossy().into()))
+}

@@ -1,0 +1,215 @@
+//! Follows a topic, and finds where each of its batches ends.
+//!
+//! It looks at every record. The brokers' index of times would also find aborted ones, and be of no use after one that is
+//! dated years ahead.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use baton_protocol::{
+    Version,
+    cuts::{Slice, TopicCut},
+};
+use baton_types::Topic;
+use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
+use tokio::sync::mpsc;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{
+    PinnedTopic,
+    connection::{Client, PATIENCE},
+    native::{Cursor, GLANCE, Record},
+    now_ms,
+};
+use crate::{InputError, error::Result};
+
+/// A record that is dated further ahead of the clock ends no batch.
+const MOST_AHEAD_MS: i64 = 60 * 60 * 1000;
+const CUTS_AHEAD: usize = 4;
+/// For all partitions together. About twice as much can wait to be looked at.
+const FETCH_BYTES: usize = 16 << 20;
+
+/// Where a [`Cutter`] begins.
+pub struct Cutting {
+    /// The input's name.
+    pub input: String,
+    /// What its workflow says of it.
+    pub topic: Topic,
+    /// What its submission has fixed.
+    pub pinned: PinnedTopic,
+    /// The first version to cut a batch for.
+    pub version: Version,
+    /// The cut of the version before, if that had the input.
+    pub previous: Option<TopicCut>,
+}
+
+/// Gives the cuts of one version after another. It has a thread, which ends soon after it is dropped.
+pub struct Cutter(mpsc::Receiver<Result<TopicCut>>);
+
+impl Cutter {
+    /// This does not wait.
+    pub fn start(cutting: Cutting) -> Result<Self> {
+        let ((sender, cuts), path) = (mpsc::channel(CUTS_AHEAD), cutting.topic.to_string());
+        let work = move || {
+            if let Err(error) = Following::begin(cutting, &sender).and_then(Following::run) {
+                let _ = sender.blocking_send(Err(error));
+            }
+        };
+        thread::Builder::new()
+            .name("baton-cutter".into())
+            .spawn(work)
+            .map_err(|it| InputError::unsettled(&path, it))?;
+        Ok(Self(cuts))
+    }
+
+    /// Waits for the next batch to end. Nothing follows an error.
+    pub async fn next(&mut self) -> Result<TopicCut> {
+        self.0.recv().await.expect("a cutter ends only with an error")
+    }
+}
+
+struct Following<'a> {
+    cutting: Cutting,
+    cuts: &'a mpsc::Sender<Result<TopicCut>>,
+    cursors: Vec<Cursor>,
+    fetcher: Arc<Client>,
+    /// A question on the fetcher's connection would wait behind a fetch.
+    inquirer: Client,
+    /// When the inquirer last found it to be the same topic.
+    described_ms: i64,
+    /// Where the partitions ended, at that time or later.
+    ends: (i64, Vec<i64>),
+}
+
+impl<'a> Following<'a> {
+    fn begin(mut cutting: Cutting, cuts: &'a mpsc::Sender<Result<TopicCut>>) -> Result<Self> {
+        let (topic, pinned) = (&cutting.topic, &cutting.pinned);
+        let inquirer = Client::new(topic, &[])?;
+        let bytes = (FETCH_BYTES / inquirer.partitions_of(&pinned.id)?.max(1)).clamp(32 << 10, 1 << 20);
+        // An idle partition's fetch holds up those of the busy ones for as long as it waits.
+        let tuning = [
+            ("check.crcs", "true"),
+            ("fetch.wait.max.ms", "10"),
+            ("fetch.min.bytes", &*bytes.to_string()),
+            ("fetch.max.bytes", &*FETCH_BYTES.to_string()),
+            ("max.partition.fetch.bytes", &*bytes.to_string()),
+            ("queued.max.messages.kbytes", &*(bytes >> 10).to_string()),
+            ("queued.min.messages", &*(bytes >> 7).to_string()),
+        ];
+        let fetcher = Arc::new(Client::new(topic, &tuning)?);
+        // Only a fork that has fixed the input anew can have another topic than its parent, or a later beginning.
+        let previous = cutting.previous.take().filter(|cut| cut.topic_id == pinned.id);
+        let starts =
+            previous.as_ref().map_or(pinned.first.clone(), |cut| cut.partitions.iter().map(|it| it.end).collect());
+        let mut this =
+            Self { cutting, cuts, cursors: Vec::new(), fetcher, inquirer, described_ms: -1, ends: (-1, Vec::new()) };
+        starts.into_iter().try_for_each(|start| this.follow_next_partition(start))?;
+        if previous.is_none() {
+            this.cut(this.cutting.version - 1)?;
+        }
+        Ok(this)
+    }
+
+    fn run(mut self) -> Result<()> {
+        while self.cuts.blocking_send(Ok(self.cut(self.cutting.version)?)).is_ok() {
+            self.cutting.version += 1;
+        }
+        Ok(())
+    }
+
+    fn follow_next_partition(&mut self, start: i64) -> Result<()> {
+        let partition = self.cursors.len();
+        let start = self.cutting.pinned.oldest.get(partition).map_or(start, |&oldest| oldest.max(start));
+        self.cursors.push(Cursor::open(&self.fetcher, partition, start).map_err(|code| self.inquirer.explain(code))?);
+        Ok(())
+    }
+
+    fn cut(&mut self, version: Version) -> Result<TopicCut> {
+        let until_ms = self.cutting.topic.until_ms(version);
+        let (due_ms, mut partitions) = (until_ms.saturating_add(self.cutting.topic.grace_ms), Vec::<Slice>::new());
+        while partitions.len() < self.cursors.len() {
+            for partition in partitions.len()..self.cursors.len() {
+                partitions.push(self.slice(partition, until_ms, due_ms)?);
+            }
+            // Asked afterwards, this vouches for all that has been fetched, and misses no partition that came in time.
+            if self.described_ms < due_ms || partitions.iter().any(|slice| slice.end > slice.start) {
+                self.described_ms = now_ms();
+                for _ in self.cursors.len()..self.inquirer.partitions_of(&self.cutting.pinned.id)? {
+                    self.follow_next_partition(0)?;
+                }
+            }
+        }
+        // Transactions leave gaps too.
+        if partitions.iter().any(|slice| slice.records as i64 != slice.end - slice.start) {
+            self.inquirer.uncompacted_settings()?;
+        }
+        let (input, topic_id) = (self.cutting.input.clone(), self.cutting.pinned.id.clone());
+        Ok(TopicCut { input, version, topic_id, until_ms, at_ms: now_ms(), partitions })
+    }
+
+    /// Up to the first record of a later batch, or else up to where the partition ended once the batch was due. The brokers
+    /// must say where that is: silence is not taken for an idle partition.
+    fn slice(&mut self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
+        let mut slice = Slice { start: self.cursors[partition].position, ..Slice::default() };
+        let mut moved_ms = now_ms();
+        while !self.cuts.is_closed() {
+            let now_ms = now_ms();
+            let end = if now_ms < due_ms { i64::MAX } else { self.end_since(due_ms, partition)? };
+            let wait =
+                if now_ms < due_ms { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) } else { GLANCE };
+            let cursor = &mut self.cursors[partition];
+            let before = cursor.position;
+            let ends_it = |record: &Record| (until_ms..=now_ms + MOST_AHEAD_MS).contains(&record.timestamp_ms);
+            let code = match extend(&mut slice, cursor, (end, until_ms), wait, ends_it) {
+                Ok(true) => return Ok(Slice { end: cursor.position, ..slice }),
+                Ok(false) if cursor.position > before || now_ms < due_ms => {
+                    moved_ms = now_ms;
+                    continue;
+                }
+                Ok(false) if now_ms - moved_ms < PATIENCE.as_millis() as i64 => continue,
+                Ok(false) => Code::OperationTimedOut,
+                Err(code) => code,
+            };
+            return Err(self.inquirer.explain_fetch(code, &self.cutting.pinned.id, (partition, cursor.position)));
+        }
+        Err(InputError::unsettled(&self.inquirer.path, "its cuts are no longer wanted"))
+    }
+
+    fn end_since(&mut self, due_ms: i64, partition: usize) -> Result<i64> {
+        if self.ends.0 < due_ms || self.ends.1.len() <= partition {
+            self.ends = (now_ms(), self.inquirer.edges(self.cursors.len(), Offset::End)?);
+        }
+        Ok(self.ends.1[partition])
+    }
+}
+
+/// Adds some records to the slice, and gives whether it is complete.
+fn extend(
+    slice: &mut Slice,
+    cursor: &mut Cursor,
+    (end, until_ms): (i64, i64),
+    mut wait: Duration,
+    ends_it: impl Fn(&Record) -> bool,
+) -> Result<bool, Code> {
+    for _ in 0..crate::BATCH_ROWS {
+        if cursor.position >= end {
+            return Ok(true);
+        }
+        let Some(record) = cursor.peek(std::mem::take(&mut wait))? else { break };
+        if record.offset >= end || ends_it(&record) {
+            return Ok(true);
+        }
+        add(slice, &record, until_ms);
+        cursor.advance();
+    }
+    Ok(false)
+}
+
+/// Counts a record of a batch that ends at `until_ms`.
+pub(super) fn add(slice: &mut Slice, Record { offset, timestamp_ms, value }: &Record, until_ms: i64) {
+    let header = [*offset, *timestamp_ms, value.map_or(-1, |value| value.len() as i64)].map(i64::to_le_bytes);
+    let value = value.unwrap_or_default();
+    slice.digest = xxh3_64_with_seed(header.as_flattened(), slice.digest ^ xxh3_64(value));
+    slice.records += 1;
+    slice.dated_ahead += u64::from(*timestamp_ms >= until_ms);
+    slice.bytes += value.len() as u64;
+}

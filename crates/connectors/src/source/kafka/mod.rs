@@ -1,0 +1,37 @@
+//! A Kafka topic as a stream. See journal/kafka.md.
+//!
+//! The coordinator follows all partitions, and cuts them into batches by their timestamps. A cut pins its records by a digest.
+//! Any worker can then fetch any partition's slice of the batch, and gets those records or an error.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `connection`, `pool` | the operator's settings, and the clients that are kept between uses |
+//! | `native` | the calls into librdkafka that `rdkafka` does not wrap |
+//! | `survey` | what a submission fixes |
+//! | `cutter` | finding the end of each batch |
+//! | `reader`, `json` | a slice's records, and the rows that they make |
+
+mod connection;
+mod cutter;
+mod json;
+mod native;
+mod pool;
+mod reader;
+mod survey;
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub use self::{
+    connection::{KAFKA_VARIABLES, use_kafka_clusters},
+    cutter::{Cutter, Cutting},
+    reader::files_of_cut,
+    survey::PinnedTopic,
+};
+pub(crate) use self::{
+    reader::{PinnedSlice, decode},
+    survey::survey,
+};
+
+fn now_ms() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as i64)
+}

@@ -1,0 +1,211 @@
+//! What librdkafka has and `rdkafka` does not wrap: a topic's id, and reading a partition outside of any consumer group.
+//!
+//! The wrapped consumer needs a group, and does not say at which offset it has met a partition's end. Only that tells a reader
+//! that all which is left has been aborted.
+
+use std::{
+    collections::HashMap,
+    ffi::{CStr, CString, c_char},
+    ptr::{null, null_mut},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use baton_sandbox::Supervisor;
+use rdkafka::{
+    bindings::*,
+    consumer::{BaseConsumer, Consumer},
+    error::{KafkaError, RDKafkaErrorCode as Code},
+};
+
+use super::connection::{Client, PATIENCE};
+
+/// A wait ends so often, to see whether it is still wanted.
+pub(super) const GLANCE: Duration = Duration::from_millis(20);
+
+/// Something that the library has made, with the function that frees it. It is never null.
+struct Owned<T>(*mut T, unsafe extern "C" fn(*mut T));
+
+// SAFETY: all of librdkafka's objects may be used and freed on any thread.
+unsafe impl<T> Send for Owned<T> {}
+// SAFETY: the library locks a topic for each call.
+unsafe impl Sync for Owned<rd_kafka_topic_t> {}
+
+impl<T> Owned<T> {
+    /// # Safety
+    /// `free` must be the function for `pointer`, which no one else may free.
+    unsafe fn new(pointer: *mut T, free: unsafe extern "C" fn(*mut T)) -> Option<Self> {
+        if pointer.is_null() { None } else { Some(Self(pointer, free)) }
+    }
+}
+
+impl<T> Drop for Owned<T> {
+    fn drop(&mut self) {
+        // SAFETY: see `new`.
+        unsafe { self.1(self.0) }
+    }
+}
+
+/// A topic, and the client that must outlive it.
+pub(super) struct Handle {
+    topic: Owned<rd_kafka_topic_t>,
+    name: CString,
+    pub consumer: BaseConsumer,
+}
+
+impl Handle {
+    pub fn new(consumer: BaseConsumer, name: &str) -> Result<Self, KafkaError> {
+        let (name, client) = (CString::new(name)?, consumer.client().native_ptr());
+        // SAFETY: the name is copied, and the field `topic` is dropped before the client.
+        let topic =
+            unsafe { Owned::new(rd_kafka_topic_new(client, name.as_ptr(), null_mut()), rd_kafka_topic_destroy) };
+        Ok(Self { topic: topic.ok_or(KafkaError::Global(Code::InvalidTopic))?, name, consumer })
+    }
+
+    /// The topic's id, and how many partitions it has.
+    pub fn describe(&self) -> Result<(String, usize), Code> {
+        let (queue, mut name) = (self.queue()?, self.name.as_ptr());
+        // SAFETY: the request copies its arguments. All that is read belongs to `event`, which lives to the end of the block.
+        unsafe {
+            let topics = rd_kafka_TopicCollection_of_topic_names(&mut name, 1);
+            rd_kafka_DescribeTopics(self.consumer.client().native_ptr(), topics, null(), queue.0);
+            rd_kafka_TopicCollection_destroy(topics);
+            let event = self.answer(&queue)?;
+            let result = rd_kafka_event_DescribeTopics_result(event.0);
+            let topic = *list(rd_kafka_DescribeTopics_result_topics, result).first().ok_or(Code::BadMessage)?;
+            check(rd_kafka_error_code(rd_kafka_TopicDescription_error(topic)))?;
+            let id = text(rd_kafka_Uuid_base64str(rd_kafka_TopicDescription_topic_id(topic)));
+            Ok((id.replace('+', "-").replace('/', "_"), list(rd_kafka_TopicDescription_partitions, topic).len()))
+        }
+    }
+
+    /// The topic's configuration.
+    pub fn settings(&self) -> Result<HashMap<String, String>, Code> {
+        let (queue, kind) = (self.queue()?, rd_kafka_ResourceType_t::RD_KAFKA_RESOURCE_TOPIC);
+        // SAFETY: as in `describe`.
+        unsafe {
+            let mut resource = rd_kafka_ConfigResource_new(kind, self.name.as_ptr());
+            rd_kafka_DescribeConfigs(self.consumer.client().native_ptr(), &mut resource, 1, null(), queue.0);
+            rd_kafka_ConfigResource_destroy(resource);
+            let event = self.answer(&queue)?;
+            let result = rd_kafka_event_DescribeConfigs_result(event.0);
+            let topic = *list(rd_kafka_DescribeConfigs_result_resources, result).first().ok_or(Code::BadMessage)?;
+            check(rd_kafka_ConfigResource_error(topic))?;
+            let entries = list(rd_kafka_ConfigResource_configs, topic).into_iter();
+            Ok(entries.map(|it| (text(rd_kafka_ConfigEntry_name(it)), text(rd_kafka_ConfigEntry_value(it)))).collect())
+        }
+    }
+
+    fn queue(&self) -> Result<Owned<rd_kafka_queue_t>, Code> {
+        // SAFETY: the client is alive, and each caller drops the queue before it.
+        unsafe { Owned::new(rd_kafka_queue_new(self.consumer.client().native_ptr()), rd_kafka_queue_destroy) }
+            .ok_or(Code::Fail)
+    }
+
+    /// The library would try a refused login again until the time is up.
+    fn answer(&self, queue: &Owned<rd_kafka_queue_t>) -> Result<Owned<rd_kafka_event_t>, Code> {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            // SAFETY: the queue is alive, and an event is its taker's.
+            unsafe {
+                let event = rd_kafka_queue_poll(queue.0, GLANCE.as_millis() as i32);
+                if let Some(event) = Owned::new(event, rd_kafka_event_destroy) {
+                    return check(rd_kafka_event_error(event.0)).map(|()| event);
+                }
+            }
+            while let Some(Err(error)) = self.consumer.poll(Duration::ZERO) {
+                if let Some(refusal @ (Code::Authentication | Code::SSL)) = error.rdkafka_error_code() {
+                    return Err(refusal);
+                }
+            }
+            Supervisor::checkpoint();
+        }
+        Err(Code::OperationTimedOut)
+    }
+}
+
+/// The committed records of one partition, in order. A client can have only one for a partition at a time.
+pub(super) struct Cursor {
+    next: Option<Owned<rd_kafka_message_t>>,
+    queue: Owned<rd_kafka_queue_t>,
+    partition: i32,
+    /// All records before this offset have been passed.
+    pub position: i64,
+    client: Arc<Client>,
+}
+
+pub(super) struct Record<'a> {
+    pub offset: i64,
+    /// It is -1 if there is none.
+    pub timestamp_ms: i64,
+    pub value: Option<&'a [u8]>,
+}
+
+impl Cursor {
+    pub fn open(client: &Arc<Client>, partition: usize, position: i64) -> Result<Self, Code> {
+        let (queue, partition) = (client.handle.queue()?, partition as i32);
+        // SAFETY: the topic and the queue live until `drop` has stopped the fetching.
+        match unsafe { rd_kafka_consume_start_queue(client.handle.topic.0, partition, position, queue.0) } {
+            0 => Ok(Self { next: None, queue, partition, position, client: client.clone() }),
+            _ => Err(Code::InvalidArgument),
+        }
+    }
+
+    /// The next record, unless the `wait` or the partition ends first.
+    pub fn peek(&mut self, wait: Duration) -> Result<Option<Record<'_>>, Code> {
+        // SAFETY: a message is its taker's. It and its value stay until `next` is replaced, which the borrow forbids.
+        unsafe {
+            let take =
+                || Owned::new(rd_kafka_consume_queue(self.queue.0, wait.as_millis() as i32), rd_kafka_message_destroy);
+            let Some(owned) = self.next.take().or_else(take) else { return Ok(None) };
+            let message = &*owned.0;
+            if message.err == rd_kafka_resp_err_t::RD_KAFKA_RESP_ERR__PARTITION_EOF {
+                self.position = self.position.max(message.offset);
+                return Ok(None);
+            }
+            check(message.err)?;
+            (self.position, self.next) = (message.offset, Some(owned));
+            let value =
+                (!message.payload.is_null()).then(|| std::slice::from_raw_parts(message.payload.cast(), message.len));
+            Ok(Some(Record {
+                offset: message.offset,
+                timestamp_ms: rd_kafka_message_timestamp(message, null_mut()),
+                value,
+            }))
+        }
+    }
+
+    /// Passes the record that `peek` has given.
+    pub fn advance(&mut self) {
+        self.position += i64::from(self.next.take().is_some());
+    }
+}
+
+impl Drop for Cursor {
+    fn drop(&mut self) {
+        // SAFETY: `open` has started this partition. This waits for one of the library's threads, and not for a broker.
+        unsafe { rd_kafka_consume_stop(self.client.handle.topic.0, self.partition) };
+    }
+}
+
+fn check(error: rd_kafka_resp_err_t) -> Result<(), Code> {
+    if error == rd_kafka_resp_err_t::RD_KAFKA_RESP_ERR_NO_ERROR { Ok(()) } else { Err(error.into()) }
+}
+
+/// # Safety
+/// `owner` must be null or alive, and `items` must give an array of its own with the length.
+unsafe fn list<O, T: Copy>(items: unsafe extern "C" fn(*const O, *mut usize) -> *mut T, owner: *const O) -> Vec<T> {
+    let mut count = 0;
+    // SAFETY: see above.
+    unsafe {
+        let first = if owner.is_null() { null_mut() } else { items(owner, &mut count) };
+        (0..count).map(|index| *first.add(index)).collect()
+    }
+}
+
+/// # Safety
+/// `pointer` must be null or a C string.
+unsafe fn text(pointer: *const c_char) -> String {
+    // SAFETY: see above.
+    if pointer.is_null() { String::new() } else { unsafe { CStr::from_ptr(pointer) }.to_string_lossy().into() }
+}

@@ -1,0 +1,81 @@
+//! What a submission fixes of a topic: which one it is, and where its records begin.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::{Field, Schema};
+use baton_protocol::cuts::Timetable;
+use baton_types::Topic;
+use rdkafka::Offset;
+use serde::{Deserialize, Serialize};
+
+use super::{connection::Client, now_ms, reader::rejects_schema};
+use crate::{InputError, InputSpec, error::Result, source::Survey};
+
+/// A topic that is quiet now may not stay so, and a plan for no rows would suit it badly then.
+const LEAST_EXPECTED_ROWS: u64 = 25_000;
+const EXPECTED_REJECTS: u64 = 100;
+/// The present rate is that over so long.
+const RECENT_MS: i64 = 10_000;
+
+/// A topic as it was at submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedTopic {
+    /// See [`baton_protocol::cuts::TopicCut::topic_id`].
+    pub(super) id: String,
+    /// For each partition, the oldest offset that it had.
+    pub(super) oldest: Vec<i64>,
+    /// And the first with a timestamp of at least `from`, or else its end.
+    pub(super) first: Vec<i64>,
+    /// When its batches end.
+    pub timetable: Timetable,
+}
+
+/// The table of an input's rejects has no pin of its own.
+pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<PinnedTopic>)> {
+    if topic.rejects_of.is_some() {
+        return Ok((Survey::new(rejects_schema(), EXPECTED_REJECTS), None));
+    }
+    let (client, now_ms) = (Client::new(topic, &[])?, now_ms());
+    let (id, partitions) = client.describe()?;
+    let settings = client.uncompacted_settings()?;
+    // This comes first, so that no record which arrives meanwhile is passed over.
+    let ends = client.edges(partitions, Offset::End)?;
+    let offsets_at = |time_ms: i64| -> Result<Vec<i64>> {
+        let found = client.offsets(partitions, Offset::Offset(time_ms))?;
+        Ok(found.into_iter().zip(&ends).map(|(found, end)| found.unwrap_or(*end)).collect())
+    };
+    let (first, oldest) = (offsets_at(topic.from_ms)?, client.edges(partitions, Offset::Beginning)?);
+    if let Some(partition) = (0..partitions).find(|&it| oldest[it] > 0 && first[it] <= oldest[it])
+        && !topic.begins_later
+        && may_have_expired(now_ms - topic.from_ms, &settings)
+    {
+        let problem = format!(
+            "may no longer have all records since `from`: those before offset {} of partition {partition} have expired; \
+             give a later `from`",
+            oldest[partition]
+        );
+        return Err(InputError::path(&client.path, problem));
+    }
+
+    let per_batch = |starts: &[i64], ends: &[i64], span_ms: i64| {
+        let records: i64 = starts.iter().zip(ends).map(|(start, end)| end - start).sum();
+        (records as f64 * topic.every_ms as f64 / span_ms as f64) as u64
+    };
+    let recent_ms = RECENT_MS.max(topic.every_ms);
+    let rows = per_batch(&first, &offsets_at(topic.until_ms(1))?, topic.every_ms)
+        .max(per_batch(&first, &ends, topic.every_ms.max(now_ms - topic.from_ms)))
+        .max(per_batch(&offsets_at(now_ms - recent_ms)?, &ends, recent_ms));
+    let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: topic.from_ms as u64 };
+    let fields = Vec::from_iter(spec.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone(), true)));
+    Ok((
+        Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)),
+        Some(PinnedTopic { id, oldest, first, timetable }),
+    ))
+}
+
+/// Whether records that are gone may have been younger than this. If the topic drops them by their age alone, they were older
+/// than it keeps them.
+fn may_have_expired(age_ms: i64, settings: &HashMap<String, String>) -> bool {
+    let limit = |name: &str| settings.get(name)?.parse::<i64>().ok().filter(|limit| *limit >= 0);
+    age_ms > limit("retention.ms").filter(|_| limit("retention.bytes").is_none()).unwrap_or(0)
+}

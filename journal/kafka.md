@@ -1,0 +1,44 @@
+# Kafka as an input
+
+Claims arrive on a topic, and a stream was only a numbered folder: someone had to write the files, and that writer's timing decided the batches.
+Three things had to be chosen: the client, who finds the end of a batch, and where that is recorded.
+
+## The client
+
+| option | for | against |
+| --- | --- | --- |
+| `rskafka` 0.6 | Rust and rustls; fetches a range of offsets | It asks for `read_committed`, but does not use the answer's list of aborted transactions, so it returns their records. |
+| `kafka-protocol` 0.19 | only the messages, so no waste | Leaders, retries, SCRAM and aborted transactions would all be ours to write. |
+| **`rdkafka` 0.40** | librdkafka has all of that, and operators know its properties | C, and OpenSSL beside rustls. It allocates for each record, and fetches beyond what is wanted. |
+
+OpenSSL and zlib are linked statically, so the binary still needs no system library. `rdkafka`'s own consumer needs a group, has no topic ids, and drops the offset from
+the event for a partition's end. That offset matters: if all that is stable has been aborted, and the marker lies behind another open transaction, nothing else
+says that the reader is through. So `kafka/native.rs` calls librdkafka's consumer of single partitions, in about 200 lines. The library's buffers are bounded by its settings, and are not charged to a run.
+
+## Finding a cut
+
+| option | cost | trouble |
+| --- | --- | --- |
+| Ask the brokers' index of times | a round trip a batch | It gives the first such record of the whole log, so one that is dated years ahead spoils every later answer. It knows nothing of transactions, and pins no contents. |
+| Workers read until they meet the end, and report it | one fetch | A version's work would be known only after it has run, and the next could not begin before. |
+| **The coordinator reads every record** | a second fetch, and a hash | One machine's network bounds the rate. |
+
+The last is what pinning does for files. It gives each slice a count and a digest, so a reader finds out a compaction, a truncated log or another topic by the contents alone.
+The coordinator parses no JSON; workers do that, a partition each.
+
+For records that have not been cut there is no digest, so there are three other checks. The topic's id is asked for after each cut, which also finds new partitions. An offset out of range is an error.
+A cut with a gap in its offsets asks whether the topic is compacted. One history escapes: compaction is switched on, removes unread records, and is switched off again, all while the run is not reading.
+Those gaps look like aborted transactions.
+
+A partition is never taken to be idle because nothing arrives. After the grace the brokers are asked for its last stable offset, and it is read up to there. So a broker that is down delays a cut, and does not move it.
+
+## Recording it
+
+A folder's batch is written to the run's record before its version opens, so that a failure cannot decide which contents of a replaced batch are read. Doing that for cuts would put a write to the catalog before every
+iteration, and a slice for each partition and unsaved version into a record that must stay small. It is not needed: no client has seen anything of an unsaved version, and a second cut differs from the first only in
+records that came after the grace. So a cut is saved in its version's segment, and the newest also in the head.
+
+A fork gets a copy of its parent's cuts, and cuts for itself beyond those. A replay takes them from the segments. If the very segment is lost, it cuts anew, and the digest of the run's history says whether that gave
+the same batches; if not, the run waits for a copy.
+
+The table of rejects is a second stream over the same cuts. That takes no new operator, and costs another fetch and parse.

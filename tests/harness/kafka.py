@@ -1,0 +1,165 @@
+"""A real Kafka broker on loopback, with a plain listener and one with TLS and SASL."""
+
+import os
+import subprocess
+import uuid
+from pathlib import Path
+
+from confluent_kafka import IsolationLevel, Producer, TopicPartition
+from confluent_kafka.admin import (
+    AdminClient,
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    NewPartitions,
+    NewTopic,
+    OffsetSpec,
+)
+
+from .command import ROOT, TIMEOUT_S, wait_for
+from .postgres import PASSWORD, make_certificate, reserve_port
+
+SETTINGS = """
+process.roles=broker,controller
+node.id=1
+controller.quorum.voters=1@127.0.0.1:{controller}
+controller.listener.names=CONTROLLER
+listeners=PLAINTEXT://127.0.0.1:{plain},SECURE://127.0.0.1:{secure},CONTROLLER://127.0.0.1:{controller}
+advertised.listeners=PLAINTEXT://127.0.0.1:{plain},SECURE://localhost:{secure}
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT
+listener.name.secure.sasl.enabled.mechanisms=SCRAM-SHA-512,PLAIN
+listener.name.secure.scram-sha-512.sasl.jaas.config={security}.scram.ScramLoginModule required;
+listener.name.secure.plain.sasl.jaas.config={security}.plain.PlainLoginModule required user_baton="{password}";
+ssl.keystore.type=PEM
+ssl.keystore.location=server.pem
+log.dirs=data
+auto.create.topics.enable=false
+log.retention.ms=-1
+log.index.size.max.bytes=1048576
+log.message.timestamp.after.max.ms=9223372036854775807
+log.cleaner.backoff.ms=100
+log.cleaner.dedupe.buffer.size=4000000
+broker.heartbeat.interval.ms=200
+broker.session.timeout.ms=6000
+offsets.topic.replication.factor=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+transaction.state.log.num.partitions=1
+"""
+# It starts sooner with these, and is slower afterwards.
+SHORT_LIVED = ("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+
+
+class Kafka:
+    """Up inside a `with` block."""
+
+    def __init__(self, folder, java_options=SHORT_LIVED):
+        self.folder = Path(folder)
+        self._java = ["java", *java_options, "-cp", f"{ROOT}/.venv/kafka/*"]
+
+    def __enter__(self):
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self._reserved = {name: reserve_port() for name in ("plain", "secure", "controller")}
+        self._ports = {name: holder.getsockname()[1] for name, holder in self._reserved.items()}
+        self.address = f"127.0.0.1:{self._ports['plain']}"
+        self.authority = make_certificate(self.folder, "server")
+        keys = "".join((self.folder / name).read_text() for name in ("server.key", "server.crt"))
+        (self.folder / "server.pem").write_text(keys)
+        settings = SETTINGS.format(**self._ports, password=PASSWORD, security="org.apache.kafka.common.security")
+        (self.folder / "server.properties").write_text(settings)
+        user = f"SCRAM-SHA-512=[name=baton,password={PASSWORD}]"
+        options = "-t", os.urandom(11).hex()[:21] + "A", "-c", "server.properties", "--add-scram", user
+        assert self._spawn("kafka.tools.StorageTool", "format", *options).wait() == 0, self._log()
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        self.kill()
+        for holder in self._reserved.values():
+            holder.close()
+
+    def _spawn(self, *arguments):
+        with open(self.folder / "log", "a") as log:
+            return subprocess.Popen([*self._java, *arguments], stdout=log, stderr=log, cwd=self.folder)
+
+    def _log(self):
+        return (self.folder / "log").read_text()
+
+    def start(self):
+        starts = self._log().count("Kafka Server started")
+        self.process = self._spawn("kafka.Kafka", "server.properties")
+
+        def has_started():
+            assert self.process.poll() is None, self._log()[-3000:]
+            return self._log().count("Kafka Server started") > starts
+
+        wait_for("Kafka to start", has_started)
+        self.admin = AdminClient({"bootstrap.servers": self.address, "log_level": 0})
+
+    def kill(self):
+        self.admin = None
+        self.process.kill()
+        self.process.wait()
+
+    def secure(self, mechanism="SCRAM-SHA-512", password=PASSWORD, authority=None):
+        """The value of a worker's variable."""
+        return (
+            f"localhost:{self._ports['secure']}?security.protocol=SASL_SSL&sasl.mechanism={mechanism}"
+            f"&sasl.username=baton&sasl.password={password}&ssl.ca.location={authority or self.authority}"
+        )
+
+    def create(self, partitions, name=None, **settings):
+        name = name or uuid.uuid4().hex
+        settings = {key.replace("_", "."): value for key, value in settings.items()}
+        _done(self.admin.create_topics([NewTopic(name, partitions, config=settings)]))
+        self._await_partitions(name, partitions)
+        return name
+
+    def grow(self, topic, partitions):
+        _done(self.admin.create_partitions([NewPartitions(topic, partitions)]))
+        self._await_partitions(topic, partitions)
+
+    def delete(self, topic):
+        _done(self.admin.delete_topics([topic]))
+        self._await_partitions(topic, 0)
+
+    def _await_partitions(self, topic, count):
+        def are_led():
+            ends = {TopicPartition(topic, partition): OffsetSpec.latest() for partition in range(count)}
+            return not count or not any(it.exception() for it in self.admin.list_offsets(ends).values())
+
+        wait_for("the partitions", lambda: len(self.admin.list_topics(topic).topics[topic].partitions) == count)
+        wait_for("their leader", are_led)
+
+    def configure(self, topic, **settings):
+        settings = {key.replace("_", "."): value for key, value in settings.items()}
+        changes = [ConfigEntry(*it, incremental_operation=AlterConfigOpType.SET) for it in settings.items()]
+        _done(self.admin.incremental_alter_configs([ConfigResource("topic", topic, incremental_configs=changes)]))
+
+        def are_in_force():
+            [known] = _done(self.admin.describe_configs([ConfigResource("topic", topic)]))
+            return all(known[key].value == value for key, value in settings.items())
+
+        wait_for("the settings", are_in_force)
+
+    def await_stable(self, topic, ends):
+        """A transaction's markers are written only after its producer has been answered."""
+
+        def are_reached():
+            asked = {TopicPartition(topic, partition): OffsetSpec.latest() for partition in ends}
+            found = self.admin.list_offsets(asked, isolation_level=IsolationLevel.READ_COMMITTED)
+            return {key.partition: it.result().offset for key, it in found.items()} == ends
+
+        wait_for("the transactions' markers", are_reached)
+
+    def expire(self, topic, partition, before):
+        _done(self.admin.delete_records([TopicPartition(topic, partition, before)]))
+
+    def producer(self, **settings):
+        common = {"bootstrap.servers": self.address, "log_level": 0, "enable.idempotence": True}
+        common["reconnect.backoff.max.ms"] = 200
+        return Producer(common | {key.replace("_", "."): value for key, value in settings.items()})
+
+
+def _done(futures):
+    return [future.result(TIMEOUT_S) for future in futures.values()]
