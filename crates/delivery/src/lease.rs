@@ -61,8 +61,9 @@ impl Lease {
     /// Takes the lease if it is free, and then returns only on losing it.
     async fn campaign(&mut self) -> Result<(), Unavailable> {
         let mut entry = self.catalog.get(&self.key).await?;
-        if let Some(first) = entry.as_ref().filter(|entry| !self.is_mine(entry)).map(|entry| entry.revision) {
-            sleep(LEASE).await;
+        if let Some(held) = entry.as_ref().filter(|entry| !self.is_mine(entry)) {
+            let first = held.revision;
+            let _ = timeout(LEASE, self.await_death(report(held))).await;
             entry = self.catalog.get(&self.key).await?;
             if let Some(tried) = entry.as_ref().filter(|entry| entry.revision != first).map(report) {
                 let candidate = SinkWriter::new(self.worker.clone(), self.connection.clone(), Report::default());
@@ -96,6 +97,15 @@ impl Lease {
         };
         self.restraint.note_term(cut_short);
         Ok(())
+    }
+
+    /// A stream's rows should not wait out the lease of a process that is known to be gone. It must also have missed a
+    /// heartbeat, or two workers whose connections a firewall refuses would keep taking the lease from each other.
+    async fn await_death(&self, report: Report) {
+        sleep(HEARTBEAT + 3 * REPORT_GAP).await;
+        while !self.worker.has_writer_died(&report).await {
+            sleep(PAUSE_PER_MEMBER * self.worker.members() as u32).await;
+        }
     }
 
     /// Writes the sink writer's reports until another worker holds the lease. Gives the transactions that were open at the

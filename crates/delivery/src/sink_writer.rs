@@ -33,6 +33,8 @@ const WRITERS: usize = 4;
 /// Between rounds, while some run is going or behind.
 const BUSY_PAUSE: Duration = Duration::from_millis(200);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
+/// A run that saves its next version within this time need not wait for a round.
+const FOLLOWING_TIME: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(5);
 /// A failure that is repeated after this long is no passing one.
@@ -54,6 +56,14 @@ pub struct SinkWriter {
     echoed_at: Mutex<Option<Instant>>,
     pub open_transactions: OpenTransactions,
     pub comparisons: Comparisons,
+}
+
+/// How much of what is saved one page has taken to the database.
+enum Sent {
+    Nothing,
+    Part,
+    /// Up to this version.
+    All(Version),
 }
 
 impl SinkWriter {
@@ -169,7 +179,7 @@ impl SinkWriter {
         Run { id, uid, connection, sinks: run.deliveries.clone() }
     }
 
-    /// Returns when the database has all that is saved.
+    /// Returns when the database has all that is saved, and no more has soon followed.
     async fn catch_up(self: Arc<Self>, run: Run) {
         let (mut retry, mut was_locked, mut first_failure) = (FIRST_RETRY, false, None::<Instant>);
         loop {
@@ -181,8 +191,9 @@ impl SinkWriter {
             was_locked = matches!(outcome, Err(RetryableFailure::Locked));
             self.note_failure(&run, outcome.as_ref().err(), first_failure.is_some_and(|at| at.elapsed() >= LASTING));
             match outcome {
-                Ok(false) => return,
-                Ok(true) => (retry, first_failure) = (FIRST_RETRY, None),
+                Ok(Sent::Nothing) => return,
+                Ok(Sent::All(version)) if !self.saves_more_soon(&run, version).await => return,
+                Ok(_) => (retry, first_failure) = (FIRST_RETRY, None),
                 Err(_) => {
                     first_failure.get_or_insert_with(Instant::now);
                     sleep(retry).await;
@@ -192,13 +203,16 @@ impl SinkWriter {
         }
     }
 
-    /// Gives whether more is saved.
+    async fn saves_more_soon(&self, run: &Run, version: Version) -> bool {
+        timeout(FOLLOWING_TIME, self.worker.await_later_version(&run.id, version)).await == Ok(true)
+    }
+
     async fn send_page(
         &self,
         session: Box<dyn Session>,
         run: &Run,
         was_locked: bool,
-    ) -> Result<(Box<dyn Session>, bool)> {
+    ) -> Result<(Box<dyn Session>, Sent)> {
         if was_locked {
             session.abort_others(run).await?;
         }
@@ -207,17 +221,22 @@ impl SinkWriter {
         if self.restored_before(run, delivered).await?.is_some()
             && let Some(theirs) = self.foreign_receipt(&*session, run).await?
         {
-            return self.take_over(&*session, run, theirs).await.map(|()| (session, true));
+            return self.take_over(&*session, run, theirs).await.map(|()| (session, Sent::Part));
         }
         let wanted = Wanted::Page(delivered + 1);
         let page = match self.read(run, &wanted, self.worker.read(&run.id, page_from(delivered + 1))).await {
             Ok(page) if page.status.uid == run.uid => page,
             // The run is deleted, and its id may be another's by now.
-            Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, false)),
+            Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, Sent::Nothing)),
             Err(refusal) => return Err(RetryableFailure::unread(refusal, wanted)),
         };
         transaction::write(self, &*session, run, delivered, &page).await?;
-        Ok((session, page.versions.last().is_some_and(|last| last.version < page.status.saved_version)))
+        let sent = match page.versions.last() {
+            None => Sent::Nothing,
+            Some(last) if last.version < page.status.saved_version => Sent::Part,
+            Some(last) => Sent::All(last.version),
+        };
+        Ok((session, sent))
     }
 }
 

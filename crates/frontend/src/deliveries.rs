@@ -21,7 +21,7 @@ use baton_protocol::{
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
-use crate::{Parts, ProgressReply, ProgressRequest, unavailable};
+use crate::{Parts, ProgressReply, ProgressRequest, Worker, unavailable};
 
 const SINK_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a status waits for the database to confirm a number. Then it says that the number is in doubt.
@@ -207,6 +207,15 @@ async fn live_writer(parts: &Parts, report: &Report) -> Result<(), String> {
     match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(&sink_writer, &Request::Ping)).await {
         Ok(Ok(Reply::Alive { .. })) => Ok(()),
         _ => Err(format!("{} does not answer; any worker with the connection takes over", sink_writer.name)),
+    }
+}
+
+impl Worker {
+    /// Whether the process that wrote the report is known to be dead, and not merely silent.
+    pub async fn has_writer_died(&self, report: &Report) -> bool {
+        let fleet = &self.parts.fleet;
+        let Some(writer) = fleet.named(&report.sink_writer).filter(|it| it.life == report.life) else { return false };
+        fleet.call(&writer, &Request::Ping).await.is_err_and(|error| error.is_gone())
     }
 }
 

@@ -174,6 +174,19 @@ impl Worker {
         groups.into_iter().filter_map(holder).collect()
     }
 
+    /// Waits until the run has saved a version after this one. Gives `false` if it has stopped, or that cannot be told.
+    pub async fn await_later_version(&self, id: &str, version: Version) -> bool {
+        while let Ok(entry) = self.parts.registry.get(id).await
+            && let Some(record) = entry.live()
+        {
+            if record.saved_version() > version || record.is_stopped() {
+                return record.saved_version() > version;
+            }
+            self.await_change(record).await;
+        }
+        false
+    }
+
     /// Returns when the record may have changed.
     pub(crate) async fn await_change(&self, record: &RunRecord) {
         let (parts, id) = (&self.parts, &record.run.id);
