@@ -81,6 +81,7 @@ way is taken, and not the rows.
 | group numbers of keys that a join has looked up (`operators/src/keys/looked_up.rs`) | a key table | the joined table's columns, which it holds, and the position of the row in them | exact |
 | the rules that were true of the batch scored last (`columns/src/rules/scored.rs`) | a thread, until its next batch | the predicates, compared by equality; the version and `$last`; and the columns themselves, which weak references keep from reuse | exact |
 | parsed predicates, and bound rule sets (`columns/src/rules/cache.rs`, `rules/iteration.rs`) | a run, a version | the text or the state table, and the names and types of the columns in scope | exact |
+| prepared predicates (`rules/prepared.rs`) | a run | the scope; the text apart from its numbers, the type of each, and the digits of those that have not varied | exact |
 | rows of an unchanged rule (`rules/predicate.rs`) | a run | the predicate, and its columns' serial numbers, which are never reused; a predicate cannot read `$iteration` | exact |
 | answers of a text column (`column/answers.rs`) | the column | the whole condition; its 64-bit hash only makes the comparison quick | exact |
 | rows in doubt, and the partial groups of settled rows (`operators/src/skipping/`) | the process | the stage's operators, compared by equality; the fingerprints of the prepared tables that it joins; the source's batches, by their addresses, which the entry keeps from reuse (`runtime/src/memory/cache/skippers.rs`); and the box: the keys and texts of each table that the stage joins, the form of each rule, and an interval for each number; each version checks that its state is in it | exact |

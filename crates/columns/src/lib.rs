@@ -61,7 +61,7 @@ pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
 pub use plain::{FUNCTION_TASK, check_wanted, use_sandboxes};
 pub use row_hash::hash_rows;
 pub use row_packing::RowPacking;
-pub use rules::{Iteration, LARGEST_EXACT_INT, RuleCache, RuleShape};
+pub use rules::{Iteration, LARGEST_EXACT_INT, PreparedPredicates, RuleCache, RuleShape};
 pub use wire::DecodeError;
 
 /// The rows of a batch that is large enough to hide the cost of starting each kernel, and still fits the cache.

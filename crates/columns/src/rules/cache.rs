@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use super::{
+    PreparedPredicates,
     predicate::Predicate,
     set::{RuleSet, Weights},
 };
@@ -28,12 +29,18 @@ pub struct RuleCache {
     parser: Arc<dyn PredicateParser>,
     state_names: Vec<String>,
     /// One for each scope in the workflow.
-    scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
+    scopes: Mutex<HashMap<Columns, Arc<Scope>>>,
     /// The bytes in which predicates may still remember their rows.
     room: Arc<AtomicUsize>,
 }
 
 type Columns = Arc<[ScopeColumn]>;
+
+#[derive(Debug)]
+struct Scope {
+    parsed: Mutex<Parsed>,
+    prepared: PreparedPredicates,
+}
 
 /// Predicates by their text. When the newer generation is full the older is dropped, so that one in use stays.
 #[derive(Debug, Default)]
@@ -85,17 +92,27 @@ impl RuleCache {
         }
         let weights = weights(column(table, "weight")?, &order)?;
         let texts = conform(column(table, "predicate")?, &DataType::Utf8)?;
-        let parsed = self.scopes.lock().entry(scope.clone()).or_default().clone();
+        let new_scope = || {
+            let prepared = PreparedPredicates::new(self.parser.clone(), named(scope).into());
+            Arc::new(Scope { parsed: Mutex::default(), prepared })
+        };
+        let known = self.scopes.lock().entry(scope.clone()).or_insert_with(new_scope).clone();
+        let Scope { parsed, prepared } = &*known;
         let text = |row: usize| texts.as_string::<i32>().value(row);
         let blame = |row: usize, error: EvalError| error.within(&format!("rule {}", ids[row]));
-        let new_rows = Vec::from_iter(order.iter().copied().filter(|&row| !parsed.lock().has(text(row))));
+        let mut new_rows = Vec::new();
+        for &row in &order {
+            check_wanted()?;
+            let is_known = parsed.lock().has(text(row));
+            new_rows.extend((!is_known && !prepared.is_safe(text(row))).then_some(row));
+        }
         let new_texts = Vec::from_iter(new_rows.iter().map(|&row| text(row)));
         // After a restart all rules are new to this worker, though the run has gained them a few at a time.
         let versions = version.saturating_sub(parsed.lock().newest_version).max(1);
         self.parser.vet(&new_texts, named(scope), versions).map_err(|(at, error)| blame(new_rows[at], error))?;
         let predicate = |&row: &usize| {
             check_wanted()?;
-            self.parse(text(row), scope, &parsed).map_err(|error| blame(row, error))
+            self.parse(text(row), scope, &known).map_err(|error| blame(row, error))
         };
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
         let still = parsed.lock().note(version, &predicates);
@@ -106,12 +123,12 @@ impl RuleCache {
         &self,
         text: &str,
         scope: &Arc<[ScopeColumn]>,
-        parsed: &Mutex<Parsed>,
+        Scope { parsed, prepared }: &Scope,
     ) -> Result<Arc<Predicate>, EvalError> {
         if let Some(known) = parsed.lock().get(text) {
             return Ok(known);
         }
-        let mut expression = self.parser.parse(text, &named(scope).into())?;
+        let mut expression = prepared.parse(text)?;
         read_fixed_parts(&mut expression, scope);
         let predicate = Arc::new(Predicate::new(expression, self.room.clone()));
         parsed.lock().insert(text.into(), predicate.clone());
