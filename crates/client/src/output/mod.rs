@@ -188,7 +188,9 @@ impl Output {
             self.root.folder(kind)?;
         }
         let noted = ProgressNote::parse(&self.own.read(PROGRESS)?.unwrap_or_default(), owner);
-        let tables = owner.tables().map(|(kind, name)| Table::open(&self.root, kind, name, &noted));
+        let tables = owner
+            .tables()
+            .map(|(kind, name)| Table::open(&self.root, (kind, name), owner.forked_at.unwrap_or(0), &noted));
         self.tables = tables.collect::<Result<_, _>>()?;
         Ok(())
     }

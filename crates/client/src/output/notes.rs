@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::view::{NamedTable, Page};
+use baton_protocol::{
+    Version,
+    view::{NamedTable, Page},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{KINDS, folder::is_single_name, table::Progress};
@@ -14,6 +17,9 @@ pub struct Owner {
     pub uid: String,
     /// Each table's folder, such as `sinks/review_queue`.
     tables: Vec<String>,
+    /// For a fork, the version that it goes on from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forked_at: Option<Version>,
 }
 
 impl Owner {
@@ -22,7 +28,8 @@ impl Owner {
             Vec::from_iter(tables.iter().map(|table| format!("{kind}/{}", table.name)))
         };
         let tables = KINDS.into_iter().zip([&page.columns.sinks, &page.columns.state]).flat_map(folders).collect();
-        Self { id: page.status.id.clone(), uid: page.status.uid.clone(), tables }
+        let forked_at = page.status.parent.as_ref().map(|parent| parent.version);
+        Self { id: page.status.id.clone(), uid: page.status.uid.clone(), tables, forked_at }
     }
 
     pub fn parse(text: &[u8]) -> Option<Self> {

@@ -32,15 +32,22 @@ pub struct Table {
     name: String,
     /// The name of the file that is being written.
     draft: String,
+    /// The version before the run's first.
+    base: Version,
     progress: Progress,
 }
 
 impl Table {
     /// Finds out how far the table has got. What was `noted` counts only if the files bear it out.
-    pub fn open(root: &Folder, kind: &str, name: &str, noted: &BTreeMap<String, Progress>) -> Result<Self, Error> {
+    pub fn open(
+        root: &Folder,
+        (kind, name): (&str, &str),
+        base: Version,
+        noted: &BTreeMap<String, Progress>,
+    ) -> Result<Self, Error> {
         let (draft, progress) = (format!("{:016x}", rand::random::<u64>()), Progress { in_files: 0, seen: 0 });
-        let mut table = Self { kind: kind.into(), name: name.into(), draft, progress };
-        let in_files = last_version_in(&table.folder(root)?)?;
+        let mut table = Self { kind: kind.into(), name: name.into(), draft, base, progress };
+        let in_files = last_version_in(&table.folder(root)?, base)?;
         let noted = noted.get(&table.path()).filter(|noted| noted.in_files == in_files);
         table.progress = Progress { in_files, seen: noted.map_or(in_files, |noted| noted.seen) };
         Ok(table)
@@ -65,7 +72,7 @@ impl Table {
         let versions = pages.iter().flat_map(|page| page.versions.iter().map(move |saved| (page, saved)));
         let new = Vec::from_iter(versions.filter(|(_, saved)| saved.version > self.progress.seen));
         let before = self.progress.seen.max(pages[0].status.first_version() - 1);
-        let (first, seen) = (self.progress.in_files + 1, before + new.len() as Version);
+        let (first, seen) = (self.progress.in_files.max(self.base) + 1, before + new.len() as Version);
         assert!(new.iter().map(|(_, saved)| saved.version).eq(before + 1..=seen), "versions have no gap");
 
         let (count, pieces): (u64, Box<dyn Iterator<Item = Result<Piece, Error>>>) = if self.is_sink() {
@@ -143,7 +150,7 @@ impl Table {
 
 /// By the names of a table's files. A damaged name would have versions left out, or written twice. The next file's name
 /// would show that, and the last file has its footer for it.
-fn last_version_in(folder: &Folder) -> Result<Version, Error> {
+fn last_version_in(folder: &Folder, base: Version) -> Result<Version, Error> {
     let refuse = |fault: String| {
         Error::Output(format!("{} {fault}; remove that folder to download it again", folder.path().display()))
     };
@@ -153,7 +160,7 @@ fn last_version_in(folder: &Folder) -> Result<Version, Error> {
     }
     ranges.retain(|&range| range != (0, 0));
     ranges.sort_unstable();
-    let mut in_files = 0;
+    let mut in_files = if ranges.is_empty() { 0 } else { base };
     for &(first, last) in &ranges {
         if first.checked_sub(1) != Some(in_files) || last < first {
             return Err(refuse(format!("has lost the file with version {}", in_files.saturating_add(1))));

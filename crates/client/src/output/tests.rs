@@ -112,6 +112,21 @@ fn a_table_without_rows_has_one_empty_file_and_can_grow_later() {
 }
 
 #[test]
+fn a_forks_files_begin_with_its_first_version() {
+    let root = tempfile::tempdir().unwrap();
+    for versions in [91..=93, 94..=96] {
+        let mut page = page("a", versions);
+        page.status.parent = Some(baton_protocol::provenance::Parent { run: "parent".into(), version: 90 });
+        Output::open(root.path(), "run").unwrap().write(&[page], &inline).unwrap();
+    }
+    let sink = root.path().join("sinks/q");
+    let names = ["000000000091-000000000093.parquet", "000000000094-000000000096.parquet"];
+    assert_eq!(files(&sink), names.map(|name| sink.join(name)));
+    fs::remove_file(sink.join(names[0])).unwrap();
+    assert!(Output::open(root.path(), "run").err().unwrap().to_string().contains("has lost the file with version 91"));
+}
+
+#[test]
 fn carries_on_after_a_kill_between_two_tables() {
     for behind in ["sinks/q", "state/s"] {
         let root = tempfile::tempdir().unwrap();
