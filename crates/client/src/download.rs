@@ -46,7 +46,10 @@ impl Client {
         let (pages, queue) = mpsc::channel(QUEUED_PAGES);
         let (sender, provenance) = oneshot::channel();
         let mut writer = tokio::spawn(write(self.clone(), until, output, queue, provenance));
-        let (mut status, mut needs_workers, mut sender, mut asking) = (None, false, Some(sender), None);
+        let ask = |sender| AbortOnDropHandle::new(tokio::spawn(ask_provenance(self.clone(), id.into(), until, sender)));
+        let (mut status, mut needs_workers, mut sender, mut has_catalog) = (None, false, Some(sender), false);
+        // A short run's first page is also its last.
+        let mut asking = sender.take_if(|_| until == Until::End).map(ask);
         let fetched = loop {
             let event = tokio::select! {
                 biased;
@@ -58,21 +61,15 @@ impl Client {
             if let Event::Page(page) = event {
                 status = Some(page.status.clone());
                 needs_workers |= batches(&page).any(|batch| batch.file().is_some());
-                if let Some(sender) = sender.take_if(|_| !page.status.unconfirmed) {
-                    asking = Some(AbortOnDropHandle::new(tokio::spawn(ask_provenance(
-                        self.clone(),
-                        id.into(),
-                        until,
-                        sender,
-                    ))));
-                }
+                has_catalog |= !page.status.unconfirmed;
+                asking = asking.or(sender.take_if(|_| has_catalog).map(ask));
                 // If the writer has failed, the next turn notices.
                 let _ = pages.send(*page).await;
             }
         };
         // The writer waits for both, also if no page has come.
         drop((pages, sender));
-        let fetched = match (fetched, asking) {
+        let fetched = match (fetched, asking.filter(|_| has_catalog)) {
             (Ok(()), Some(asking)) => join(asking).await,
             (fetched, _) => fetched,
         };

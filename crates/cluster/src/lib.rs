@@ -69,7 +69,7 @@ pub use crate::{
         state::State as CatalogState,
     },
     orphans::LONGEST_SUBMISSION,
-    registry::{Entry, Registry},
+    registry::{Entry, Registry, SentEntry},
     roll_call::RollCall,
     room::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES},
     seen::Seen,

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::{Catalog, Range, Unavailable};
+use baton_mirror::Term;
 use baton_protocol::{
     Digest,
     record::RunRecord,
@@ -14,7 +15,7 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -49,7 +50,16 @@ pub struct Entry {
     pass: Pass,
 }
 
+/// An entry on its way to another worker, which then need not read it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SentEntry(Option<Box<RunRecord>>, LastWrite, Term);
+
 impl Entry {
+    /// For [`Registry::received`].
+    pub fn sent(&self) -> SentEntry {
+        SentEntry(self.record.clone().map(Box::new), self.last_write, self.pass.term)
+    }
+
     /// The record, unless the run is deleted.
     pub fn live(&self) -> Option<&RunRecord> {
         self.record.as_ref().filter(|record| !record.is_deleted())
@@ -88,6 +98,12 @@ impl Registry {
         let key = format!("{RUNS}{id}");
         let (pass, mut slots) = self.gate.read_slots(&[Range::key(&key)]).await?;
         self.entry(&key, slots.remove(&key).unwrap_or_default(), pass)
+    }
+
+    /// As if this worker had read it when the sender did. Only a swap shows whether it is still the newest.
+    pub fn received(&self, SentEntry(record, last_write, term): SentEntry) -> Option<Entry> {
+        let pass = self.gate.last_pass().filter(|pass| pass.term == term)?;
+        Some(Entry { record: Some(RunRecord { read_as: (term, last_write.staged), ..*record? }), last_write, pass })
     }
 
     /// The records whose ids begin so, or why they cannot be read.

@@ -37,7 +37,8 @@ use crate::{
 const BACKOFF_STEP: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_STEPS: u32 = 10;
 
-/// Coordinates the run, which was found without a coordinator in `epoch`. A `fresh` entry need not be read again.
+/// Coordinates the run, which was found without a coordinator in `epoch`. A `fresh` entry, of a run that has had no
+/// epoch and so no crash, need not be read again.
 pub(crate) async fn coordinate(
     service: &Arc<CoordinatorService>,
     id: &str,
@@ -100,7 +101,7 @@ pub(crate) async fn coordinate(
             placement = if offered.is_some() {
                 offered
             } else {
-                offer::await_turn(service, &record, &submission, &demand).await?
+                offer::await_turn(service, (&entry, &record), &submission, &demand).await?
             };
             let Some(placement) = &placement else { return Ok(()) };
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));

@@ -57,12 +57,13 @@ mod worker_group;
 
 use std::sync::Arc;
 
-use baton_cluster::{Fleet, Registry, rpc::Rpc};
+use baton_cluster::{Fleet, Registry, SentEntry, rpc::Rpc};
 use baton_inputs::Inputs;
 use baton_protocol::{crashes::RunTag, quota::Quota};
 use baton_runtime::Executors;
 use baton_store::Store;
 use baton_submission::{Submissions, Tuning};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
@@ -111,6 +112,8 @@ pub enum Request {
     Coordinates(String),
     /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
     IsAtWork(RunTag),
+    /// As `Coordinate`, for a run that has had no epoch. It brings the run's entry and its submission.
+    Begin(String, Offer, SentEntry, Bytes),
 }
 
 impl Rpc for Request {
@@ -140,9 +143,14 @@ impl CoordinatorService {
     /// Answers another worker.
     pub async fn answer(self: &Arc<Self>, request: Request) -> bool {
         match request {
-            Request::Coordinate(..) if self.fleet.is_draining() => false,
+            Request::Coordinate(..) | Request::Begin(..) if self.fleet.is_draining() => false,
             Request::Coordinate(id, offer) => {
                 takeover::accept(self, &id, offer);
+                true
+            }
+            Request::Begin(id, offer, entry, submission) => {
+                self.submissions.receive(&submission);
+                takeover::take_up(self, &id, Some(offer), self.registry.received(entry));
                 true
             }
             Request::Coordinates(id) => self.tasks.is_coordinating(&id),

@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
+use baton_cluster::Entry;
 use baton_protocol::{
     Epoch,
     admission::{Demand, Placement, RENEWAL_GAP},
@@ -35,7 +36,7 @@ pub struct Offer {
 /// Waits for the run's turn. Gives its placement, if this worker is to coordinate it.
 pub(crate) async fn await_turn(
     service: &Arc<CoordinatorService>,
-    record: &RunRecord,
+    (entry, record): (&Entry, &RunRecord),
     submission: &Submission,
     demand: &Demand,
 ) -> Result<Option<Placement>, Unavailable> {
@@ -48,7 +49,10 @@ pub(crate) async fn await_turn(
     else {
         return Ok(Some(offer.placement));
     };
-    let request = Request::Coordinate(id.clone(), Some(offer.clone()));
+    let request = match service.submissions.sent(record).filter(|_| record.epoch == 0) {
+        Some(submission) => Request::Begin(id.clone(), offer.clone(), entry.sent(), submission),
+        None => Request::Coordinate(id.clone(), Some(offer.clone())),
+    };
     let reply =
         timeout(baton_scheduler::time_limit(&service.fleet, demand), service.fleet.call(coordinator, &request)).await;
     if !matches!(reply.inspect_err(|_| service.fleet.suspect(&coordinator.name)), Ok(Ok(true))) {

@@ -27,11 +27,10 @@ use crate::{
 };
 
 /// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
+/// A run begins with one such gap, so one that ends within it has one checkpoint, which waits for no other.
 const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
 /// With many runs at once it is this much for each, so that all together save no more than 200 times a second.
 const CHECKPOINT_GAP_PER_RUN: Duration = Duration::from_millis(5);
-/// Likewise from the start of an epoch. A run that ends sooner has one checkpoint, which waits for no other.
-const FIRST_CHECKPOINT_GAP: Duration = Duration::from_millis(25);
 /// A checkpoint costs the fleet as much as a tiny run does, and outranks every run. So as an epoch ages, the gap grows to
 /// this part of its age, up to nearly that between the lease's own writes. A stream's rows are wanted at once.
 const AGE_DIVISOR: u32 = 8;
@@ -90,7 +89,9 @@ impl<'a> Saver<'a> {
     /// Returns when the run has ended, what was lost has been saved again, or a file of the checkpoint is out of reach.
     pub async fn run(mut self) -> Result<(), Deposed> {
         let ledger = &self.loop_end.ledger;
-        let _ = timeout(FIRST_CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
+        if self.lease.record().saved.is_none() {
+            let _ = timeout(CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
+        }
         loop {
             let cut = ledger.wait(Ledger::cut).await;
             if !cut.versions.is_empty() {

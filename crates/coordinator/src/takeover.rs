@@ -92,7 +92,8 @@ pub fn begin(service: &Arc<CoordinatorService>, id: &str, entry: Entry) {
     take_up(service, id, None, Some(entry));
 }
 
-fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mut fresh: Option<Entry>) {
+/// A `fresh` entry is that of a run that has had no epoch.
+pub(crate) fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mut fresh: Option<Entry>) {
     if !service.tasks.take_up(id, offer) {
         return;
     }
@@ -100,9 +101,15 @@ fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mu
     service.fleet.host.spawn(async move {
         loop {
             // Without a catalog no one can coordinate. The reconciler asks again when it is back.
-            if let Ok(Some(epoch)) = if fresh.is_some() { Ok(Some(0)) } else { vacancy(&this, &id).await } {
+            let entry = match fresh.take() {
+                Some(entry) => Ok(entry),
+                None => this.registry.get(&id).await,
+            };
+            if let Ok(entry) = entry
+                && let Ok(Some(epoch)) = vacancy(&this, &id, &entry).await
+            {
                 this.tasks.set_coordinating(&id, true);
-                let _ = coordinate(&this, &id, epoch, fresh.take()).await;
+                let _ = coordinate(&this, &id, epoch, (epoch == 0).then_some(entry)).await;
                 this.tasks.set_coordinating(&id, false);
             }
             if this.tasks.try_to_end(&id) {
@@ -113,8 +120,8 @@ fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mu
 }
 
 /// The run's epoch, if it needs a coordinator and has none that works.
-async fn vacancy(service: &CoordinatorService, id: &str) -> Result<Option<Epoch>, Unavailable> {
-    let Some(record) = service.registry.get(id).await?.record.filter(RunRecord::wants_coordinator) else {
+async fn vacancy(service: &CoordinatorService, id: &str, entry: &Entry) -> Result<Option<Epoch>, Unavailable> {
+    let Some(record) = entry.record.clone().filter(RunRecord::wants_coordinator) else {
         return Ok(None);
     };
     let Some(coordinator) = &record.coordinator else {

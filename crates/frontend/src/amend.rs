@@ -12,6 +12,7 @@ use baton_protocol::{
     stored,
     view::{Phase, Read, Refusal},
 };
+use futures::future::join;
 use tokio::time::timeout;
 
 use crate::{
@@ -34,7 +35,12 @@ impl Worker {
         let run = self.load_run(id, &mut terms.uid).await?;
         check_owner(&run.record, terms.owner.as_deref())?;
         let checked = run.submission.state_rows(&parts.plans, self.turn(), (&request.table, &request.rows));
-        let (table, rows) = self.while_it_fits(checked).await??;
+        let newest = async {
+            let read = Read { from: None, sinks: false, wait_ms: 0 };
+            if run.record.phase.has_ended() { Ok(Vec::new()) } else { self.read(id, read).await.map(|it| it.versions) }
+        };
+        let (checked, newest) = join(self.while_it_fits(checked), newest).await;
+        let (table, rows) = checked??;
         let (digest, by) = (Digest::of(&rows), request.by.as_str().into());
         let new = Amendment { id: request.id, version: 0, table, rows: digest, by, at_ms: parts.fleet.host.now_ms() };
         let _ = timeout(MOST_WAIT, self.let_it_save(run.record.clone(), run.graph.in_flight)).await;
@@ -49,7 +55,7 @@ impl Worker {
             }
             let mut earlier = seen.amendments.clone();
             if !seen.phase.has_ended() {
-                for newest in self.read(id, Read { from: None, sinks: false, wait_ms: 0 }).await?.versions {
+                for newest in newest.clone()? {
                     let mut state = Vec::from_iter(newest.state.into_iter().map(|table| table.arrow));
                     state.get_mut(table).into_iter().for_each(|old| *old = rows.clone());
                     check_state_size(&run.graph, &state)?;

@@ -57,7 +57,7 @@ impl Worker {
                 may_compile,
             );
             let checked = self.while_it_fits(checked).await?;
-            checked.inspect(|(submission, ..)| plan_ahead(&parts.coordinator, &request, &submission.definition))
+            checked.inspect(|(submission, ..)| plan_ahead(&parts.coordinator, &request, submission))
         }));
         let mut found = pin!(parts.registry.get(id));
         // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.

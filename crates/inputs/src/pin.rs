@@ -118,7 +118,7 @@ async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -> Result<Su
     }
     // A worker that has just started may know of only some of the others.
     root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(&source.spec.path, error))?;
-    let references = References::new(root.inputs, &[]);
+    let references = References::usual(root.inputs);
     let mut vote = Vote::new(root, &references, source.clone(), own).await;
     if !needs_confirmation {
         vote.tally = vote.tally.content_with_one();

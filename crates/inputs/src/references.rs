@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::copies::Member;
+use baton_protocol::{Digest, copies::Member};
 use baton_store::LocalStores;
 
 use crate::Inputs;
@@ -19,12 +19,20 @@ impl References {
     /// Those that the operator has named, or else every machine with a worker that neither drains nor is forgotten.
     /// The `preferred` workers are asked first, and those that have lately been silent last.
     pub fn new(inputs: &Inputs, preferred: &[Member]) -> Self {
+        Self::beginning_at(inputs, preferred, inputs.host.runtime.random() as usize)
+    }
+
+    /// The same, in an order that this worker keeps to. So all its submissions' inputs use the same connections.
+    pub fn usual(inputs: &Inputs) -> Self {
+        Self::beginning_at(inputs, &[], Digest::of(inputs.fleet.me.name.as_bytes()).0 as usize)
+    }
+
+    fn beginning_at(inputs: &Inputs, preferred: &[Member], turn: usize) -> Self {
         let (fleet, named, known) = (&inputs.fleet, &inputs.reference_machines, inputs.fleet.known());
         let counts = |member: &&Member| {
             let drains = member.draining || (member.name == fleet.me.name && fleet.is_draining());
             if named.is_empty() { !member.gone && !drains } else { named.contains(&member.machine) }
         };
-        let turn = inputs.host.runtime.random() as usize;
         let lists = [preferred, &known[..]];
         let rotated = lists.iter().flat_map(|list| list.iter().cycle().skip(turn % list.len().max(1)).take(list.len()));
         let mut workers = Vec::from_iter(rotated.chain([&fleet.me]).filter(counts));

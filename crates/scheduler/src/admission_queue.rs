@@ -66,6 +66,11 @@ impl AdmissionQueue {
                 let places = self.scheduler.peek(|it| it.queue(id.as_deref()).collect());
                 return Reply::Queue(places, self.lack_of_disks.peek(Clone::clone));
             }
+            Request::Foresee(demand) => {
+                let members = self.fleet.known();
+                let absent = self.absent(&members);
+                return Reply::Placement(self.scheduler.peek(|it| it.foresee(&demand, &members, &absent)));
+            }
             Request::Leave(run, epoch) => self.leave(&run, epoch),
             Request::SpeedProbe(worker, time) => self.scheduler.update(|it| it.note_speed_probe(worker, time)),
         }
@@ -110,10 +115,14 @@ impl AdmissionQueue {
 
     fn admit(&self) {
         let members = self.fleet.known();
+        let absent = self.absent(&members);
+        self.scheduler.update(|scheduler| scheduler.admit(self.now(), &members, &absent));
+    }
+
+    fn absent(&self, members: &[Member]) -> BTreeSet<String> {
         let others = members.iter().filter(|member| member.name != self.fleet.me.name);
         let absent = others.filter(|member| member.gone || self.fleet.is_suspect(member));
-        let absent: BTreeSet<_> = absent.map(|member| member.name.clone()).collect();
-        self.scheduler.update(|scheduler| scheduler.admit(self.now(), &members, &absent));
+        absent.map(|member| member.name.clone()).collect()
     }
 
     /// A coordinator that does without a worker of its placement has probably found it dead. It is passed over until it

@@ -7,7 +7,7 @@ use std::{
 
 use baton_cluster::Fleet;
 use baton_protocol::{
-    admission::{CHOOSY_FROM_WORKERS, Demand, Place},
+    admission::{CHOOSY_FROM_WORKERS, Demand, Place, Placement},
     copies::Member,
     record::RunRecord,
     view::{Phase, RunStatus},
@@ -26,6 +26,14 @@ const WORKER_TIMEOUT: Duration = Duration::from_millis(400);
 pub fn time_limit(fleet: &Fleet, demand: &Demand) -> Duration {
     let has_plenty = fleet.size() >= CHOOSY_FROM_WORKERS.max(demand.workers.saturating_mul(4));
     if has_plenty { WORKER_TIMEOUT } else { Duration::MAX }
+}
+
+/// Where a run would go if it applied now; nowhere if it would have to wait, or the scheduler does not answer.
+pub async fn foresee(fleet: &Fleet, demand: Demand) -> Placement {
+    match timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Foresee(Box::new(demand)))).await {
+        Ok(Some(Reply::Placement(placement))) => placement,
+        _ => Placement::new(),
+    }
 }
 
 /// The places of the runs that wait, or of the one with this id; none if the scheduler does not answer.

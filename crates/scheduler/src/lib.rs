@@ -22,14 +22,14 @@ use std::time::Duration;
 use baton_cluster::rpc::Rpc;
 use baton_protocol::{
     Epoch,
-    admission::{Application, Place, Verdict},
+    admission::{Application, Demand, Place, Placement, Verdict},
     checkpoint::RunKey,
 };
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
     admission_queue::AdmissionQueue,
-    client::{add_places, places, time_limit, withdraw},
+    client::{add_places, foresee, places, time_limit, withdraw},
     reservation::{Reservation, queue_up},
 };
 
@@ -44,6 +44,8 @@ pub enum Request {
     SpeedProbe(String, Duration),
     /// Where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
     Queue(Option<String>),
+    /// Where such a run would go now. Gets [`Reply::Placement`].
+    Foresee(Box<Demand>),
 }
 
 /// The answer to a [`Request`].
@@ -55,6 +57,8 @@ pub enum Reply {
     Verdict(Verdict),
     /// The places of runs that wait, and why none of them could save, if too few disks answer.
     Queue(Vec<Place>, Option<String>),
+    /// It is empty if the run would have to wait.
+    Placement(Placement),
 }
 
 impl Rpc for Request {

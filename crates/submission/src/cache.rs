@@ -13,6 +13,8 @@ use crate::Submission;
 const MAX_CACHED: usize = 128;
 /// By their encoded size. The one that was loaded last stays, however large it is.
 const MAX_CACHED_BYTES: usize = 32 << 20;
+/// A larger one is not passed from worker to worker.
+const MAX_SENT_BYTES: usize = 64 << 10;
 
 /// The stored submissions, of which this worker keeps those that it has used lately.
 pub struct Submissions {
@@ -42,6 +44,19 @@ impl Submissions {
         let bytes = self.stored.load(record).await?;
         let submission = stored::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
         Ok(self.remember(digest, submission, bytes.len()))
+    }
+
+    /// The run's submission, for [`Self::receive`], if it is small and at hand.
+    pub fn sent(&self, record: &RunRecord) -> Option<Bytes> {
+        let (_, submission, bytes) = self.cache.lock().iter().find(|it| it.0 == record.facts.submission).cloned()?;
+        (bytes <= MAX_SENT_BYTES).then(|| stored::encode(&*submission))
+    }
+
+    /// Keeps a submission that is about to be loaded. It is found only by its digest.
+    pub fn receive(&self, bytes: &Bytes) {
+        if let Ok(submission) = stored::decode(bytes) {
+            self.remember(Digest::of(bytes), submission, bytes.len());
+        }
     }
 
     /// See [`SubmissionStore::remove`].

@@ -10,7 +10,7 @@ use baton_protocol::{
     view::Submit,
 };
 
-use crate::{Summary, Tuning};
+use crate::{Definition, Summary, Tuning};
 
 /// A guess at the size of a prepared row.
 const ROW_BYTES: u64 = 48;
@@ -30,6 +30,19 @@ pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning) -> De
         bytes: summary.rows.saturating_mul(ROW_BYTES),
         workers: workers(request, summary.rows, tuning),
         work: summary.work,
+    }
+}
+
+/// The same, as far as the inputs alone tell.
+pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning) -> Demand {
+    let (rows, largest) = (definition.rows(), definition.inputs.iter().max_by_key(|input| input.rows));
+    Demand {
+        analyst: request.owner.clone(),
+        data: Digest(largest.map_or(0, |input| input.affinity)),
+        tables: Digest(0),
+        bytes: rows.saturating_mul(ROW_BYTES),
+        workers: workers(request, rows, tuning),
+        work: Work { preparing: Duration::from_nanos(rows.saturating_mul(PREPARING_NS)), ..Work::default() },
     }
 }
 

@@ -6,6 +6,7 @@ use baton_catalog::{Catalog, Condition, Entry, Era, Range, Revision, Unavailable
 use baton_host::Shared;
 use baton_mirror::{ClusterId, Term};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
 
 use super::{
@@ -35,7 +36,7 @@ pub(crate) struct Slot {
 }
 
 /// The last write to a key, as a compare-and-swap expects it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LastWrite {
     /// Its revision, if it may still be staged.
     pub staged: Option<Revision>,

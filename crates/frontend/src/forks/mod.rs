@@ -109,7 +109,7 @@ impl Worker {
             queries,
         };
         let checked = self.check(&request, Some(basis)).await?;
-        baton_coordinator::plan_ahead(&self.parts.coordinator, &request, &checked.0.definition);
+        baton_coordinator::plan_ahead(&self.parts.coordinator, &request, &checked.0);
         Ok(Offspring { graph: self.graph_of(&checked.0).await?, request, base, refresh: refresh.into(), checked })
     }
 

@@ -27,8 +27,8 @@ enum Kind {
 
 /// The domains of a graph's columns.
 pub(super) struct Domains {
-    /// Leads from a column toward the one that stands for its domain.
-    parents: HashMap<Column, Column>,
+    /// Leads from each column of each node toward the one that stands for its domain.
+    parents: Vec<Vec<Option<Column>>>,
     /// For each domain, the sizes of the tables that hold it.
     tables: HashMap<Column, Vec<(f64, Kind)>>,
 }
@@ -36,7 +36,8 @@ pub(super) struct Domains {
 impl Domains {
     /// Follows every column through the graph.
     pub fn of(graph: &Graph) -> Self {
-        let mut domains = Self { parents: HashMap::new(), tables: HashMap::new() };
+        let parents = (0..graph.nodes.len()).map(|node| vec![None; graph.width(node)]).collect();
+        let mut domains = Self { parents, tables: HashMap::new() };
         (0..graph.nodes.len()).for_each(|node| domains.link(graph, node));
         for (id, node) in graph.nodes.iter().enumerate() {
             let table = match node.relation {
@@ -107,13 +108,14 @@ impl Domains {
     fn join(&mut self, one: Column, other: Column) {
         let (one, other) = (self.find(one), self.find(other));
         if one != other {
-            self.parents.insert(one.max(other), one.min(other));
+            let (node, column) = one.max(other);
+            self.parents[node][column] = Some(one.min(other));
         }
     }
 
     fn find(&self, mut column: Column) -> Column {
-        while let Some(parent) = self.parents.get(&column) {
-            column = *parent;
+        while let Some(parent) = self.parents[column.0][column.1] {
+            column = parent;
         }
         column
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{
-    Placement, Scheduler,
+    Demand, Placement, Scheduler,
     occupancy::{Choice, Occupancy, cache_keys},
     queue::{Obstacle, note_backlogs},
     run::{Reservation, Run, State, Wait},
@@ -62,6 +62,18 @@ impl Scheduler {
             self.promise =
                 next.min_by_key(|(_, run)| (run.in_line_since, run.arrived)).map(|(key, _)| (key.clone(), now));
         }
+    }
+
+    /// Where a run would go if it applied now. Nothing is reserved.
+    pub fn foresee(&self, demand: &Demand, members: &[Member], absent: &BTreeSet<String>) -> Placement {
+        let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
+        for run in self.runs.values() {
+            if let Some(Reservation { placement, coordinator, .. }) = run.reservation() {
+                occupancy.reserve(&run.demand, placement, coordinator, false);
+            }
+        }
+        let choice = occupancy.choose(demand, |key| self.cached.contains_key(key));
+        if choice.lacks_room { Placement::new() } else { choice.placement }
     }
 
     fn is_promised(&self, key: &RunKey) -> bool {

@@ -433,3 +433,22 @@ proptest! {
         prop_assert!(hall.scheduler.is_idle());
     }
 }
+
+#[test]
+fn a_placement_is_foreseen_from_the_data_alone() {
+    let mut hall = Hall::new(20);
+    for data in 1..10 {
+        let work = Work { preparing: Duration::from_secs(1), ..Work::default() };
+        let guess = Demand { analyst: "a".into(), data: Digest(data), tables: Digest(0), bytes: MIB, workers: 2, work };
+        let foreseen = hall.scheduler.foresee(&guess, &hall.members, &hall.absent);
+        assert!(hall.scheduler.is_idle());
+        hall.submit("a", data, 1, 2);
+        let verdict = hall.scheduler.verdict(&hall.runs["a"].0);
+        let placement = match (verdict, hall.runs["a"].0.standing.clone()) {
+            (Verdict::Go { placement, .. }, _) | (_, Standing::Running { placement, .. }) => placement,
+            _ => panic!("an idle fleet admits it"),
+        };
+        assert_eq!(placement, foreseen);
+        hall.end("a");
+    }
+}

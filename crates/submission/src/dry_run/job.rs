@@ -146,19 +146,28 @@ fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
-    let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
+    let graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
     report_progress(&codec::encode(&Progress::Compiled));
-    let ranges = baton_optimizer::needed_ranges(&graph);
-    graph.inputs.iter_mut().zip(ranges).for_each(|(input, ranges)| input.ranges = ranges);
-    let graph = Arc::new(graph);
-    let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
-    let prepared_tables = || demand::prepared_tables(graph.clone());
-    // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
-    let (footprint_bytes, prepared_tables) = match is_sandboxed {
-        true => side_by_side(|| side_by_side(footprint_bytes, prepared_tables), || try_later_plan(&graph)).0,
-        false => (footprint_bytes(), prepared_tables()),
+    let measure = || {
+        let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));
+        let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
+        let prepared_tables = || demand::prepared_tables(graph.clone());
+        let measured = match is_sandboxed {
+            true => side_by_side(footprint_bytes, prepared_tables),
+            false => (footprint_bytes(), prepared_tables()),
+        };
+        (graph, measured)
     };
+    // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
+    let (graph, (footprint_bytes, prepared_tables)) =
+        if is_sandboxed { side_by_side(measure, || try_later_plan(&graph)).0 } else { measure() };
     Ok(Summary::of(&workflow, &graph, footprint_bytes, prepared_tables))
+}
+
+fn with_ranges(graph: &Graph, ranges: Vec<Vec<Option<(i64, i64)>>>) -> Arc<Graph> {
+    let mut graph = graph.clone();
+    graph.inputs.iter_mut().zip(ranges).for_each(|(input, ranges)| input.ranges = ranges);
+    Arc::new(graph)
 }
 
 fn state_rows(
@@ -185,9 +194,10 @@ fn compile(workflow: &Workflow, inputs: &[Option<Snapshot>]) -> Result<Graph, Ve
     workflow.compile_reporting(&Vec::from_iter(known.iter().map(Option::as_ref)), &report)
 }
 
-/// Makes and explains a plan like the largest that the run may come to: with every column, with errors as values, and
-/// for the widest worker group. The summary has had the usual rewrites made, which are the other extreme.
-fn try_later_plan(graph: &Arc<Graph>) {
+/// Makes and explains a plan like the largest that the run may come to: with every column, with errors as values that
+/// no range rules out, and for the widest worker group.
+/// The summary has had the usual rewrites made, which are the other extreme.
+fn try_later_plan(graph: &Graph) {
     let sizing = Sizing {
         workers: MOST_WORKERS,
         shards: MOST_WORKERS,
@@ -201,7 +211,7 @@ fn try_later_plan(graph: &Arc<Graph>) {
         strategy: Strategy::Cheapest,
         disabled_rules: 0,
     };
-    let plan = Arc::new(baton_optimizer::plan(graph.clone(), sizing));
+    let plan = Arc::new(baton_optimizer::plan(with_ranges(graph, vec![Vec::new(); graph.inputs.len()]), sizing));
     _ = write!(String::new(), "{plan:#}");
     Program::new(plan);
 }
