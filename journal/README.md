@@ -91,6 +91,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [every-row](every-row.md): Tiles, layers and clustered categories, for loops that can skip nothing; the floors in C, which were not reached.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
+- [prepared-predicates](prepared-predicates.md): Rules that differ only in their numbers are parsed once.
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
@@ -114,7 +115,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a placement.
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
-- [fixed-costs](fixed-costs.md): A tiny run waits for durable writes, and a small iteration has a flat profile. Both miss their aims.
+- [fixed-costs](fixed-costs.md): A tiny run waits for the catalog and for planning, and a small iteration has a flat profile. Both miss their aims.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.
 - [the-days-benchmark](the-days-benchmark.md): How `bench/day` finds the time alone, the right answer and the offered load, and where it is kind.
 - [starting-a-run](starting-a-run.md): The worker group plans while the submission is still being checked and saved.

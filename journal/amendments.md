@@ -46,5 +46,8 @@ It now forgets such a commit once the amendments differ. With mirrors, 820 seeds
 
 ## Limits
 
+On 10 million claims `baton amend` returns after 55 ms (54 to 58), in three turns of `bench/experiments.py amend`. It took 65 ms (63 to 76) while the newest state was read only after the rows had been checked.
+It waits for no iteration, so this is more than two of them only in a loop that is as quick as this one.
+
 An amendment waits up to 0.4 s for the run to save a version after the one before. A slower loop saves nothing for as long as they follow each other
 faster than it iterates.

@@ -44,7 +44,20 @@ It took 4 s after 100,000 versions, as it searched them all, also with `--at`. A
 
 A sweep fixes its inputs once, and the queue lets one run prepare the tables for all. In a sweep of six, five runs decoded no value. But on 10 million claims that is the smaller part:
 a warm run of `calibrate` with another value takes 3.5 s of processor time, and a cold one 5.0 s. So [the aim of 4 cold runs for 20 values](measurements.md#lakes-forks-and-sweeps) leaves 0.9 s for each loop,
-and is missed by far. Each run even takes a third more in the sweep than warm and alone. We did not find out why; a stage's settled rows are lent to one run at a time, so the others must find their own.
+and is missed by far. No parameter is in a prepared table's key, all runs get one placement, and the other 19 wait until the first has prepared.
+By `perf`, on 4 workers of a busy host, the sweep's processor time goes to:
+
+| work | share |
+| --- | --- |
+| decoding the inputs, once | 1% |
+| compiling and planning, with the dry runs | 4% |
+| passes that settle rows, and their samples | 12% |
+| binding rules | 5% |
+| the other work of lanes, on the rows that each run flags or has in doubt | 46% |
+| messages, checkpoints and the catalog | 30% |
+
+So runs that shared every pass would still cost about 14 cold runs. A stage's settled rows are lent to one run at a time, but a box holds another run's state only until their cutoffs part.
+With [prepared predicates](prepared-predicates.md) the sweep takes 77 s (74 to 82) against 82 s (80 to 82), which is 16.1 cold runs against 17.0: three turns of `bench/experiments.py sweep` on 16 idle cores.
 
 | option | verdict |
 | --- | --- |
