@@ -44,6 +44,8 @@ The gain of each alone was not measured, but for the first: a run takes too long
   wait for the busy stages. No limit was changed.
 - `rules_that_fill_a_worker` has a minute, and compiles rules until its worker is full in each of four plans. Beside other tests that took 10 to 17 s a plan, and
   it failed twice. It now runs with nothing beside it. The cause stays: a rule takes about 70 µs to compile, on one thread, and no plainer plan can help such a run.
+- The console's test of back-pressure took 65 to 136 s of its 240. Its workflow hardly had any, at fc3fce1 either: 0.02 lanes waited, where the page tells of 0.5, so the test waited for
+  luck. Its wide column was not used, and so was never sent. Now the window sorts by it, and 1.4 lanes wait.
 - Changes that each passed their own tests broke 40 together. Thirty of those were one bug, a download that hung if it failed before its first page.
   `scripts/quick` guesses by folder, and cannot find such cases.
 

@@ -54,7 +54,8 @@ state:
   knob: {start: SELECT 0 AS k, next: SELECT k + n FROM knob CROSS JOIN total}
 steps:
   keyed: SELECT claim_id, notes, amount_cents + k AS amount, least(claim_id + k, 0) AS hot FROM claims CROSS JOIN knob
-  numbered: SELECT claim_id, row_number() OVER (PARTITION BY hot ORDER BY amount) AS place FROM keyed WHERE hot = 0
+  numbered: SELECT claim_id, row_number() OVER (PARTITION BY hot ORDER BY amount, notes) AS place
+    FROM keyed WHERE hot = 0
   total: SELECT count(*) AS n FROM numbered WHERE place % 1000 = claim_id % 1000
 """
 
