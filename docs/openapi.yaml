@@ -582,15 +582,16 @@ components:
         owner: {type: string}
         phase: {enum: [queued, running, paused, finished, failed, cancelled]}
         saved_version: {type: integer, description: "The newest, or 0."}
+        oldest_version: {type: integer, description: "The oldest that can be read: 1, unless it is a fork, or `retain` has let older ones go."}
         reason: {type: [string, "null"], description: "Why it is waiting, paused or failed. A failed run's error may quote its data; a list of runs has a summary that does not."}
         place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
-        iterations: {type: integer, description: The most that may run.}
+        iterations: {type: [integer, "null"], description: The most that may run. Null for an endless run.}
         epoch: {type: [integer, "null"], description: "Counts the attempts, and never goes back. It is null while a restarted catalog cannot confirm it."}
         coordinator: {type: [string, "null"], description: The worker that coordinates the run and holds its Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}
         lag_ms: {type: [integer, "null"], description: "For a run that reads Kafka and has not ended: how long ago the first batch ended that it has yet to save."}
-        expected_end_ms: {type: [integer, "null"], description: "While it is queued or running, when it is expected to finish. Null for a run with a stream."}
+        expected_end_ms: {type: [integer, "null"], description: "While it is queued or running, when it is expected to finish. Null for an endless run, or one with a stream."}
         began_at_ms: {type: [integer, "null"], description: When it first left the queue.}
         ended_at_ms: {type: [integer, "null"], description: "When it finished, failed or was cancelled."}
         orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}
@@ -620,10 +621,22 @@ components:
         params: {type: object, description: "Every parameter, with the value that the run uses."}
         data: {type: string, description: The data root.}
         inputs: {type: array, items: {$ref: "#/components/schemas/FixedInput"}}
+        refreshes: {type: array, items: {$ref: "#/components/schemas/RefreshedInput"}}
         parent: {type: [object, "null"], description: "For a fork, the `run` and the `version` that it goes on from."}
         cuts: {type: array, items: {$ref: "#/components/schemas/TopicCut"}, description: Those of the newest 20 saved versions.}
         given_state: {type: array, items: {type: string}, description: The state tables whose rows it was given when it was forked.}
         amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
+    RefreshedInput:
+      type: object
+      required: [input, version, last_version, at_ms, table_version, rows, digest]
+      properties:
+        input: {type: string}
+        version: {type: integer, description: The first version that reads it as it was fixed then.}
+        last_version: {type: integer}
+        at_ms: {type: integer}
+        table_version: {type: [integer, "null"], description: "Of a Delta or Iceberg table, or of another run."}
+        rows: {type: integer}
+        digest: {type: string}
     Amendment:
       type: object
       required: [id, version, table, by, at_ms, void, replaced]

@@ -140,6 +140,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
 - [forks](forks.md): A fork is a run with a first checkpoint; previews and old carried tables are forks too; sweeps.
+- [retention](retention.md): The oldest checkpoint is irreplaceable, and irreplaceable files expire by their names; deleting carried rows.
+- [refresh](refresh.md): A refreshed input is a derived submission, and its first version begins an epoch.
 - [amendments](amendments.md): One write picks the version, and the epoch that lacks it commits nothing.
 - [showing-a-run](showing-a-run.md): `show` reads only the stored submission; when a run began and ended; CSV for spreadsheets.
 

@@ -154,8 +154,9 @@ def test_the_schema_and_baton_agree_on_every_key(schema, tmp_path):
         "name": "all",
         "inputs": {"t": "t.csv"},
         "loop": {"iterations": 3, "in_flight": 2, "until": "SELECT false", "max_state_bytes": 9999},
+        "retain": {"versions": 2},
         "state": {"s": {"start": "SELECT 1 AS a", "next": "SELECT 2"}},
-        "carry": {"c": {"key": ["a"], "start": "SELECT 1 AS a", "update": "SELECT 2"}},
+        "carry": {"c": {"key": ["a"], "start": "SELECT 1 AS a", "update": "SELECT 2", "delete": "SELECT 1"}},
         "steps": {"x": "SELECT 1 AS a"},
         "sinks": {"o": {"from": "x", "order_by": "a", "postgres": {"connection": "db", "table": "s.t"}}},
     }

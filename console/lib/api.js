@@ -96,7 +96,7 @@ export async function savedState(run, version, signal) {
   return versions[0].tables;
 }
 
-export const firstVersion = (status) => (status.parent?.version ?? 0) + 1;
+export const firstVersion = (status) => status.oldest_version;
 export const hasEnded = (status) => ["finished", "failed", "cancelled"].includes(status.phase);
 
 async function attempt(url, token, signal, body) {

@@ -18,7 +18,13 @@ export async function followHistory({ id, saved_version }, signal, onchange, run
     () => (isBehind ? 0 : GAP_MS),
     signal,
     async () => {
-      const { status, versions } = await get(["runs", id, "state"], { from }, signal);
+      const read = (from) => get(["runs", id, "state"], { from }, signal);
+      // A version that `retain` has let go is refused, and 1 stands for the oldest that is left.
+      const { status, versions } = await read(from).catch(async (refusal) => {
+        const oldest = await read(1);
+        if (oldest.status.oldest_version <= from) throw refusal;
+        return oldest;
+      });
       if (versions.length) {
         const room = Math.min(MAX_VERSIONS, Math.ceil(MAX_HISTORY_ROWS / runs / rowsIn(versions.at(-1))));
         history = [...history, ...versions].slice(-room);

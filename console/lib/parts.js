@@ -25,6 +25,7 @@ export function duration(status) {
 /** A finished run may have stopped early, by `until`. */
 export function progress({ phase, saved_version, iterations }) {
   const max = phase === "finished" ? saved_version : iterations;
+  if (max === null) return h("span.progress", `${saved_version}, endless`);
   return h("span.progress", h("progress", { value: saved_version, max }), `${saved_version} of ${max}`);
 }
 

@@ -51,6 +51,8 @@ class Provenance:
     given_state: list[str]
     """The state tables whose rows it was given when it was forked."""
     amendments: list[dict[str, Any]]
+    refreshes: list[dict[str, Any]]
+    """The inputs that were fixed anew, for the versions that it still has."""
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

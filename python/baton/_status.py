@@ -31,8 +31,8 @@ class Status:
     phase: Phase
     saved_version: int
     """The newest saved version, or 0."""
-    iterations: int
-    """The most that may run."""
+    iterations: int | None
+    """The most that may run, unless it is endless."""
     reason: str | None
     """Why it is waiting, paused or failed."""
     deliveries: tuple[Delivery, ...]
@@ -45,6 +45,8 @@ class Status:
     """While it is queued or running, when it is expected to finish. A run with a stream has no such time."""
     lag_ms: int | None = None
     """For a run that reads Kafka: how long ago the first batch ended that it has yet to save."""
+    oldest_version: int = 1
+    """The oldest that can be read: 1, unless it is a fork, or `retain` has let older ones go."""
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

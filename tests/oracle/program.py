@@ -116,6 +116,13 @@ class _Program:
         for name, table in carry.items():
             self._create(name, f"{name}@update", self._bind(table["update"], i))
             self._check_key(f"{name}@update", table["key"])
+        deleting = {name: table for name, table in self.workflow.carry.items() if "delete" in table}
+        for name, table in deleting.items():
+            self.types[f"{name}@delete"] = [(column, dict(self.types[name])[column]) for column in table["key"]]
+            self._create(f"{name}@delete", f"{name}@delete", self._bind(table["delete"], i))
+        for name, table in deleting.items():
+            kept = f'FROM "{name}" ANTI JOIN "{name}@delete" USING ({_listed(table["key"])})'
+            self.db.execute(f'CREATE OR REPLACE TABLE "{name}" AS {kept}')
         for name, table in carry.items():
             self.db.execute(
                 f'CREATE OR REPLACE TABLE "{name}" AS FROM "{name}@update" UNION ALL '

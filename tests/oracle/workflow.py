@@ -15,7 +15,7 @@ class Workflow:
 
     params: dict
     inputs: dict
-    iterations: int
+    iterations: int | str
     in_flight: int
     until: str | None
     state: dict

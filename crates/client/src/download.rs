@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::{
     checkpoint::SinkBatch,
     provenance::Provenance,
-    view::{Page, RunStatus},
+    view::{Page, Refusal, RunStatus},
 };
 use futures::StreamExt;
 use tokio::{
@@ -81,7 +81,10 @@ impl Client {
             (Ok(()), Some(status)) => Ok(Download { status, writer }),
             (fetched, _) => {
                 join(writer).await?;
-                Err(fetched.expect_err("a reader gives a page before it ends"))
+                Err(match fetched.expect_err("a reader gives a page before it ends") {
+                    Error::Refused(Refusal::Invalid(loss)) => Error::Output(format!("{loss}; go on in another --out")),
+                    error => error,
+                })
             }
         }
     }

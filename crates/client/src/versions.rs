@@ -98,6 +98,9 @@ impl Versions {
             return Err(Refusal::NotFound(format!("run {} was deleted, and another has its id", self.id)).into());
         }
         self.next = self.next.max(page.status.first_version());
+        if self.next == page.status.first_version() && !page.versions.is_empty() {
+            self.next = page.status.oldest_version;
+        }
         for saved in &page.versions {
             assert_eq!(saved.version, self.next, "a page holds consecutive versions from the one asked for");
             self.next += 1;

@@ -168,7 +168,7 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
     let may_go_on = record.wants_coordinator() || file.epoch > record.epoch || record.run.id.contains(RECOVERED);
     let may_yet_be_committed = may_go_on && head.is_none_or(|head| file.is_after(&head));
     if file.is_irreplaceable() {
-        return true;
+        return !file.has_expired(record.base_version());
     }
     *file == record.submission_file() || [head, record.error_file].contains(&Some(*file)) || may_yet_be_committed
 }

@@ -50,7 +50,7 @@ pub(crate) async fn coordinate(
     let mut accuser = None::<String>;
     let mut steps = 0;
     let (mut awaited_epoch, mut holds_since, mut crowd) = (None, None, pauses::Crowd::default());
-    let (mut reservation, mut placement) = (None, None);
+    let (mut reservation, mut placement, mut replayed) = (None, None, None);
     let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
     loop {
         let (entry, crashes) = match fresh.take() {
@@ -91,7 +91,7 @@ pub(crate) async fn coordinate(
         } else if service.fleet.is_draining() || blocklist.should_resign(&service.fleet.me.name) {
             return step_down(service, &entry, record, None).await;
         }
-        let submission = match service.submissions.load(&record).await {
+        let submission = match service.submission_at(&record, record.reached_version() + 1).await {
             Ok(submission) => submission,
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
         };
@@ -185,6 +185,7 @@ pub(crate) async fn coordinate(
             .get_or_insert_with(|| Arc::new(Reservation::keep(&service.fleet, &record, &demand, admitted.clone())));
         let lease = Lease::new(service.clone(), entry, reservation.clone());
         (epoch, placement) = (lease.epoch, None);
+        *lease.replayed.lock() = replayed;
         reservation.begin(epoch, admitted);
         tracing::info!(
             run = id,
@@ -251,7 +252,8 @@ pub(crate) async fn coordinate(
         accuser =
             matches!(cause, RetryableFailure::Lost { is_dead: false, .. }).then(|| worker_group[reporter].name.clone());
         retryable_failure = Some(cause);
-        let has_saved = lease.record().saved_version() > record.saved_version();
+        replayed = lease.replayed.lock().take();
+        let has_saved = replayed.is_some() || lease.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };
         sleep(BACKOFF_STEP * steps).await;
         steps = MAX_BACKOFF_STEPS.min(steps + 1);

@@ -7,6 +7,7 @@ use std::{
 };
 
 use baton_protocol::{
+    Version,
     checkpoint::{FileName, Head, Segment, VersionOutput},
     record::RunRecord,
 };
@@ -44,6 +45,12 @@ impl<'a> Durability<'a> {
     /// Every later checkpoint has this version.
     pub fn add(&mut self, output: &VersionOutput) {
         self.sink_files.extend(output.files());
+    }
+
+    /// No later checkpoint has the versions up to this one.
+    pub fn forget_through(&mut self, version: Version) {
+        self.sink_files.retain(|file| file.version > version);
+        self.unread.retain(|segment| segment.last > version);
     }
 
     /// Makes the `change` that commits `head`, whose own file is `name`; or gives a file of which no copy is in reach.

@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
-use baton_store::Missing;
 use baton_submission::{Definition, Submission};
 use futures::future::{join, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -15,8 +14,9 @@ use crate::{
     given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
     loop_end::LoopEnd,
-    obstacles, preparation, probation, progress, replan,
-    replay::{Replay, checkpoint_of},
+    obstacles, preparation, probation, progress, refresh, replan,
+    replay::{Replay, checkpoint_of, load_head},
+    retention::Retention,
     saver::Saver,
     scale_out::{self, PreparationTime},
     sharding, stalled_disks, stragglers,
@@ -48,6 +48,8 @@ struct Beginning {
     replay: Option<Replay>,
     replacements: Replacements,
     has_amended_rules: bool,
+    /// In a replay, it may be an earlier one than the run's newest.
+    submission: Arc<Submission>,
 }
 
 struct Coordinating<'a> {
@@ -109,7 +111,9 @@ impl Coordinating<'_> {
         preparation: &PreparationTime,
     ) -> Result<Infallible, Outcome> {
         let (service, record) = (&self.lease.service, self.lease.record());
-        let Beginning { head, replay, replacements, has_amended_rules } = self.await_beginning(&record).await;
+        let Beginning { head, replay, replacements, has_amended_rules, submission } =
+            self.await_beginning(&record).await;
+        let (submission, is_newest) = (&*submission, submission.refreshed_for == self.submission.refreshed_for);
         let lost = replay.as_ref().map(|replay| replay.missing.file);
         if lost != record.missing {
             self.lease.write(|record| record.missing = lost).await?;
@@ -123,7 +127,7 @@ impl Coordinating<'_> {
         let sizing = sharding::sizing_of_run(service, &record, fallback, self.worker_group);
         let layout = sharding::layout_of_run(&record, fallback);
         let is_piecemeal = fallback == Some(Fallback::Piecemeal);
-        let is_tight = is_piecemeal || sharding::overflow(service, self.submission, self.worker_group) > 0;
+        let is_tight = is_piecemeal || sharding::overflow(service, submission, self.worker_group) > 0;
         let start = Start {
             run: record.run.clone(),
             crash_scope: self.crash_scope.clone(),
@@ -131,13 +135,13 @@ impl Coordinating<'_> {
             fence: self.lease.fence,
             worker_group: self.worker_group.to_vec(),
             coordinator: self.rank,
-            definition: Definition { has_amended_rules, ..self.submission.definition.clone() },
-            copies: self.submission.inputs.iter().map(|input| input.copy).collect(),
-            copies_of: self.submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
-            demand: self.submission.demand.clone(),
+            definition: Definition { has_amended_rules, ..submission.definition.clone() },
+            copies: submission.inputs.iter().map(|input| input.copy()).collect(),
+            copies_of: submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
+            demand: submission.demand.clone(),
             backlog: self.lease.reservation.outlook().backlog,
             sizing,
-            revision: replan::revision(&record),
+            revision: if is_newest { replan::revision(&record) } else { Default::default() },
             is_tight,
             may_be_slow: record.may_be_slow,
             is_frugal: fallback.is_some(),
@@ -147,7 +151,7 @@ impl Coordinating<'_> {
             parts_each: if is_tight {
                 usize::MAX
             } else {
-                sharding::parts_each(service, self.submission, self.worker_group)
+                sharding::parts_each(service, submission, self.worker_group)
             },
             owners: layout.owners(&record.workers),
             tuning: service.tuning.within(service.executors.memory.budget_bytes),
@@ -158,20 +162,25 @@ impl Coordinating<'_> {
         let began = Instant::now();
         let (executor, holdings) = self.start_worker_group(start).await?;
         let start_time = began.elapsed();
-        let work = preparation::share_out(&executor, self.submission, &holdings, &head, &self.loop_end.split_pool);
+        let work = preparation::share_out(&executor, submission, &holdings, &head, &self.loop_end.split_pool);
         // What is computed again stops at the saved version, where it must match what clients may have seen.
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
+        *self.loop_end.outdated_first.lock() = Some(head.version + 1).filter(|&first| submission.is_outdated_in(first));
         self.loop_end.begin(&executor, &head, replacements, work);
         let more_workers =
-            scale_out::look_for_workers(self.lease, &self.loop_end, self.submission, gathered, blocklist, preparation);
-        let has_stream = self.submission.has_stream();
+            scale_out::look_for_workers(self.lease, &self.loop_end, submission, gathered, blocklist, preparation);
+        let has_stream = submission.has_stream();
+        let retained_versions = executor.plan.graph.retained_versions.filter(|_| self.lease.stops_after.is_none());
+        let retention = Retention::new(retained_versions, &head);
         let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
-            ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref(), has_stream).run() => ended?,
-            never = self.loop_end.run(&executor, self.lease, self.submission, stop_after) => match never {},
+            ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref(), &retention, has_stream).run() => ended?,
+            never = self.loop_end.run(&executor, self.lease, submission, stop_after) => match never {},
             never = progress::report(self.lease, &self.loop_end, &executor) => match never {},
             reviewed = self.review(replay.as_ref()) => reviewed?,
+            refreshed = refresh::run(self.lease, &self.loop_end, &retention) => refreshed?,
+            retained = retention.run(self.lease), if lost.is_none() => retained?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
             moved = stragglers::even_out(self.lease, &self.loop_end, &executor, start_time), if lost.is_none() => moved?,
@@ -184,9 +193,7 @@ impl Coordinating<'_> {
     async fn await_beginning(&self, record: &RunRecord) -> Beginning {
         loop {
             let found = self.beginning(record).await;
-            let explain =
-                |missing| format!("an amendment, or what the run was forked from, is out of reach ({missing})");
-            self.loop_end.note_obstacle(None, found.as_ref().err().map(explain));
+            self.loop_end.note_obstacle(None, found.as_ref().err().cloned());
             if let Ok(beginning) = found {
                 return beginning;
             }
@@ -195,18 +202,33 @@ impl Coordinating<'_> {
         }
     }
 
-    async fn beginning(&self, record: &RunRecord) -> Result<Beginning, Missing> {
-        let (store, submission) = (&self.lease.service.store, self.submission);
+    async fn beginning(&self, record: &RunRecord) -> Result<Beginning, String> {
+        let (service, store) = (&self.lease.service, &self.lease.service.store);
+        let explain = |missing| format!("an amendment, or the run's oldest checkpoint, is out of reach ({missing})");
+        let replayed = self.lease.replayed.lock().take();
         let (head, replay) = match (record.saved, checkpoint_of(store, record).await) {
             (Some(_), Ok(head)) => (head, None),
-            (saved, head) => {
-                let replay = saved.zip(head.err()).map(|(saved, missing)| Replay { saved, missing });
-                (first_checkpoint(store, record, submission).await?, replay)
+            (saved, found) => {
+                let (head, from) = match replayed {
+                    Some(replayed) if let Ok(head) = load_head(store, record, replayed.head).await => {
+                        (head, Some(replayed))
+                    }
+                    _ => (first_checkpoint(store, record, self.submission).await.map_err(explain)?, record.oldest),
+                };
+                let history = from.map(|from| from.history).unwrap_or_default();
+                (head, saved.zip(found.err()).map(|(saved, missing)| Replay { saved, missing, history }))
             }
         };
-        let amendments = amendments_of(store, record).await?;
-        let replacements = Replacements::load(store, record, &amendments, head.version).await?;
-        Ok(Beginning { head, replay, replacements, has_amended_rules: submission.has_amended_rules(&amendments) })
+        let amendments = amendments_of(store, record).await.map_err(explain)?;
+        let replacements = Replacements::load(store, record, &amendments, head.version).await.map_err(explain)?;
+        let submission = service.submission_at(record, head.version + 1).await?;
+        Ok(Beginning {
+            head,
+            replay,
+            replacements,
+            has_amended_rules: submission.has_amended_rules(&amendments),
+            submission,
+        })
     }
 
     /// No frame may be sent until every worker is ready to receive it.

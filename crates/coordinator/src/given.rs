@@ -12,7 +12,7 @@ use baton_store::{Missing, Store};
 use baton_submission::Submission;
 use bytes::Bytes;
 
-use crate::replay::load_head;
+use crate::{refresh, replay::load_head};
 
 /// The amendments that an epoch applies, in order, each with its rows.
 #[derive(Default)]
@@ -50,17 +50,19 @@ async fn amendment_lists(store: &Store, record: &RunRecord) -> Result<Vec<Amendm
     Ok(lists)
 }
 
-/// The files of all that a run was given, and of the copies of its inputs.
+/// The files of all that a run was given, and of the copies of its inputs. The `submission` is that of its oldest checkpoint.
 pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submission) -> Result<Vec<FileName>, Missing> {
     let mut files = Vec::new();
     for Amendments { earlier, recent } in amendment_lists(store, record).await? {
         files.extend(recent.iter().map(|amendment| amendment.rows).chain(earlier).map(FileName::irreplaceable));
     }
-    if let Some(head) = submission.inheritance.head {
-        files.extend(store.files_of(&record.run, FileName::irreplaceable(head)).await?);
+    files.extend(refresh::lists(store, record, record.base_version()).await?.into_iter().map(|(file, _)| file));
+    files.extend(submission.inheritance.refreshes.map(FileName::irreplaceable));
+    if let Some(head) = first_head(record, submission) {
+        files.extend(store.files_of(&record.run, head).await?);
     }
     files.extend(submission.inheritance.cuts.iter().map(|(_, file)| FileName::irreplaceable(*file)));
-    for copy in Vec::from_iter(submission.inputs.iter().filter_map(|input| input.copy)) {
+    for copy in Vec::from_iter(submission.inputs.iter().filter_map(|input| input.copy())) {
         files.extend(baton_inputs::files_of_copy(store, &record.run, copy).await?);
     }
     Ok(files)
@@ -74,10 +76,14 @@ pub async fn amended_back_edge(store: &Store, record: &RunRecord, head: &Head) -
     Ok(states)
 }
 
-/// The checkpoint before the run's first version.
+/// The checkpoint before the run's oldest version.
 pub async fn first_checkpoint(store: &Store, record: &RunRecord, submission: &Submission) -> Result<Head, Missing> {
-    match submission.inheritance.head {
-        Some(head) => load_head(store, record, FileName::irreplaceable(head)).await,
+    match first_head(record, submission) {
+        Some(head) => load_head(store, record, head).await,
         None => Ok(Head::default()),
     }
+}
+
+fn first_head(record: &RunRecord, submission: &Submission) -> Option<FileName> {
+    record.oldest.map(|oldest| oldest.head).or(submission.inheritance.head.map(FileName::irreplaceable))
 }

@@ -5,7 +5,11 @@ use std::{sync::Arc, time::Duration};
 
 use baton_cluster::Entry;
 use baton_protocol::{
-    Epoch, Fence, Version, amendments::Amendments, checkpoint::RunKey, real_places::RealPlaces, record::RunRecord,
+    Epoch, Fence, Version,
+    amendments::Amendments,
+    checkpoint::RunKey,
+    real_places::RealPlaces,
+    record::{RunRecord, Saved},
     view::Phase,
 };
 use baton_scheduler::Reservation;
@@ -41,6 +45,8 @@ pub(crate) struct Lease {
     /// Those of the batches that this epoch has opened. They go with every write, so before any version or error.
     pub real_places: Mutex<RealPlaces>,
     pub old_batches: OldBatches,
+    /// A replay takes an epoch for each refresh. This is the checkpoint that one of them has come to, for the next.
+    pub replayed: Mutex<Option<Saved>>,
     /// It goes with the next write.
     pub expected_end_ms: Mutex<Option<u64>>,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
@@ -65,6 +71,7 @@ impl Lease {
             counted_to: Mutex::new(Instant::now()),
             real_places: Mutex::default(),
             old_batches: OldBatches::default(),
+            replayed: Mutex::default(),
             entry: entry.into(),
         }
     }

@@ -11,6 +11,7 @@
 //! | `preparation`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
 //! | `loop_end`, `batch_log`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `given` | the checkpoint that a fork begins with, and amendments |
+//! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable` | machines that keep failing, cannot read, or cannot spill |
 //! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
@@ -23,6 +24,7 @@ mod batch_log;
 mod coordinate;
 mod durability;
 mod epoch;
+mod errands;
 mod failures;
 mod fallback;
 mod forecast;
@@ -40,8 +42,10 @@ mod progress;
 mod quarantine;
 mod readings;
 mod reconciler;
+mod refresh;
 mod replan;
 mod replay;
+mod retention;
 mod saver;
 mod scale_out;
 mod sharding;
@@ -67,12 +71,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
+    errands::{DeliveredRequest, RefreshRequest, Refreshed},
     forecast::{compile_ahead, plan_ahead},
     given::{amended_back_edge, amendments_of, first_checkpoint, given_files},
     offer::Offer,
     quarantine::UnreportedCrash,
     readings::Readings,
-    replay::checkpoint_of,
+    refresh::{inherited_refreshes, refreshes_from},
+    replay::{checkpoint_of, load_head},
     takeover::{CoordinatorTasks, begin, consider},
     topics::{inherited_cuts, saved_cuts},
 };

@@ -10,7 +10,11 @@ use baton_host::Shared;
 use baton_inputs::{Doubt, Verdict, inquire};
 use baton_plan::StageId;
 use baton_protocol::{
-    BEFORE_LOOP, Digest, Rank, Version, checkpoint::Head, failure::Failure, ledger::Ledger, record::RunRecord,
+    BEFORE_LOOP, Digest, Rank, Version,
+    checkpoint::Head,
+    failure::Failure,
+    ledger::Ledger,
+    record::{RunRecord, Saved},
     view::Phase,
 };
 use baton_runtime::{
@@ -51,6 +55,14 @@ pub(crate) struct LoopEnd {
     replacements: Mutex<Replacements>,
     /// Whether the epoch computes saved versions again. A reader's word that a file is missing does not make it so.
     is_replaying: Mutex<bool>,
+    /// The newest checkpoint that it has then made.
+    pub(crate) replayed: Mutex<Option<Saved>>,
+    /// The version that cannot open, because it reads an input that is fixed anew.
+    pub(crate) due_refresh: Shared<Option<Version>>,
+    /// The epoch's first version, if that is one such. No version then reads what the epoch prepares.
+    pub(crate) outdated_first: Mutex<Option<Version>>,
+    /// Why that input cannot be read.
+    pub(crate) unrefreshed: Mutex<Option<String>>,
     /// The first that was reported.
     retryable_failure: Shared<Option<(Rank, RetryableFailure)>>,
     /// The earliest version that needs a column which the plan left out, and who reported it.
@@ -83,6 +95,10 @@ impl LoopEnd {
             first_states: Mutex::default(),
             replacements: Mutex::default(),
             is_replaying,
+            replayed: Mutex::default(),
+            due_refresh: Shared::default(),
+            outdated_first: Mutex::default(),
+            unrefreshed: Mutex::default(),
             retryable_failure,
             obstacles,
             hindrances: Mutex::default(),
@@ -237,7 +253,7 @@ impl LoopEnd {
         };
         let one_machine = one_machine.or(self.stalled_disks.lock().clone());
         let mut hindrance = self.hindrances.lock().worst(record.reached_version());
-        let pause = hindrance.take_if(|it| it.is_pause).map(|it| it.reason);
+        let pause = hindrance.take_if(|it| it.is_pause).map(|it| it.reason).or(self.unrefreshed.lock().clone());
         match self.obstacles.lock().values().next().cloned().or(one_machine).or(pause) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
@@ -275,6 +291,11 @@ impl LoopEnd {
         let mut topics = std::mem::take(&mut *self.topics.lock());
         let cuts = topics.cut(&Opening { graph, lease, submission, known, reason, version }, &mut batches).await?;
         *self.topics.lock() = topics;
+        // Only now, so that the input is no older than the batch.
+        if submission.is_outdated_in(version) {
+            self.due_refresh.update(|due| *due = Some(version));
+            return std::future::pending().await;
+        }
         known.note_read(version, &batches, cuts);
         lease.real_places.lock().add(batches.iter().flatten().filter_map(File::real_place));
         // A scratch run ends here, but for its workers the iteration is what it was in its parent.
@@ -331,7 +352,11 @@ impl Feedback for LoopEnd {
     }
 
     fn fault(&self, reporter: Rank, version: Version, fault: Fault) {
+        let outdated_first = self.outdated_first.lock().filter(|_| version == BEFORE_LOOP);
         match fault {
+            Fault::Evaluation(_) | Fault::Invalid(_) | Fault::Doubt(_) if outdated_first.is_some() => {
+                self.due_refresh.update(|due| *due = outdated_first)
+            }
             Fault::Evaluation(cause) if self.tracks_errors => self.fault(reporter, version, Fault::Invalid(cause)),
             Fault::Evaluation(_) => {
                 self.fault(reporter, version, Fault::RetryableFailure(RetryableFailure::UntrackedError))

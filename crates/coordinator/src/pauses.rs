@@ -191,7 +191,7 @@ pub(crate) async fn review(
 }
 
 async fn holds(service: &CoordinatorService, record: &mut RunRecord, condition: &Condition) -> bool {
-    match (condition, service.submissions.load(record).await) {
+    match (condition, service.submission_at(record, record.reached_version() + 1).await) {
         (Condition::Halted | Condition::Copy, _) | (_, Err(_)) => false,
         (Condition::Input, _) => true,
         (Condition::Room(shortfall), Ok(submission)) => has_more_room(service, record, &submission, shortfall).await,
@@ -233,7 +233,7 @@ async fn offer_leaner_copy(service: &CoordinatorService, record: &mut RunRecord)
     if record.replay_error.is_none() || record.retry_status.tried_copies.is_empty() {
         return false;
     }
-    let Ok(submission) = service.submissions.load(record).await else { return false };
+    let Ok(submission) = service.submission_at(record, record.reached_version() + 1).await else { return false };
     let stream = submission.inputs.iter().position(|input| input.scope.path.contains("{iteration}"));
     let (Some(input), version) = (stream, record.saved_version()) else { return false };
     offer_own_copy(service, record, &submission, input, version).await

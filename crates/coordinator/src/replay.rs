@@ -6,6 +6,7 @@
 //! ended stays as it is, and its readers are told. Only a user can give it up.
 
 use baton_protocol::{
+    Digest,
     checkpoint::{FileName, Head},
     ledger::Ending,
     pause::{Condition, lost_versions},
@@ -20,6 +21,8 @@ use crate::old_batches::Unconfirmed;
 pub(crate) struct Replay {
     pub saved: Saved,
     pub missing: Missing,
+    /// That of the checkpoint which the epoch begins with.
+    pub history: Digest,
 }
 
 impl Replay {
@@ -70,7 +73,7 @@ pub async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<Head, Mi
 }
 
 /// The same for any head of the run.
-pub(crate) async fn load_head(store: &Store, record: &RunRecord, name: FileName) -> Result<Head, Missing> {
+pub async fn load_head(store: &Store, record: &RunRecord, name: FileName) -> Result<Head, Missing> {
     let mut head: Head = store.load(&record.run, &[name]).await?;
     if !head.pending_files.is_empty() {
         head.pending = store.load(&record.run, &head.pending_files).await?;

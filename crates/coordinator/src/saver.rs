@@ -9,7 +9,7 @@ use baton_cluster::run_errors;
 use baton_host::{MANY_BYTES, Turn};
 use baton_protocol::{
     Digest, Version,
-    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, NewTables, Segment, VersionOutput, pack},
+    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, NewTables, Retained, Segment, VersionOutput, pack},
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
     stored,
@@ -24,6 +24,7 @@ use crate::{
     lease::{Deposed, Lease},
     loop_end::LoopEnd,
     replay::Replay,
+    retention::Retention,
 };
 
 /// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
@@ -53,6 +54,7 @@ pub(crate) struct Saver<'a> {
     tail: Vec<VersionOutput>,
     /// Set if saved versions are being computed again.
     replay: Option<&'a Replay>,
+    retention: &'a Retention,
     /// What the head names, and is not durable yet.
     unwritten: Vec<(FileName, Bytes)>,
     durability: Durability<'a>,
@@ -65,9 +67,10 @@ impl<'a> Saver<'a> {
         loop_end: &'a LoopEnd,
         head: Head,
         replay: Option<&'a Replay>,
+        retention: &'a Retention,
         has_stream: bool,
     ) -> Self {
-        let history = lease.record().saved.filter(|_| replay.is_none()).map(|saved| saved.history).unwrap_or_default();
+        let history = replay.map(|it| it.history).or(lease.record().saved.map(|it| it.history)).unwrap_or_default();
         let file_bytes = lease.service.tuning.file_bytes;
         let output_bytes = lease.record().usage.output_bytes;
         Self {
@@ -81,6 +84,7 @@ impl<'a> Saver<'a> {
             output_bytes,
             tail: Vec::new(),
             replay,
+            retention,
             unwritten: Vec::new(),
             began: Instant::now(),
         }
@@ -105,6 +109,7 @@ impl<'a> Saver<'a> {
                     let end = |record: &mut RunRecord| replay.end(record, saved, ending.as_ref(), unconfirmed.as_ref());
                     return self.record(saved, end).await.map(drop);
                 }
+                *self.loop_end.replayed.lock() = saved;
             } else if !self.commit(saved, ending.as_ref()).await? || ending.is_some() {
                 return Ok(());
             }
@@ -146,6 +151,7 @@ impl<'a> Saver<'a> {
         };
         let is_committed = self.record(saved, change).await?;
         if is_committed {
+            self.retention.note_committed(&self.head);
             self.trace("committed", before + 1);
         }
         Ok(is_committed)
@@ -210,12 +216,36 @@ impl<'a> Saver<'a> {
             (self.head.pending_files, _) = self.add_files(pending, pending_bytes).await;
         }
         self.add_segments(outputs).await;
+        self.retain();
         let head = self.add_file(stored::encode(&self.head));
 
         self.trace("writing", first);
         self.make_durable().await;
         self.trace("durable", first);
         Saved { head, history: self.history }
+    }
+
+    /// Drops what comes before the run's oldest checkpoint, and keeps this one back if that is due.
+    fn retain(&mut self) {
+        let base = self.lease.record().base_version();
+        for passed in self.head.retained.extract_if(.., |retained| retained.head.version <= base) {
+            self.output_bytes = self.output_bytes.saturating_sub(passed.output_bytes);
+            self.head.segments.retain(|segment| segment.last > base);
+            self.durability.forget_through(base);
+        }
+        if self.retention.wants(&self.head, base) {
+            let bare = Head { segments: Vec::new(), earlier: None, retained: Vec::new(), ..self.head.clone() };
+            let counted = self.head.retained.iter().map(|retained| retained.output_bytes).sum();
+            let retained = Retained {
+                head: self.add_file(stored::encode(&bare)),
+                files: bare.files().into_iter().collect(),
+                history: self.history,
+                output_bytes: self.output_bytes.saturating_sub(counted),
+                at_ms: self.lease.service.fleet.host.now_ms(),
+            };
+            self.head.retained.push(retained);
+            self.tail.clear();
+        }
     }
 
     fn add_carried(&mut self, batches: Vec<CarriedBatch>) -> Vec<FileName> {

@@ -25,6 +25,9 @@ pub async fn write(
     mut delivered: Version,
     page: &Page,
 ) -> Result<()> {
+    if let Some(loss) = page.status.loss_of(page.status.first_version().max(delivered + 1)) {
+        return Err(RetryableFailure::Other(loss));
+    }
     let positions = positions(run, page);
     let table = |(sink, &position): (_, &usize)| Ok((sink, schema_of(&page.columns.sinks[position].arrow)?));
     let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;

@@ -15,8 +15,8 @@ use datafusion_expr::{Operator, ScalarUDF};
 
 use crate::{EvalError, RangeBuckets};
 
-/// The greatest value of `$iteration`.
-pub const MAX_ITERATIONS: u64 = 1_000_000_000;
+/// The greatest value of `$iteration`. At 10,000 iterations a second, it takes over 30 years to reach.
+pub const MAX_ITERATIONS: u64 = 10_000_000_000_000;
 
 /// An expression over the columns of one row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

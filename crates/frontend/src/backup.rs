@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_coordinator::given_files;
+use baton_coordinator::{given_files, inherited_refreshes, refreshes_from};
 use baton_protocol::{
     backup::{BackupPage, ClusterFacts, RunBackup},
     checkpoint::{FileName, RunKey},
@@ -75,9 +75,15 @@ impl Worker {
 
     /// By the names in the record and in its files, so that a backup which lacks one is known to.
     async fn list_files(&self, record: RunRecord) -> Result<RunBackup, String> {
-        let (store, submission) = (&self.parts.store, self.parts.submissions.load(&record).await?);
+        let (store, coordinator, base) = (&self.parts.store, &self.parts.coordinator, record.base_version());
+        let submission = coordinator.submission_at(&record, base).await?;
         let mut files = BTreeSet::from_iter([record.submission_file()].into_iter().chain(record.error_file));
         files.extend(given_files(store, &record, &submission).await.map_err(|missing| missing.to_string())?);
+        let own = refreshes_from(store, &record, base).await;
+        for refreshes in [own, inherited_refreshes(store, &record.run, &submission).await] {
+            let refreshes = refreshes.map_err(|missing| missing.to_string())?;
+            files.extend(coordinator.files_of_refreshes(&record.run, &refreshes, base).await?);
+        }
         if let Some(saved) = record.saved {
             files.extend(store.files_of(&record.run, saved.head).await.map_err(|missing| missing.to_string())?);
         }

@@ -137,6 +137,7 @@ impl Capturing<'_> {
         let (position, columns) = page.columns.find(table)?;
         let saved = page.versions.first().filter(|saved| spec.version.is_none_or(|wanted| wanted == saved.version));
         let saved = saved.ok_or_else(|| match spec.version {
+            Some(wanted) if let Some(loss) = page.status.loss_of(wanted) => Refusal::Invalid(loss),
             Some(wanted) => Refusal::Invalid(format!("run {id} has not saved a version {wanted}")),
             None => Refusal::Invalid(format!("run {id} has not saved any version")),
         })?;

@@ -8,6 +8,7 @@ use std::{
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Reply, Request};
+use baton_coordinator::DeliveredRequest;
 use baton_digest::Digest;
 use baton_protocol::{
     Version,
@@ -176,6 +177,20 @@ async fn ask_database(
     }
 }
 
+impl Worker {
+    /// Answers a coordinator. A database that cannot be asked may lack any version.
+    pub async fn delivered(&self, DeliveredRequest(run): DeliveredRequest) -> Version {
+        let ask = async {
+            let entry = self.parts.registry.get(&run.id).await.ok()?;
+            let record = entry.live().filter(|record| record.run == run)?;
+            let (reports, uid) = (confirmed_reports(&self.parts, record).await.ok()?, record.status().uid);
+            let has = |report: &Report| report.delivered.get(&uid).copied().filter(|_| report.retry_status.is_none());
+            reports.values().map(has).min()?
+        };
+        ask.await.unwrap_or(0)
+    }
+}
+
 /// Refuses to give up a run that has released rows which its tables are not known to have.
 pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, Report>) -> Result<(), Refusal> {
     let mut run = record.status();
@@ -219,6 +234,12 @@ impl Worker {
     }
 }
 
+/// Another worker that has this connection, if one is known.
+pub(crate) async fn connected_worker(parts: &Parts, connection: &str) -> Option<Member> {
+    let sink_writer = writer_of(parts, &report(parts, connection).await.ok()??).await;
+    sink_writer.ok().filter(|member| member.name != parts.fleet.me.name)
+}
+
 /// One that has been started again will not do, as it may have no connection.
 async fn writer_of(parts: &Parts, report: &Report) -> Result<Member, String> {
     let mut members = parts.fleet.known();
@@ -246,9 +267,10 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         owner: String::new(),
         phase: baton_protocol::view::Phase::Finished,
         saved_version: 2,
+        oldest_version: 1,
         reason: None,
         place: None,
-        iterations: 2,
+        iterations: Some(2),
         epoch: Some(1),
         coordinator: None,
         workers: Vec::new(),

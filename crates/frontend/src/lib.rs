@@ -5,7 +5,7 @@
 //!
 //! | file | what it holds |
 //! | --- | --- |
-//! | `submit`, `capture` | accepting a run; reading its inputs that are not files |
+//! | `submit`, `capture`, `refresh` | accepting a run; reading its inputs that are not files; fixing inputs anew |
 //! | `sweep`, `amend` | accepting a run for each of many settings; giving a live run new rows for its state |
 //! | `forks/` | runs that go on from a saved version of another, and the questions that such runs answer |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
@@ -31,6 +31,7 @@ mod metrics;
 mod outline;
 mod pages;
 mod provenance;
+mod refresh;
 mod request;
 mod restore;
 mod revocations;

@@ -75,6 +75,9 @@ impl Worker {
         loop {
             let entry = parts.registry.get(id).await.map_err(unavailable)?;
             let record = self.existing(&entry, id).await?;
+            if let Some(from) = read.from.filter(|&from| from > record.forked_at() + 1) {
+                require_retained(record, from)?;
+            }
             let mut from = read.from.unwrap_or(record.saved_version()).max(record.base_version() + 1);
             if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
                 let _ = timeout_at(deadline, self.await_change(record)).await;
@@ -116,6 +119,7 @@ impl Worker {
         record: &RunRecord,
         from: Version,
     ) -> Result<Result<Vec<VersionOutput>, Missing>, Refusal> {
+        require_retained(record, from)?;
         let segments = match segments_from(&self.parts.store, record, from).await {
             Ok(segments) => segments,
             Err(missing) => return Ok(Err(missing)),
@@ -212,6 +216,11 @@ impl Worker {
             () = hear_from_coordinator => {}
         }
     }
+}
+
+fn require_retained(record: &RunRecord, version: Version) -> Result<(), Refusal> {
+    let loss = (version <= record.base_version()).then(|| record.status().loss_of(version)).flatten();
+    loss.map_or(Ok(()), |loss| Err(Refusal::Invalid(loss)))
 }
 
 async fn segments_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<Segment>, Missing> {

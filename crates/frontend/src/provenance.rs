@@ -1,7 +1,7 @@
 //! What a run was given, from its stored submission alone. No input is looked at, and nothing is compiled.
 
 use baton_connectors::{File, Snapshot, identity};
-use baton_coordinator::amendments_of;
+use baton_coordinator::{amendments_of, refreshes_from};
 use baton_digest::Digest;
 use baton_protocol::{
     amendments::Amendment,
@@ -24,7 +24,9 @@ impl Worker {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.existing(&entry, id).await?;
         let amendments = amendments_of(&self.parts.store, record).await.map_err(out_of_reach)?;
-        if !amendments.is_empty() {
+        let refreshes =
+            refreshes_from(&self.parts.store, record, record.base_version() + 1).await.map_err(out_of_reach)?;
+        if !amendments.is_empty() || !refreshes.is_empty() {
             self.parts.registry.confirm(record).await.map_err(unavailable)?;
         }
         let has_topic = record.facts.timetable.is_some();
@@ -43,6 +45,7 @@ impl Worker {
                 params: definition.params.clone(),
                 data: definition.data.clone(),
                 inputs: inputs.map(|((name, pinned), snapshot)| fixed_input(name, pinned, snapshot, share)).collect(),
+                refreshes: refreshes.into_iter().map(|refresh| refresh.shown).collect(),
                 parent,
                 given_state: submission.inheritance.given_state.clone(),
                 amendments,
@@ -94,7 +97,7 @@ fn shown_amendments(all: &[Amendment], run: &RunStatus, submission: &Submission)
     all.iter().enumerate().map(show).collect()
 }
 
-fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapshot, listed: usize) -> FixedInput {
+pub(crate) fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapshot, listed: usize) -> FixedInput {
     let (PinnedInput { scope, files, pruned, .. }, schema) = (pinned, snapshot.schema());
     // Two versions of a table may have the same files, with other rows deleted.
     let table = snapshot.table.as_ref().map(|table| format!("{} {}", table.id, table.version));

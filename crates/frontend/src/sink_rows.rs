@@ -45,7 +45,12 @@ impl Worker {
             // The caller's name for the file is not searched for: a search that fails has the versions computed again.
             let found = match overlapping(&parts.store, record, file.version, sink, batch).await {
                 Ok(Some(found)) => load(&parts.store, record, found).await,
-                Ok(None) => return Err(Refusal::Invalid(format!("run {id} has no such batch of rows"))),
+                Ok(None) => {
+                    let loss = record.status().loss_of(file.version);
+                    return Err(Refusal::Invalid(
+                        loss.unwrap_or_else(|| format!("run {id} has no such batch of rows")),
+                    ));
+                }
                 Err(missing) => Err(missing),
             };
             match found {

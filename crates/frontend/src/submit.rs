@@ -10,6 +10,7 @@ use baton_inputs::DataRoot;
 use baton_protocol::{
     Digest,
     access::Sources,
+    checkpoint::RunKey,
     orders::Quote,
     params,
     record::{Facts, RunRecord},
@@ -120,10 +121,18 @@ impl Worker {
         submission: &mut Submission,
         record: &RunRecord,
     ) -> Result<(), Refusal> {
+        self.copy_inputs_up_to(submission, &record.run, self.parts.coordinator.tuning.copied_input_bytes).await
+    }
+
+    pub(crate) async fn copy_inputs_up_to(
+        &self,
+        submission: &mut Submission,
+        run: &RunKey,
+        most_bytes: u64,
+    ) -> Result<(), Refusal> {
         let (parts, data) = (&self.parts, submission.definition.data.clone());
         let root = DataRoot { inputs: &parts.inputs, name: &data, turn: self.turn() };
-        let most_bytes = parts.coordinator.tuning.copied_input_bytes;
-        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, &record.run, most_bytes)).await?
+        self.while_it_fits(submission.copy_small_inputs(root, &parts.store, run, most_bytes)).await?
     }
 
     /// Stores the submission, and begins its run. Gives the record that has the id then, which may be another request's.

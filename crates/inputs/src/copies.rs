@@ -14,7 +14,7 @@ use std::{
 use baton_connectors::{File, InputCopy, InputError};
 use baton_host::Host;
 use baton_protocol::{
-    Digest,
+    Digest, Version,
     checkpoint::{FileName, RunKey},
     stored::{self, Stored},
 };
@@ -51,10 +51,11 @@ impl Stored for Index {
 }
 
 /// Gives the `run` a durable copy of these pinned `files`, and returns its name. A file that was `captured` is given.
+/// See [`FileName::kept_until`].
 pub async fn make_copy(
     root: DataRoot<'_>,
     store: &Store,
-    run: &RunKey,
+    (run, kept_until): (&RunKey, Version),
     files: &[File],
     captured: Option<Bytes>,
 ) -> Result<Digest, InputError> {
@@ -72,7 +73,7 @@ pub async fn make_copy(
         }
     }
     let save = async |(digest, contents): (Digest, Bytes)| {
-        let saved = store.put(run, FileName::irreplaceable(digest), contents).await;
+        let saved = store.put(run, FileName::kept_until(kept_until, digest), contents).await;
         saved.map(|()| digest).map_err(|error| InputError::unsettled(root.name, format!("too few workers: {error}")))
     };
     let copy = async |ranges: Vec<(File, Range<u64>)>| {
@@ -89,9 +90,9 @@ pub async fn make_copy(
 }
 
 /// The files that the copy with this `name` consists of.
-pub async fn files_of_copy(store: &Store, run: &RunKey, name: Digest) -> Result<Vec<FileName>, baton_store::Missing> {
-    let index: Index = store.load(run, &[FileName::irreplaceable(name)]).await?;
-    Ok(index.chunks.into_iter().chain([name]).map(FileName::irreplaceable).collect())
+pub async fn files_of_copy(store: &Store, run: &RunKey, name: FileName) -> Result<Vec<FileName>, baton_store::Missing> {
+    let index: Index = store.load(run, &[name]).await?;
+    Ok(index.chunks.into_iter().map(|chunk| FileName { digest: chunk, ..name }).chain([name]).collect())
 }
 
 fn cut(bytes: Bytes) -> Vec<(Digest, Bytes)> {
@@ -103,13 +104,13 @@ pub struct SavedCopy {
     host: Host,
     store: Store,
     run: RunKey,
-    name: Digest,
+    name: FileName,
     index: OnceLock<Index>,
 }
 
 impl SavedCopy {
     /// Nothing is fetched until it is read.
-    pub fn new(host: Host, store: Store, run: RunKey, name: Digest) -> Arc<Self> {
+    pub fn new(host: Host, store: Store, run: RunKey, name: FileName) -> Arc<Self> {
         Arc::new(Self { host, store, run, name, index: OnceLock::new() })
     }
 
@@ -122,14 +123,16 @@ impl SavedCopy {
         if let Some(index) = self.index.get() {
             return Ok(index);
         }
-        let index = stored::decode(&self.fetch(self.name)?).map_err(|_| "another release of Baton has made it")?;
+        let index =
+            stored::decode(&self.fetch(self.name.digest)?).map_err(|_| "another release of Baton has made it")?;
         Ok(self.index.get_or_init(|| index))
     }
 
     fn fetch(&self, digest: Digest) -> Result<Bytes, String> {
         let (store, run, (sender, answer)) = (self.store.clone(), self.run.clone(), mpsc::channel());
+        let name = FileName { digest, ..self.name };
         self.host.spawn(async move {
-            if let Ok(found) = timeout(FETCH_TIMEOUT, store.get(&run, FileName::irreplaceable(digest))).await {
+            if let Ok(found) = timeout(FETCH_TIMEOUT, store.get(&run, name)).await {
                 let _ = sender.send(found);
             }
         });

@@ -7,8 +7,8 @@ use baton_cluster::{
     Cluster, Health,
     rpc::{Rpc, refuse, serve},
 };
-use baton_coordinator::CoordinatorService;
-use baton_frontend::{ProgressRequest, SinkWriters};
+use baton_coordinator::{CoordinatorService, DeliveredRequest, RefreshRequest};
+use baton_frontend::{ProgressRequest, Worker};
 use baton_inputs::Inputs;
 use baton_net::{Service, Tag};
 use baton_protocol::codec;
@@ -27,7 +27,7 @@ pub(crate) struct Services {
     pub queue: Arc<AdmissionQueue>,
     pub executors: Arc<Executors>,
     pub coordinator: Arc<CoordinatorService>,
-    pub sink_writers: Arc<SinkWriters>,
+    pub worker: Worker,
 }
 
 #[async_trait]
@@ -50,7 +50,7 @@ impl Service for Dispatcher {
     }
 
     async fn request(&self, bytes: Bytes) -> Bytes {
-        let Some(Services { cluster, inputs, queue, executors, coordinator, sink_writers }) = self.0.get() else {
+        let Some(Services { cluster, inputs, queue, executors, coordinator, worker }) = self.0.get() else {
             return refuse("the worker is not running");
         };
         let health = || Health { is_working: executors.count() > 0, outages: inputs.outages() };
@@ -61,7 +61,9 @@ impl Service for Dispatcher {
             Some(baton_scheduler::Request::SERVICE) => serve(&bytes, |it| queue.answer(it)).await,
             Some(baton_runtime::Request::SERVICE) => serve(&bytes, |it| executors.answer(it)).await,
             Some(baton_coordinator::Request::SERVICE) => serve(&bytes, |it| coordinator.answer(it)).await,
-            Some(ProgressRequest::SERVICE) => serve(&bytes, |it| sink_writers.answer(it)).await,
+            Some(ProgressRequest::SERVICE) => serve(&bytes, |it| worker.sink_writers().answer(it)).await,
+            Some(DeliveredRequest::SERVICE) => serve(&bytes, |it| worker.delivered(it)).await,
+            Some(RefreshRequest::SERVICE) => serve(&bytes, |it| Box::pin(worker.refresh_inputs(it))).await,
             _ => refuse("there is no such service"),
         }
     }
@@ -86,6 +88,8 @@ mod tests {
         decode_as_call::<baton_runtime::Request>(bytes);
         decode_as_call::<baton_coordinator::Request>(bytes);
         decode_as_call::<baton_frontend::ProgressRequest>(bytes);
+        decode_as_call::<baton_coordinator::DeliveredRequest>(bytes);
+        decode_as_call::<baton_coordinator::RefreshRequest>(bytes);
         let _ = decode::<baton_runtime::Message>(bytes);
     }
 

@@ -114,42 +114,36 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         unreported_crash: UnreportedCrash::new(config.last_crash),
         tasks: CoordinatorTasks::default(),
     });
-    let sink_writers = Arc::<SinkWriters>::default();
+    let worker = Worker::new(Parts {
+        catalog,
+        fleet: fleet.clone(),
+        membership: cluster.membership.clone(),
+        registry: registry.clone(),
+        store: store.clone(),
+        local_store: cluster.local_store.clone(),
+        inputs: inputs.clone(),
+        plans,
+        submissions,
+        stored_submissions: cluster.submissions.clone(),
+        executors: executors.clone(),
+        coordinator: coordinator.clone(),
+        connections: config.connections,
+        sink_writers: Arc::<SinkWriters>::default(),
+    });
     let services = Services {
         cluster: cluster.clone(),
-        inputs: inputs.clone(),
+        inputs,
         queue: queue.clone(),
         executors: executors.clone(),
         coordinator: coordinator.clone(),
-        sink_writers: sink_writers.clone(),
+        worker: worker.clone(),
     };
     dispatcher.0.get_or_init(|| services);
 
     cluster.start();
     executors.start(registry.clone());
     coordinator.start();
-    let heir = coordinator.clone();
-    queue.start(move |id| baton_coordinator::consider(&heir, id));
-    let connections = config.connections;
-    let (fleet, registry, store, local_store) =
-        (fleet.clone(), registry.clone(), store.clone(), cluster.local_store.clone());
-    let spawner = fleet.host.clone();
-    let worker = Worker::new(Parts {
-        catalog,
-        fleet,
-        membership: cluster.membership.clone(),
-        registry,
-        store,
-        local_store,
-        inputs,
-        plans,
-        submissions,
-        stored_submissions: cluster.submissions.clone(),
-        executors,
-        coordinator,
-        connections,
-        sink_writers,
-    });
-    spawner.spawn(worker.clone().clear_scratch_runs());
+    queue.start(move |id| baton_coordinator::consider(&coordinator, id));
+    fleet.host.spawn(worker.clone().clear_scratch_runs());
     worker
 }

@@ -26,11 +26,35 @@ pub fn update(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
     apply(table, old, &update.whole()).map_err(|error| error.within(&format!("update of `{}`", table.name)))
 }
 
-/// The table that the saved rows so far describe. Each is followed by the version that wrote it, and a key's newest
+/// The rows of `old` that have none of these `keys`, and those that have one; or `None` if no row has. Keys may repeat, or be NULL.
+pub fn delete(table: &CarriedTable, old: &Part, keys: &Part) -> Result<Option<(Part, Part)>> {
+    if old.rows() == 0 || keys.rows() == 0 {
+        return Ok(None);
+    }
+    let (index, keys) = (index(table, old)?, keys.whole());
+    let mut is_deleted = vec![false; old.rows()];
+    for place in index.keys.find(keys.columns(), keys.rows(), false)?.into_iter().filter(|&place| place != MISSING) {
+        is_deleted[place as usize] = true;
+    }
+    let (deleted, kept): (Vec<_>, Vec<_>) = (0..old.rows() as u32).partition(|&row| is_deleted[row as usize]);
+    let part = |rows: Vec<u32>| {
+        let rows = Selection::new(rows);
+        let columns = index.rows.columns().iter().map(|column| column.take(&rows).materialise());
+        Part::new(table.schema.clone(), vec![Batch::new(columns.collect(), rows.rows())])
+    };
+    Ok((!deleted.is_empty()).then(|| (part(kept), part(deleted))))
+}
+
+/// Orders the saved rows of one key: by version, and a deletion before the update of the same version.
+pub fn sequence_number(version: u64, is_deleted: bool) -> i64 {
+    2 * version as i64 + i64::from(!is_deleted)
+}
+
+/// The table that the saved rows so far describe. Each is followed by its [`sequence_number`], and a key's newest
 /// wins. So they may come in any order.
 pub struct Restored<'a> {
     table: &'a CarriedTable,
-    /// The newest row of each key, with its version.
+    /// The newest row of each key, with its number.
     rows: Option<Batch>,
 }
 
@@ -58,10 +82,20 @@ impl<'a> Restored<'a> {
         self.rows = Some(Batch::new(columns.into_iter().map(keep).collect(), newest.rows()));
     }
 
-    /// The table, without the versions.
+    /// The table, without the numbers and the deleted rows.
     pub fn finish(self) -> Part {
         let columns = Vec::from_iter(0..self.table.schema.fields().len());
-        Part::new(self.table.schema.clone(), Vec::from_iter(self.rows.map(|rows| rows.project(&columns))))
+        let without_deleted = |rows: Batch| {
+            let numbers = rows.columns()[columns.len()].ints().expect("a sequence number is an integer");
+            let live = Selection::new(Vec::from_iter(
+                (0..rows.rows() as u32).filter(|&row| numbers.get(row as usize) % 2 == 1),
+            ));
+            if live.rows() == rows.rows() {
+                return rows.project(&columns);
+            }
+            Batch::new(columns.iter().map(|&at| rows.columns()[at].take(&live).materialise()).collect(), live.rows())
+        };
+        Part::new(self.table.schema.clone(), Vec::from_iter(self.rows.map(without_deleted)))
     }
 }
 

@@ -22,7 +22,7 @@ impl Plan {
                 found.search(&stage.pipes, &origins);
             }
         }
-        let pays = found.has_float_sums && found.uses * self.graph.iterations >= 2 * SORTING_COST;
+        let pays = found.has_float_sums && found.uses.saturating_mul(self.graph.iterations) >= 2 * SORTING_COST;
         found.columns.into_iter().filter(|_| pays).collect()
     }
 }

@@ -18,12 +18,14 @@ pub type NodeId = usize;
 pub struct Graph {
     /// The workflow's name.
     pub name: String,
-    /// The most iterations that may run.
+    /// The most iterations that may run. An endless run has [`Graph::MAX_ITERATIONS`].
     pub iterations: u64,
     /// How many iterations run at once.
     pub in_flight: u64,
     /// The most bytes that one version of the state may take.
     pub max_state_bytes: u64,
+    /// With `retain`: how many of the newest versions must stay.
+    pub retained_versions: Option<u64>,
     /// Every operator, each after those that it reads.
     pub nodes: Vec<Node>,
     /// The inputs, in the order of the file.
@@ -98,6 +100,8 @@ pub struct CarriedTable {
     pub start: NodeId,
     /// The rows to insert or replace after each iteration.
     pub update: Option<NodeId>,
+    /// The keys whose rows go before that. It gives exactly the key's types, in the key's order.
+    pub delete: Option<NodeId>,
 }
 
 /// A table of output.
@@ -122,7 +126,7 @@ pub struct Node {
     pub schema: SchemaRef,
     /// The query that it came from, as an error would name it: ``step `scored` ``, ``next of `rules` ``.
     pub origin: Arc<str>,
-    /// Whether it belongs to a `next` or an `update`, which the last iteration does not evaluate.
+    /// Whether it belongs to a `next`, an `update` or a `delete`, which the last iteration does not evaluate.
     pub is_feedback: bool,
 }
 

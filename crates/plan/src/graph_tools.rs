@@ -49,16 +49,18 @@ impl Graph {
         (0..self.width(node)).map(|position| self.column(node, position)).collect()
     }
 
-    /// The nodes whose rows are a result: of a `start`, a `next`, an `update`, a sink or `until`.
+    /// The nodes whose rows are a result: of a `start`, a `next`, an `update`, a `delete`, a sink or `until`.
     pub fn roots(&self) -> Vec<NodeId> {
         self.results().into_iter().map(|(root, _)| root).collect()
     }
 
-    /// [`Graph::roots`], each with whether it is a `next` or an `update`.
+    /// [`Graph::roots`], each with whether it is a `next`, an `update` or a `delete`.
     pub fn results(&self) -> Vec<(NodeId, bool)> {
-        let state = self.state.iter().map(|table| (table.start, Some(table.next)));
-        let tables = state.chain(self.carried.iter().map(|table| (table.start, table.update)));
-        let tables = tables.flat_map(|(start, feedback)| [(start, false)].into_iter().chain(feedback.zip(Some(true))));
+        let state = self.state.iter().map(|table| (table.start, [Some(table.next), None]));
+        let tables = state.chain(self.carried.iter().map(|table| (table.start, [table.update, table.delete])));
+        let tables = tables.flat_map(|(start, feedback)| {
+            [(start, false)].into_iter().chain(feedback.into_iter().flatten().map(|root| (root, true)))
+        });
         let others = self.sinks.iter().map(|sink| sink.from).chain(self.until);
         tables.chain(others.map(|root| (root, false))).collect()
     }
@@ -66,7 +68,10 @@ impl Graph {
     /// [`Graph::roots`], to rewrite.
     pub fn roots_mut(&mut self) -> Vec<&mut NodeId> {
         let state = self.state.iter_mut().flat_map(|table| [&mut table.start, &mut table.next]);
-        let carried = self.carried.iter_mut().flat_map(|table| [&mut table.start].into_iter().chain(&mut table.update));
+        let carried = self
+            .carried
+            .iter_mut()
+            .flat_map(|table| [&mut table.start].into_iter().chain(&mut table.update).chain(&mut table.delete));
         state.chain(carried).chain(self.sinks.iter_mut().map(|sink| &mut sink.from)).chain(&mut self.until).collect()
     }
 

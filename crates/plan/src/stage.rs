@@ -349,6 +349,8 @@ pub enum Role {
     SavedCarried(usize),
     /// Taken by the worker: the rows of `update`, if there is one. Sharded by the key.
     Update(usize),
+    /// Taken by the worker: the keys of `delete`, if there is one. Sharded by them.
+    Delete(usize),
     /// Taken by the workers, which sort the rows by ranges and save them. Scattered, or at the coordinator.
     Sink(usize),
 }

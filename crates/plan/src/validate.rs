@@ -220,6 +220,7 @@ impl Plan {
         for (carried, table) in self.graph.carried.iter().enumerate() {
             roles.extend([Role::Carried, Role::StartCarried, Role::SavedCarried].map(|role| role(carried)));
             roles.extend(table.update.map(|_| Role::Update(carried)));
+            roles.extend(table.delete.map(|_| Role::Delete(carried)));
         }
         roles.extend((0..self.graph.sinks.len()).map(Role::Sink).chain(self.graph.until.map(|_| Role::Until)));
         for role in roles {

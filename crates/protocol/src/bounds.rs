@@ -142,9 +142,11 @@ mod tests {
                 moved: (0..MAX_MOVED_SHARDS).map(|shard| (usize::MAX - shard, MAX_RUN_WORKERS)).collect(),
             },
             saved: Some(Saved { head: file, history: DIGEST }),
+            oldest: Some(Saved { head: file, history: DIGEST }),
             // The most versions in flight, and those that are pinned ahead of them.
             batches: (0..1024 + 16).map(|version| (MOST - version, DIGEST)).collect(),
             amendments: Amendments { earlier: Some(DIGEST), recent: vec![amendment; MAX_RECENT_AMENDMENTS] },
+            refreshes: Some(file),
             held: false,
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {

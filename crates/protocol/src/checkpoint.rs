@@ -115,6 +115,24 @@ pub struct Head {
     /// Those of `version`, from which the next batches of Kafka topics go on.
     #[serde(default)]
     pub cuts: Vec<TopicCut>,
+    /// For a run with `retain`: the checkpoints that are to be its oldest one day, in order.
+    #[serde(default)]
+    pub retained: Vec<Retained>,
+}
+
+/// An earlier checkpoint, without its output. A segment ends at its version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retained {
+    /// Its head.
+    pub head: FileName,
+    /// The files which that names.
+    pub files: Vec<FileName>,
+    /// See [`Saved::history`](crate::record::Saved::history).
+    pub history: Digest,
+    /// The output since the one before, as it counts towards the quota.
+    pub output_bytes: u64,
+    /// When it was made, in milliseconds since 1970.
+    pub at_ms: u64,
 }
 
 /// The positions of the tables whose `start` has yet to run.
@@ -185,6 +203,9 @@ pub struct CarriedBatch {
     pub version: Version,
     /// The rows.
     pub rows: Bytes,
+    /// Whether that iteration has deleted them, which it did before its update.
+    #[serde(default)]
+    pub are_deleted: bool,
 }
 
 impl Stored for Head {
@@ -292,7 +313,8 @@ impl Head {
     pub fn files(&self) -> BTreeSet<FileName> {
         let of_segments = self.segments.iter().flat_map(|segment| &segment.files);
         let earlier = self.earlier.iter().flat_map(|(_, files)| files);
-        of_segments.chain(earlier).chain(&self.carried).chain(&self.pending_files).copied().collect()
+        let retained = self.retained.iter().flat_map(|retained| retained.files.iter().chain([&retained.head]));
+        of_segments.chain(earlier).chain(retained).chain(&self.carried).chain(&self.pending_files).copied().collect()
     }
 
     /// Each file of carried rows, with the worker that is to restore it. That is its writer if possible, which has a
@@ -350,9 +372,19 @@ impl FileName {
         Self { group: 0, epoch: 0, version: 1, digest }
     }
 
-    /// See [`Self::irreplaceable`].
+    /// The same, for a file that stays only until the run's oldest checkpoint is of a later `version`. With 1, it stays for good.
+    pub fn kept_until(version: Version, digest: Digest) -> Self {
+        Self { version, ..Self::irreplaceable(digest) }
+    }
+
+    /// See [`Self::irreplaceable`] and [`Self::kept_until`].
     pub fn is_irreplaceable(&self) -> bool {
-        *self == Self::irreplaceable(self.digest)
+        self.version > 0 && *self == Self::kept_until(self.version, self.digest)
+    }
+
+    /// Whether it is irreplaceable, and of no more use to a run that can go back only to this version.
+    pub fn has_expired(&self, base: Version) -> bool {
+        self.is_irreplaceable() && (2..base).contains(&self.version)
     }
 
     /// Whether a head that is committed after `head` might be the first to name this file.

@@ -17,7 +17,7 @@ use crate::{
 pub const MESSAGE_OUT_OF_REACH: &str = " (the full message is out of reach)";
 
 /// How a message begins if it names a part of the workflow.
-const ORIGINS: [&str; 11] = [
+const ORIGINS: [&str; 12] = [
     "step `",
     "sink `",
     "input `",
@@ -28,6 +28,7 @@ const ORIGINS: [&str; 11] = [
     "start of `",
     "next of `",
     "update of `",
+    "delete of `",
     "`until`",
 ];
 

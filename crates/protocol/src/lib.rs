@@ -43,6 +43,7 @@ pub mod quota;
 pub mod ranges;
 pub mod real_places;
 pub mod record;
+pub mod refreshes;
 pub mod relay;
 pub mod replans;
 pub mod retry_status;
@@ -61,6 +62,9 @@ pub type Version = u64;
 
 /// Stands for the work before the loop, which has markers like any iteration.
 pub const BEFORE_LOOP: Version = 0;
+
+/// The last version of a run with `iterations: endless`, which it never reaches.
+pub const ENDLESS: Version = 10_000_000_000_000;
 
 /// One attempt at a run, by one set of workers. A failure ends it, and the next goes on from the last saved version.
 pub type Epoch = u64;

@@ -26,6 +26,9 @@ pub struct Provenance {
     pub data: String,
     /// In the workflow's order.
     pub inputs: Vec<FixedInput>,
+    /// Those that were fixed anew, for the versions that it still has.
+    #[serde(default)]
+    pub refreshes: Vec<RefreshedInput>,
     /// The run that it is a fork of.
     pub parent: Option<Parent>,
     /// The state tables whose rows it was given when it was forked, in place of its parent's.
@@ -70,6 +73,25 @@ pub struct FixedInput {
     pub file_count: usize,
     /// The first of them, by path, with the pruned ones last.
     pub files: Vec<FixedFile>,
+}
+
+/// An input with `refresh`, as it was fixed anew.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefreshedInput {
+    /// Its name in the workflow.
+    pub input: String,
+    /// The first version that reads it so.
+    pub version: Version,
+    /// The last that may.
+    pub last_version: Version,
+    /// When it was fixed, in milliseconds since 1970.
+    pub at_ms: u64,
+    /// See [`FixedInput::version`].
+    pub table_version: Option<u64>,
+    /// How many rows it has.
+    pub rows: u64,
+    /// See [`FixedInput::digest`].
+    pub digest: String,
 }
 
 /// A file as it was pinned.

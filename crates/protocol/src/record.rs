@@ -9,7 +9,7 @@ use baton_mirror::Term;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Epoch, Fence, Version,
+    Digest, ENDLESS, Epoch, Fence, Version,
     access::Sources,
     amendments::Amendments,
     checkpoint::{FileName, RunKey},
@@ -77,12 +77,18 @@ pub struct RunRecord {
     pub layout: Layout,
     /// What is saved.
     pub saved: Option<Saved>,
+    /// The oldest checkpoint, once `retain` has let the versions up to it go. Its files are irreplaceable.
+    #[serde(default)]
+    pub oldest: Option<Saved>,
     /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
     /// The rows that users have given its state.
     #[serde(default)]
     pub amendments: Amendments,
+    /// The file with its newest [refreshes](crate::refreshes).
+    #[serde(default)]
+    pub refreshes: Option<FileName>,
     /// A user or a [`Halt`] has paused it, so it does not resume by itself.
     pub held: bool,
     /// Why the cluster has stopped it, if it has.
@@ -181,10 +187,10 @@ pub struct Coordinator {
     pub fence: Fence,
 }
 
-/// The newest committed checkpoint.
+/// A committed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
-    /// Its head, whose version is the newest saved one.
+    /// Its head, whose version is the newest that it has saved.
     pub head: FileName,
     /// The digest of every row up to that version. Whatever is computed again must match it.
     pub history: Digest,
@@ -224,8 +230,10 @@ impl RunRecord {
             has_reservation: false,
             layout: Layout::default(),
             saved: None,
+            oldest: None,
             batches: BTreeMap::new(),
             amendments: Amendments::default(),
+            refreshes: None,
             held: false,
             halt: None,
             usage: Usage::default(),
@@ -254,8 +262,13 @@ impl RunRecord {
         self.saved.map_or(0, |saved| saved.head.version)
     }
 
-    /// The version before its first: 0, unless it is a fork.
+    /// The version before the oldest that it has. No epoch goes back further.
     pub fn base_version(&self) -> Version {
+        self.oldest.map_or(self.forked_at(), |oldest| oldest.head.version)
+    }
+
+    /// The version before its first: 0, unless it is a fork.
+    pub fn forked_at(&self) -> Version {
         self.facts.parent.as_ref().map_or(0, |parent| parent.version)
     }
 
@@ -410,7 +423,7 @@ impl RunRecord {
     pub fn delete(&mut self, now_ms: u64) {
         self.deleted_at_ms = Some(now_ms);
         self.coordinator = None;
-        self.saved = None;
+        (self.saved, self.oldest) = (None, None);
         self.batches.clear();
         self.workers.clear();
         self.layout = Layout::default();
@@ -427,7 +440,7 @@ impl RunRecord {
     pub fn has_gist_of(&self, other: &Self) -> bool {
         let gist = |it: &Self| {
             let ending = it.phase.has_ended().then_some(it.phase);
-            (it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, ending)
+            (it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, it.oldest, it.refreshes, ending)
         };
         gist(self) == gist(other) && self.batches == other.batches
     }
@@ -449,9 +462,10 @@ impl RunRecord {
             owner: self.facts.owner.to_string(),
             phase: self.phase,
             saved_version: self.saved_version(),
+            oldest_version: self.base_version() + 1,
             reason,
             place: None,
-            iterations: self.facts.iterations,
+            iterations: Some(self.facts.iterations).filter(|&last| last != ENDLESS),
             epoch: Some(self.attempts()),
             coordinator: self.coordinator.as_ref().map(|coordinator| coordinator.name.clone()),
             workers: self.workers.clone(),

@@ -116,12 +116,14 @@ pub struct RunStatus {
     pub phase: Phase,
     /// Its newest saved version, or 0.
     pub saved_version: Version,
+    /// The oldest version that can be read: 1, unless it is a fork, or `retain` has let older ones go.
+    pub oldest_version: Version,
     /// Why it is waiting, paused or failed. The error of a failed run may quote its data, except in a list of runs.
     pub reason: Option<String>,
     /// While it is queued, its place in the queue, from 1.
     pub place: Option<usize>,
-    /// The most iterations that may run.
-    pub iterations: u64,
+    /// The most iterations that may run, unless it is endless.
+    pub iterations: Option<u64>,
     /// Its newest epoch that two machines have on disk. After a restart of the catalog that may be unknown for a while.
     pub epoch: Option<Epoch>,
     /// The worker that holds its Loop End.
@@ -134,7 +136,7 @@ pub struct RunStatus {
     pub began_at_ms: Option<u64>,
     /// When it finished, failed or was cancelled.
     pub ended_at_ms: Option<u64>,
-    /// While it is queued or running, when it is expected to finish. A run with a stream has no such time.
+    /// While it is queued or running, when it is expected to finish. An endless run, or one with a stream, has no such time.
     pub expected_end_ms: Option<u64>,
     /// For a run that reads Kafka and has not ended: how long ago the first batch ended that it has yet to save, or 0 if that
     /// has not ended. Only a request for the status or for a list fills it in.
@@ -156,6 +158,14 @@ impl RunStatus {
     /// The first version of its output: 1, unless it is a fork.
     pub fn first_version(&self) -> Version {
         self.parent.as_ref().map_or(0, |parent| parent.version) + 1
+    }
+
+    /// What a reader of this version is told, if `retain` has let it go.
+    pub fn loss_of(&self, version: Version) -> Option<String> {
+        let Self { id, oldest_version, .. } = self;
+        (self.first_version()..*oldest_version).contains(&version).then(|| {
+            format!("run {id} no longer retains version {version}; the oldest that is left is {oldest_version}")
+        })
     }
 }
 
@@ -243,7 +253,8 @@ pub struct Revoke {
 /// Which saved versions a client wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
-    /// The first. Left out, the newest that is saved. A fork gives its own first in place of an earlier one.
+    /// The first. Left out, the newest that is saved. For the run's own first or an earlier one, the oldest that it has.
+    /// Any other that it no longer has is refused, so that a reader in the middle of the output never skips a version.
     pub from: Option<Version>,
     /// Whether it wants the sinks' rows as well as the state.
     pub sinks: bool,

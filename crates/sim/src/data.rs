@@ -59,6 +59,8 @@ pub struct Arriving {
 }
 
 impl Arriving {
+    pub const VERDICTS_PER_FILE: u64 = 25;
+
     /// It has the first batch.
     pub fn new(seed: u64) -> io::Result<Self> {
         let root = COMPLETE.with_file_name(format!("arriving-{}", seed % 256));
@@ -80,6 +82,12 @@ impl Arriving {
     /// Delivers the batch of `day` under the number of another.
     pub fn deliver_as(&self, day: u64, other: u64) -> io::Result<()> {
         symlink(COMPLETE.join(format!("days/{day}")), self.root.join(format!("days/{other}")))
+    }
+
+    /// Adds a file to the folder `verdicts`.
+    pub fn add_verdicts(&self, number: u64) -> io::Result<()> {
+        fs::create_dir_all(self.root.join("verdicts"))?;
+        symlink(COMPLETE.join(format!("events/{}.csv", number % 6)), self.root.join(format!("verdicts/{number}.csv")))
     }
 
     pub fn remove(&self, day: u64) -> io::Result<()> {

@@ -34,6 +34,11 @@ fn a_run_waits_for_its_replicas() {
 }
 
 #[test]
+fn an_endless_run_refreshes_and_retains_through_a_storm() {
+    check("endless", 8, ("endless runs that were computed again from their oldest checkpoint", 8));
+}
+
+#[test]
 fn runs_are_amended_and_forked_through_a_storm() {
     check("experiments", 16, ("amendments that were acknowledged", 50));
 }

@@ -51,6 +51,8 @@ pub struct InputPath {
     pub spec: InputSpec,
     /// Whether the path has `{iteration}`, or it is a topic.
     pub is_stream: bool,
+    /// After how many iterations it is fixed anew.
+    pub refresh: Option<u64>,
     /// The line of the path in the file, from 1.
     pub line: usize,
     /// Its column, from 1.

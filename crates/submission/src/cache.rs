@@ -37,11 +37,19 @@ impl Submissions {
 
     /// The run's submission, or why it cannot be had.
     pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
-        let digest = record.facts.submission;
+        self.load_from(record.facts.submission, self.stored.load(record)).await
+    }
+
+    /// The submission with this digest. Its `bytes` are awaited only if it is not cached.
+    pub async fn load_from(
+        &self,
+        digest: Digest,
+        bytes: impl Future<Output = Result<Bytes, String>>,
+    ) -> Result<Arc<Submission>, String> {
         if let Some((_, submission, _)) = self.cache.lock().iter().find(|(cached, ..)| *cached == digest) {
             return Ok(submission.clone());
         }
-        let bytes = self.stored.load(record).await?;
+        let bytes = bytes.await?;
         let submission = stored::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
         Ok(self.remember(digest, submission, bytes.len()))
     }

@@ -3,13 +3,21 @@
 use baton_cluster::LONGEST_SUBMISSION;
 use baton_connectors::InputError;
 use baton_inputs::{DataRoot, make_copy};
-use baton_protocol::{checkpoint::RunKey, view::Refusal};
+use baton_protocol::{
+    checkpoint::{FileName, RunKey},
+    view::Refusal,
+};
 use baton_store::Store;
 use tokio::time::timeout;
 
 use crate::{PinnedInput, Submission};
 
 impl PinnedInput {
+    /// The index of the run's own copy of it, if it has one.
+    pub fn copy(&self) -> Option<FileName> {
+        Some(FileName::kept_until(self.copy_until.unwrap_or(1), self.copy?))
+    }
+
     /// Whether it has a batch for each version.
     pub fn is_stream(&self) -> bool {
         self.scope.path.contains("{iteration}") || self.scope.is_topic
@@ -27,8 +35,8 @@ impl Submission {
         self.inputs.iter().any(|input| input.scope.is_topic)
     }
 
-    /// Gives the `run` a durable copy of each captured input. With a stream, it also gets one of each fixed input whose
-    /// files have at most `most_bytes`.
+    /// Gives the `run` a durable copy of each captured input. It also gets one of each fixed input whose files have at
+    /// most `most_bytes`, if it has a stream or that input has `refresh`.
     pub async fn copy_small_inputs(
         &mut self,
         root: DataRoot<'_>,
@@ -42,8 +50,17 @@ impl Submission {
             for input in &mut self.inputs {
                 let bytes = input.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
                 let is_small = !input.is_stream() && (1..=most_bytes).contains(&bytes);
-                if input.captured.is_some() || (input.copy.is_none() && has_stream && has_files && is_small) {
-                    let copy = make_copy(root, store, run, &input.files, input.captured.take()).await;
+                let may_change = has_stream || input.refresh.is_some();
+                if input.captured.is_some() || (input.copy.is_none() && may_change && has_files && is_small) {
+                    input.copy_until = self.refreshed_for.and_then(|version| input.lasts_until(version));
+                    let copy = make_copy(
+                        root,
+                        store,
+                        (run, input.copy_until.unwrap_or(1)),
+                        &input.files,
+                        input.captured.take(),
+                    )
+                    .await;
                     input.copy = Some(copy.map_err(|error| refusal(&input.scope.path, &error))?);
                 }
             }

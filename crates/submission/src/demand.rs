@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
 use baton_protocol::{
-    Digest,
+    Digest, ENDLESS,
     admission::{Demand, Horizon, Work},
     copies::DURABLE_COPIES,
     view::Submit,
@@ -55,6 +55,7 @@ pub(crate) fn work(graph: &Graph) -> Work {
     let horizon = match graph.until {
         _ if graph.inputs.iter().any(|input| input.is_stream) => Horizon::Batch,
         Some(_) => Horizon::Until,
+        None if graph.iterations == ENDLESS => Horizon::Endless,
         None => Horizon::LastIteration,
     };
     let iteration = EMPTY_ITERATION + time(false, ITERATING_NS) + time(true, PREPARING_NS);

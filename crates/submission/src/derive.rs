@@ -31,7 +31,9 @@ impl Basis<'_> {
             let names = Vec::from_iter(paths.iter().map(|input| input.name.as_str())).join(", ");
             return Err(Refusal::Invalid(format!("there is no input `{name:.128}` to refresh; there are: {names}")));
         }
-        let is_kept = |old: &&InputPath| paths.iter().any(|new| (&new.name, &new.spec) == (&old.name, &old.spec));
+        let is_kept = |old: &&InputPath| {
+            paths.iter().any(|new| (&new.name, &new.spec, new.refresh) == (&old.name, &old.spec, old.refresh))
+        };
         if let Some(InputPath { name, .. }) = old.iter().find(|old| !is_kept(old) && !self.refresh.contains(&old.name))
         {
             return Err(Refusal::Invalid(format!(
@@ -71,7 +73,7 @@ impl Basis<'_> {
         for (input, old) in derived.inputs.iter_mut().zip(inherited) {
             let Some(old) = old.map(|old| &self.parent.inputs[old]) else { continue };
             let is_covered = || BTreeSet::from_iter(&input.files).is_subset(&old.files.iter().collect());
-            input.copy = old.copy.filter(|_| is_covered());
+            (input.copy, input.copy_until) = (old.copy.filter(|_| is_covered()), old.copy_until);
             if input.is_stream() {
                 // A batch's digest depends on the columns that are pinned, and is to be compared with the parent's.
                 input.scope.omitted.retain(|column| old.scope.omitted.contains(column));

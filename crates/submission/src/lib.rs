@@ -26,6 +26,7 @@ mod outline;
 mod pinning;
 mod plans;
 mod recent;
+mod refresh;
 mod slots;
 mod sources;
 mod submission;

@@ -82,14 +82,20 @@ pub struct PinnedInput {
     pub pruned: Vec<File>,
     /// The name of the run's own copy of them, if it has one.
     #[serde(default)]
-    pub copy: Option<Digest>,
+    pub(crate) copy: Option<Digest>,
+    /// The last version that reads the copy, if a refresh has made it.
+    #[serde(default)]
+    pub(crate) copy_until: Option<Version>,
+    /// After how many iterations it is fixed anew.
+    #[serde(default)]
+    pub refresh: Option<u64>,
     /// See [`Snapshot::captured`]. They are kept until the copy is made.
     #[serde(skip)]
     pub(crate) captured: Option<bytes::Bytes>,
 }
 
 /// A workflow that has passed its checks, with its inputs pinned. It is stored for as long as its run exists.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     /// What is planned.
     pub definition: Definition,
@@ -108,17 +114,23 @@ pub struct Submission {
     /// What a fork has from its parent.
     #[serde(default)]
     pub inheritance: Inheritance,
+    /// The version for which some of its inputs were fixed anew, unless it is the run's first submission.
+    #[serde(default)]
+    pub refreshed_for: Option<Version>,
     /// Makes the digest of each submission its own.
     pub(crate) nonce: u64,
 }
 
 /// What a fork has from its parent, beside the inputs.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inheritance {
     /// An irreplaceable file of the fork, with the head of the checkpoint that it begins with.
     pub head: Option<Digest>,
     /// The state tables that have a user's rows in that checkpoint.
     pub given_state: Vec<String>,
+    /// An irreplaceable file with the parent's [refreshes](baton_protocol::refreshes) for the fork's versions.
+    #[serde(default)]
+    pub refreshes: Option<Digest>,
     /// The run that has the copies of its inputs. A scratch run gets none of its own.
     pub lender: Option<RunKey>,
     /// Irreplaceable files with the parent's cuts of Kafka topics, each with its last version, in order.
@@ -159,6 +171,8 @@ impl Definition {
             pruned: Vec::new(),
             files: std::mem::take(&mut snapshot.files),
             copy: None,
+            copy_until: None,
+            refresh: input.refresh,
             captured: snapshot.captured.take(),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
@@ -303,8 +317,18 @@ impl Submission {
         let demand = demand::demand(request, &summary, tuning);
         let (columns, tables, nonce) = (summary.columns.clone(), summary.tables.clone(), host.runtime.random());
         let inheritance = Inheritance::default();
-        let mut submission =
-            Self { definition, inputs, rows, demand, footprint_bytes, columns, tables, inheritance, nonce };
+        let mut submission = Self {
+            definition,
+            inputs,
+            rows,
+            demand,
+            footprint_bytes,
+            columns,
+            tables,
+            inheritance,
+            refreshed_for: None,
+            nonce,
+        };
         basis.iter().for_each(|basis| basis.finish(&mut submission, &inherited));
         Ok((submission, summary, sources))
     }

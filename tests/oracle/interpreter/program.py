@@ -102,6 +102,11 @@ class _Program:
 
     def _feed_back(self, tables, parameters):
         for name, table in self.carry.items():
+            if "delete" in table:
+                old, keys = self.carried[name], {tuple(row.values) for row in _result(tables, table["delete"]).rows}
+                self.carried[name] = Table(
+                    old.columns, [row for key, row in self._by_key(name, old).items() if key not in keys]
+                )
             if "update" in table:
                 old = self.carried[name]
                 update = Table(old.columns, _result(tables, table["update"]).rows)

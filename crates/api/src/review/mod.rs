@@ -109,7 +109,8 @@ fn the_version(page: &Page, asked: Option<Version>) -> Result<&SavedVersion, Ref
     let lacking =
         || format!("run {} has not saved version {}", page.status.id, asked.unwrap_or(page.status.first_version()));
     let first = page.versions.first().filter(|saved| asked.is_none_or(|asked| asked == saved.version));
-    first.ok_or_else(|| Refusal::NotFound(lacking()))
+    let loss = || asked.and_then(|asked| page.status.loss_of(asked));
+    first.ok_or_else(|| loss().map_or_else(|| Refusal::NotFound(lacking()), Refusal::Invalid))
 }
 
 /// Fetches at most `limit` rows of the sink at this position, from `offset` on. For the version, see [`the_version`].

@@ -48,7 +48,7 @@ pub(super) async fn why(
     let (terms, from, to) = (query.all("key"), query.number("from")?.unwrap_or(1), query.number("to")?);
     let (mut page, sink) = read(&worker, &id, &sink, Some(from)).await?;
     page.versions.retain(|saved| to.is_none_or(|to| saved.version <= to));
-    let from = from.max(page.status.first_version());
+    let from = from.max(page.status.oldest_version);
     let tables = worker.tables(&id).await?;
     let NamedTable { name, arrow: columns } = page.columns.sinks[sink].clone();
     let outline = tables.sinks.get(sink).filter(|outline| outline.name == name);

@@ -18,12 +18,15 @@ use crate::{
 pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
     let source = args.load(format)?;
     let graph = compile(&source, format)?;
+    let length = match graph.iterations {
+        baton_protocol::ENDLESS => "endless".into(),
+        most => format!("at most {}", show::count(most, "iteration")),
+    };
     let text = format!(
-        "{} is valid: {}, {}, at most {}",
+        "{} is valid: {}, {}, {length}",
         source.file,
         show::count(graph.inputs.len(), "input"),
         show::count(graph.sinks.len(), "sink"),
-        show::count(graph.iterations, "iteration")
     );
     format.answer(json!({ "file": source.file, "name": graph.name, "valid": true }), text);
     Ok(())

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use baton_client::{Client, Until};
 use baton_protocol::{
     cuts::TopicCut,
-    provenance::{FixedFile, FixedInput, Parent, Provenance, ShownAmendment},
+    provenance::{FixedFile, FixedInput, Parent, Provenance, RefreshedInput, ShownAmendment},
 };
 
 use crate::{
@@ -90,11 +90,19 @@ fn describe(provenance: &Provenance) -> Lines {
         let cuts = provenance.cuts.iter().map(|cut| format!("  {}", cut_line(cut)));
         text = text.and("").and("The newest batches of its topics (--cuts lists all):").and(Lines::from_iter(cuts));
     }
+    if !provenance.refreshes.is_empty() {
+        let rows = provenance.refreshes.iter().map(refresh_row).collect();
+        text = text.and("").and("Refreshed:").and(show::table(&["VERSION", "INPUT", "AT", "ROWS", "DIGEST"], rows));
+    }
     if !amendments.is_empty() {
         let rows = amendments.iter().map(amendment_row).collect();
         text = text.and("").and("Amendments:").and(show::table(&["VERSION", "TABLE", "BY", "AT", "ID", ""], rows));
     }
     text.and("").and("Workflow:").and(Lines::from_iter(workflow.lines().map(|line| format!("  {line}"))))
+}
+
+fn refresh_row(RefreshedInput { version, input, at_ms, rows, digest, .. }: &RefreshedInput) -> Vec<String> {
+    vec![version.to_string(), input.clone(), show::moment(*at_ms), rows.to_string(), digest.clone()]
 }
 
 fn amendment_row(ShownAmendment { id, version, table, by, at_ms, void, replaced }: &ShownAmendment) -> Vec<String> {

@@ -28,9 +28,9 @@ pub struct Args {
     run: RunArgs,
     /// sinks/NAME or state/NAME
     table: String,
-    /// The first version
-    #[arg(long, value_name = "VERSION", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
-    from: Version,
+    /// The first version [default: the oldest that is left]
+    #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u64).range(1..))]
+    from: Option<Version>,
     /// The last version, which must be saved [default: the newest that is]
     #[arg(long, value_name = "VERSION")]
     to: Option<Version>,
@@ -53,7 +53,7 @@ pub struct Table<'a> {
     client: &'a Client,
     id: &'a str,
     name: &'a str,
-    from: Version,
+    from: Option<Version>,
     /// It must be saved. Left out, the newest that is.
     to: Option<Version>,
 }
@@ -73,7 +73,7 @@ pub async fn write(table: &Table<'_>, form: Form, has_mark: bool) -> Result<()> 
 
 impl<'a> Table<'a> {
     pub fn of_version(client: &'a Client, id: &'a str, name: &'a str, version: Version) -> Self {
-        Self { client, id, name, from: version, to: Some(version) }
+        Self { client, id, name, from: Some(version), to: Some(version) }
     }
 
     /// All its rows, in memory.
@@ -93,7 +93,7 @@ impl<'a> Table<'a> {
         add: impl Fn(&mut T, Version, &RecordBatch) -> Result<()>,
     ) -> Result<T> {
         let (Self { client, id, name, from, to }, is_sink) = (self, self.name.starts_with("sinks/"));
-        let mut versions = client.versions(id, *from, is_sink, Until::Saved);
+        let mut versions = client.versions(id, from.unwrap_or(1), is_sink, Until::Saved);
         let mut output = None;
         while let Some(Event::Page(page)) = versions.next().await? {
             let (position, table) = page.columns.find(name)?;
@@ -102,6 +102,10 @@ impl<'a> Table<'a> {
                 Some(output) => output,
                 None => {
                     let (first, saved) = (page.status.first_version(), page.status.saved_version);
+                    match page.status.loss_of(first.max(from.unwrap_or(1))) {
+                        Some(loss) if to.is_some() || from.is_some() => anyhow::bail!(loss),
+                        loss => loss.into_iter().for_each(crate::show::note),
+                    }
                     ensure!(to.is_none_or(|to| to <= saved), "run {id} is saved only up to version {saved}");
                     ensure!(
                         to.is_none_or(|to| to.max(1) >= first),

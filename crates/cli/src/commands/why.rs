@@ -49,10 +49,16 @@ pub async fn why(args: Args, format: Format) -> Result<()> {
     let (from, to) = match args.at {
         Some(at) if format == Format::Json => (at, at),
         at => {
-            let newest = client.status(id).await?.saved_version;
+            let status = client.status(id).await?;
+            if let Some(loss) = at.and_then(|at| status.loss_of(at)) {
+                bail!(loss);
+            }
+            let newest = status.saved_version;
             let to =
                 at.map_or(newest, |at| newest.min(at.saturating_add(SEARCHED_VERSIONS / 2).max(SEARCHED_VERSIONS)));
-            (args.from.unwrap_or(to.saturating_sub(SEARCHED_VERSIONS) + 1), to)
+            let from = args.from.unwrap_or(to.saturating_sub(SEARCHED_VERSIONS) + 1);
+            // 1 stands for whichever is the oldest by then.
+            (if from <= status.oldest_version { 1 } else { from }, to)
         }
     };
     let mut why = client.why(id, &args.sink, &args.key, from, to).await?;

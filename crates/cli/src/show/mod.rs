@@ -46,8 +46,13 @@ impl Format {
 /// Such as `paused at version 7 of 100: no catalog quorum`.
 pub fn status_line(status: &RunStatus) -> String {
     let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
-    let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
-    format!("{} at version {}{limit}{reason}", status.phase.name(), status.saved_version)
+    let saved = saved_of(status.saved_version, status.iterations.filter(|_| status.phase != Phase::Finished));
+    format!("{} at version {saved}{reason}", status.phase.name())
+}
+
+/// Such as `7 of 100`, or `7` without a limit.
+pub fn saved_of(saved: u64, limit: Option<u64>) -> String {
+    limit.map_or_else(|| saved.to_string(), |limit| format!("{saved} of {limit}"))
 }
 
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.

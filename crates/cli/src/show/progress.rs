@@ -39,6 +39,7 @@ pub struct Progress {
     told: (Phase, Option<String>),
     /// When the outage began, and whether the user has heard of it.
     outage: Option<(Instant, bool)>,
+    has_had_versions: bool,
 }
 
 enum Style {
@@ -65,12 +66,16 @@ impl Progress {
     }
 
     fn with(style: Style) -> Self {
-        Self { style, told: (Phase::Running, None), outage: None }
+        Self { style, told: (Phase::Running, None), outage: None, has_had_versions: false }
     }
 
     pub fn show(&mut self, event: &Event) {
         match event {
-            Event::Page(page) => self.show_status(&page.status),
+            Event::Page(page) => {
+                let first = page.versions.first().filter(|_| !std::mem::replace(&mut self.has_had_versions, true));
+                first.and_then(|first| page.status.loss_of(first.version - 1)).into_iter().for_each(note);
+                self.show_status(&page.status);
+            }
             Event::Outage(error) => {
                 let (since, is_told) = self.outage.get_or_insert((Instant::now(), false));
                 if !*is_told && since.elapsed() > OUTAGE_WORTH_TELLING {
@@ -89,7 +94,7 @@ impl Progress {
         let mut is_news = was_out || std::mem::replace(&mut self.told, now.clone()) != now;
         match &mut self.style {
             Style::Bar(bar) => {
-                bar.set_length(status.iterations);
+                bar.set_length(status.iterations.unwrap_or(status.saved_version));
                 bar.set_prefix(escape(&status.name).into_owned());
                 bar.set_position(status.saved_version);
             }

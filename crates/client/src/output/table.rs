@@ -71,7 +71,13 @@ impl Table {
         let (position, encoder) = self.find_in(&pages[0].columns)?;
         let versions = pages.iter().flat_map(|page| page.versions.iter().map(move |saved| (page, saved)));
         let new = Vec::from_iter(versions.filter(|(_, saved)| saved.version > self.progress.seen));
-        let before = self.progress.seen.max(pages[0].status.first_version() - 1);
+        let before = match new.first() {
+            Some((_, oldest)) if self.progress.seen == 0 => oldest.version - 1,
+            Some((page, _)) if let Some(loss) = page.status.loss_of(self.progress.seen + 1) => {
+                return Err(Error::Output(loss));
+            }
+            _ => self.progress.seen,
+        };
         let (first, seen) = (self.progress.in_files.max(self.base) + 1, before + new.len() as Version);
         assert!(new.iter().map(|(_, saved)| saved.version).eq(before + 1..=seen), "versions have no gap");
 

@@ -4,7 +4,7 @@
 //! from the one before. A last iteration counts as a snapshot of nothing.
 //! Earlier ones are computed again, by a scratch run that is the run without its sinks.
 
-use baton_coordinator::{amended_back_edge, checkpoint_of, first_checkpoint};
+use baton_coordinator::{amended_back_edge, checkpoint_of, first_checkpoint, load_head};
 use baton_protocol::{
     Version,
     checkpoint::Head,
@@ -40,8 +40,13 @@ impl Worker {
         } else if let Some(kept) = self.kept_checkpoint(run, version, wanted).await? {
             return Ok(kept);
         }
+        let nearest = self.nearest_checkpoint(run, version).await?;
+        let base = nearest.head.version;
+        if base == version {
+            return Ok(nearest);
+        }
         let scratch = Scratch { parent: run, base, stops_after: version, queries: Vec::new(), refresh: &[], owner };
-        let computed = self.finish_scratch(&scratch, async |_| self.first_checkpoint_of(run).await).await;
+        let computed = self.finish_scratch(&scratch, async |_| Ok(nearest)).await;
         let computed = computed.map_err(|refusal| match refusal {
             Refusal::Invalid(cause) => Refusal::Invalid(format!(
                 "what run {} had after version {version} is no longer kept, and cannot be computed again: {cause}",
@@ -53,8 +58,22 @@ impl Worker {
     }
 
     async fn first_checkpoint_of(&self, run: &LoadedRun) -> Result<Checkpoint, Refusal> {
+        let head = first_checkpoint(&self.parts.store, &run.record, &run.submission).await;
+        self.amended_checkpoint(run, head.map_err(out_of_reach)?).await
+    }
+
+    /// The newest that `retain` has kept back, up to this version, or else the first.
+    async fn nearest_checkpoint(&self, run: &LoadedRun, version: Version) -> Result<Checkpoint, Refusal> {
+        let retained = self.newest_head(&run.record).await?.retained;
+        let Some(nearest) = retained.iter().rfind(|retained| retained.head.version <= version) else {
+            return self.first_checkpoint_of(run).await;
+        };
+        let head = load_head(&self.parts.store, &run.record, nearest.head).await;
+        self.amended_checkpoint(run, head.map_err(out_of_reach)?).await
+    }
+
+    async fn amended_checkpoint(&self, run: &LoadedRun, mut head: Head) -> Result<Checkpoint, Refusal> {
         let (store, record) = (&self.parts.store, &run.record);
-        let mut head = first_checkpoint(store, record, &run.submission).await.map_err(out_of_reach)?;
         head.pending = amended_back_edge(store, record, &head).await.map_err(out_of_reach)?;
         Ok(Checkpoint::new(record, &run.graph, head))
     }

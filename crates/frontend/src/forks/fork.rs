@@ -49,6 +49,7 @@ impl Worker {
         let (mut record, mut submission) =
             self.hand_over(&parent, child, (checkpoint, u64::MAX), (&entry, quote)).await?;
         record.facts.request = digest;
+        self.hand_over_refreshes(&parent, (&record, &mut submission), &fork.refresh).await?;
         self.hand_over_copies(&parent, &submission, &record).await?;
         self.copy_small_inputs(&mut submission, &record).await?;
         self.show_as_asked(&self.enter(entry, record, submission, quote).await?, digest).await
@@ -76,7 +77,7 @@ fn request_for(parent: &LoadedRun, fork: &Fork) -> Result<Submit, Refusal> {
 }
 
 /// Whether the fork's workflow can go on from a checkpoint of its parent's at this version.
-fn check_fit(parent: &Graph, fork: &Graph, version: u64) -> Result<(), String> {
+pub(crate) fn check_fit(parent: &Graph, fork: &Graph, version: u64) -> Result<(), String> {
     if fork.in_flight != parent.in_flight {
         return Err(format!("a fork keeps its parent's `in_flight`, which is {}", parent.in_flight));
     } else if fork.iterations <= version {

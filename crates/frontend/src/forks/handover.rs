@@ -1,6 +1,7 @@
 //! Makes a checkpoint of one run the beginning of another. The new run gets files of its own, so it outlives the old one.
 
 use baton_cluster::Entry;
+use baton_coordinator::{inherited_refreshes, refreshes_from};
 use baton_host::in_place;
 use baton_inputs::files_of_copy;
 use baton_plan::Graph;
@@ -10,6 +11,7 @@ use baton_protocol::{
     orders::Quote,
     provenance::Parent,
     record::RunRecord,
+    refreshes::Refreshes,
     stored,
     view::Refusal,
 };
@@ -117,11 +119,45 @@ impl Worker {
         record: &RunRecord,
     ) -> Result<(), Refusal> {
         let from = &parent.record.run;
-        for copy in Vec::from_iter(fork.inputs.iter().filter_map(|input| input.copy)) {
+        for copy in Vec::from_iter(fork.inputs.iter().filter_map(|input| input.copy())) {
             let files = files_of_copy(&self.parts.store, from, copy).await.map_err(out_of_reach)?;
-            self.copy_files((from, &record.run), &files, |contents| Ok(Some(contents))).await?;
+            self.copy_as_named((from, &record.run), files).await?;
         }
         Ok(())
+    }
+
+    /// Gives a fork the refreshes that its parent has for its versions, but for those of the inputs that it has fixed `anew`.
+    pub(super) async fn hand_over_refreshes(
+        &self,
+        parent: &LoadedRun,
+        (record, fork): (&RunRecord, &mut Submission),
+        anew: &[String],
+    ) -> Result<(), Refusal> {
+        let (store, from, base) = (&self.parts.store, &parent.record.run, record.base_version());
+        let mut recent = refreshes_from(store, &parent.record, base + 1).await.map_err(out_of_reach)?;
+        let newest = recent.last().map_or(0, |newest| newest.shown.version);
+        let inherited = inherited_refreshes(store, from, &parent.submission).await.map_err(out_of_reach)?;
+        recent.extend(inherited.into_iter().filter(|it| it.shown.version > newest));
+        recent.retain(|it| {
+            (base + 1..=record.last_version()).contains(&it.shown.version) && !anew.contains(&it.shown.input)
+        });
+        if recent.is_empty() {
+            return Ok(());
+        } else if fork.inheritance.lender.is_none() {
+            let files = self.parts.coordinator.files_of_refreshes(from, &recent, base).await;
+            self.copy_as_named((from, &record.run), files.map_err(Refusal::Unavailable)?).await?;
+        }
+        let list = stored::encode(&Refreshes { earlier: None, recent });
+        fork.inheritance.refreshes = Some(self.keep(&record.run, list).await?.digest);
+        Ok(())
+    }
+
+    async fn copy_as_named(&self, (from, to): (&RunKey, &RunKey), files: Vec<FileName>) -> Result<(), Refusal> {
+        let copy = async |file: FileName| {
+            self.keep_as(to, file, self.parts.store.get(from, file).await.map_err(out_of_reach)?).await
+        };
+        let copies = stream::iter(Vec::from_iter(files.into_iter().map(copy))).buffer_unordered(FILES_AT_ONCE);
+        self.while_it_fits(copies.try_collect()).await?
     }
 
     /// Gives one run what `take` leaves of these files of another.

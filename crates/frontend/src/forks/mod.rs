@@ -32,6 +32,7 @@ use baton_store::Missing;
 use baton_submission::{Basis, NoPlan, Submission, Summary};
 use bytes::Bytes;
 
+pub(crate) use self::fork::check_fit;
 pub use self::questions::{KeyPath, Question};
 use crate::{Worker, unavailable};
 
@@ -66,7 +67,7 @@ impl Worker {
         Ok(LoadedRun { graph: self.graph_of(&submission).await?, record, submission })
     }
 
-    async fn graph_of(&self, submission: &Submission) -> Result<Arc<Graph>, Refusal> {
+    pub(crate) async fn graph_of(&self, submission: &Submission) -> Result<Arc<Graph>, Refusal> {
         self.compile(submission).await?.map_err(|error| match error {
             NoPlan::NoRoom(_) => Refusal::Unavailable(error.to_string()),
             NoPlan::OtherRelease(_) => Refusal::Invalid(error.to_string()),
@@ -100,8 +101,9 @@ impl Worker {
         request.validate()?;
         let amendments = amendments_of(&self.parts.store, &parent.record).await.map_err(out_of_reach)?;
         let has_amended_rules = parent.submission.has_amended_rules(&amendments);
+        let then = self.parts.coordinator.submission_at(&parent.record, base).await.map_err(Refusal::Unavailable)?;
         let basis = Basis {
-            parent: &parent.submission,
+            parent: &then,
             sources: &parent.record.facts.sources,
             refresh,
             reads_first_batch: base == 0,
@@ -116,8 +118,7 @@ impl Worker {
     /// Gives a run a file that cannot be computed again.
     pub(crate) async fn keep(&self, run: &RunKey, contents: Bytes) -> Result<FileName, Refusal> {
         let name = FileName::irreplaceable(baton_host::in_place(contents.len(), || Digest::of(&contents)));
-        let kept = self.parts.store.put(run, name, contents).await;
-        kept.map(|()| name).map_err(|error| Refusal::Unavailable(format!("too few workers: {error}")))
+        self.keep_as(run, name, contents).await.map(|()| name)
     }
 }
 
@@ -134,6 +135,9 @@ pub(crate) fn check_state_size(graph: &Graph, state: &[Bytes]) -> Result<(), Ref
 
 /// The refusal of a request for a version that the run has not saved.
 fn not_saved(record: &RunRecord, version: Version) -> Refusal {
+    if let Some(loss) = record.status().loss_of(version) {
+        return Refusal::Invalid(loss);
+    }
     let saved = match record.saved_version() {
         0 => "none".into(),
         newest => format!("{} to {newest}", record.base_version() + 1),

@@ -68,6 +68,7 @@ impl Worker {
             (record.facts.request, record.facts.stops_after) = (digest, Some(stops_after));
             record.facts.iterations = stops_after;
             submission.inheritance.lender = Some(parent.record.run.clone());
+            self.hand_over_refreshes(parent, (&record, &mut submission), refresh).await?;
             if queries.is_empty() {
                 record.amendments = self.copy_amendments(&parent.record, &record).await?;
             }

@@ -11,7 +11,14 @@ use crate::{
 };
 
 fn described(types: &[DataType], keys: usize) -> CarriedTable {
-    CarriedTable { name: "history".into(), schema: schema(types), key: (0..keys).collect(), start: 0, update: None }
+    CarriedTable {
+        name: "history".into(),
+        schema: schema(types),
+        key: (0..keys).collect(),
+        start: 0,
+        update: None,
+        delete: None,
+    }
 }
 
 fn rows(part: &Part) -> Vec<Row> {
@@ -19,29 +26,43 @@ fn rows(part: &Part) -> Vec<Row> {
 }
 
 #[test]
-fn updates_and_a_restore_keep_each_keys_newest_row() {
+fn updates_deletes_and_a_restore_keep_each_keys_newest_row() {
     for_seeds(300, |random| {
         let (types, keys) = (any_types(random, 3..4), random.random_range(1..3));
         let (table, mut all) = (described(&types, keys), Table::random(random, types.clone(), 200).rows);
         all.retain(|row| !row[..keys].iter().any(|value| value.is_null()));
         let mut saved = Table { types: [&types[..], &[DataType::Int64]].concat(), rows: Vec::new() };
         let mut part = None;
-        for version in 0..6i64 {
+        let numbered = |row: &Row, version, is_deleted| {
+            [&row[..], &[carried::sequence_number(version, is_deleted).into()]].concat()
+        };
+        let mut want = Vec::<Row>::new();
+        for version in 0..6 {
+            let doomed: Vec<Row> =
+                all.iter().filter(|_| random.random_bool(0.1)).map(|row| row[..keys].to_vec()).collect();
+            let groups = model::groups(&[&want[..], &doomed].concat(), keys).into_iter();
+            want = groups.filter(|group| group.iter().all(|row| row.len() > keys)).flatten().collect();
+            let doomed = Table { types: types[..keys].to_vec(), rows: doomed }.part(random);
+            if let Some((kept, deleted)) = part.as_ref().and_then(|old| carried::delete(&table, old, &doomed).unwrap())
+            {
+                saved.rows.extend(rows(&deleted).iter().map(|row| numbered(row, version, true)));
+                part = Some(kept);
+            }
             let some: Vec<Row> = all.iter().filter(|_| random.random_bool(0.3)).cloned().collect();
             let unique = model::groups(&some, keys).into_iter().map(|group| group[0].clone()).collect();
             let update = Table { types: types.clone(), rows: unique };
-            saved.rows.extend(update.rows.iter().map(|row| [&row[..], &[version.into()]].concat()));
+            saved.rows.extend(update.rows.iter().map(|row| numbered(row, version, false)));
             let new = match &part {
                 None => carried::start(&table, &update.part(random)),
                 Some(old) => carried::update(&table, old, &update.part(random)),
             };
             let newest = |group: Vec<Row>| group[group.len() - 1][..3].to_vec();
-            let want: Vec<Row> = model::groups(&saved.rows, keys).into_iter().map(newest).collect();
+            want = model::groups(&[&want[..], &update.rows].concat(), keys).into_iter().map(newest).collect();
             assert_same_rows(rows(part.insert(new.unwrap())), want.clone());
             let (mut restored, mut batches) = (carried::Restored::new(&table), saved.part(random).batches().to_vec());
             batches.shuffle(random);
             batches.chunks(random.random_range(1..4)).for_each(|some| restored.add(some.to_vec()));
-            assert_same_rows(rows(&restored.finish()), want);
+            assert_same_rows(rows(&restored.finish()), want.clone());
         }
     });
 }

@@ -55,6 +55,7 @@ impl Chain {
             iterations: 2,
             in_flight: 1,
             max_state_bytes: 0,
+            retained_versions: None,
             nodes: Vec::new(),
             inputs: Vec::new(),
             state: Vec::new(),

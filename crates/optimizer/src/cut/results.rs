@@ -37,6 +37,7 @@ impl Cutter<'_> {
             self.add_carried_start(carried, table);
             self.add_carried_restore(carried, table);
             self.add_carried_update(carried, table);
+            self.add_carried_delete(carried, table);
         }
         for (index, sink) in graph.sinks.iter().enumerate() {
             let flow = self.flow(sink.from, Home::Coordinator);
@@ -103,16 +104,16 @@ impl Cutter<'_> {
         self.draft.deliver(&sorted, &Move::Stay, table, owner);
     }
 
-    /// The move that puts a node's rows in the shards of a carried table.
-    fn move_to_shards(&self, node: NodeId, table: &CarriedTable) -> Move {
-        let key: Vec<Expr> = table.key.iter().map(|column| self.graph.column(node, *column)).collect();
+    /// The move that puts a node's rows in the shards of a carried table, whose `key` is in these of its columns.
+    fn move_to_shards(&self, node: NodeId, key: &[usize]) -> Move {
+        let key: Vec<Expr> = key.iter().map(|column| self.graph.column(node, *column)).collect();
         if self.layout[node].spread.is_hashed_by(&key) { Move::Stay } else { Move::Hash(key) }
     }
 
     /// The rows go by way of a sharded table, which workers keep for the next run.
     fn add_carried_start(&mut self, carried: usize, table: &CarriedTable) {
         let owner = owner("start of", &table.name, false);
-        let (flow, how) = (self.flow(table.start, Home::Coordinator), self.move_to_shards(table.start, table));
+        let (flow, how) = (self.flow(table.start, Home::Coordinator), self.move_to_shards(table.start, &table.key));
         let kept = self.draft.store(&flow, &self.all_columns(table.start), &how, &owner);
         let flow = Flow { tap: self.draft.read(kept.table, Scope::Once, Placement::Sharded), columns: kept.columns };
         let start =
@@ -131,10 +132,18 @@ impl Cutter<'_> {
 
     fn add_carried_update(&mut self, carried: usize, table: &CarriedTable) {
         let Some(node) = table.update else { return };
-        let (flow, how) = (self.flow(node, Home::Coordinator), self.move_to_shards(node, table));
+        let (flow, how) = (self.flow(node, Home::Coordinator), self.move_to_shards(node, &table.key));
         let update =
             self.draft.add_table(Role::Update(carried), Scope::EachVersion, Placement::Sharded, table.schema.clone());
         self.draft.deliver(&flow, &how, update, &owner("update of", &table.name, true));
+    }
+
+    fn add_carried_delete(&mut self, carried: usize, table: &CarriedTable) {
+        let Some(node) = table.delete else { return };
+        let (key, schema) = (Vec::from_iter(0..table.key.len()), self.graph.nodes[node].schema.clone());
+        let (flow, how) = (self.flow(node, Home::Coordinator), self.move_to_shards(node, &key));
+        let keys = self.draft.add_table(Role::Delete(carried), Scope::EachVersion, Placement::Sharded, schema);
+        self.draft.deliver(&flow, &how, keys, &owner("delete of", &table.name, true));
     }
 }
 

@@ -104,7 +104,7 @@ fn scoped_roots(graph: &mut Graph) -> Vec<(&mut NodeId, Scope)> {
     }
     for table in &mut graph.carried {
         roots.push((&mut table.start, Scope::Once));
-        roots.extend(table.update.as_mut().map(|update| (update, Scope::EachVersion)));
+        roots.extend(table.update.iter_mut().chain(&mut table.delete).map(|root| (root, Scope::EachVersion)));
     }
     roots.extend(graph.sinks.iter_mut().map(|sink| (&mut sink.from, Scope::EachVersion)));
     roots.extend(graph.until.as_mut().map(|until| (until, Scope::Until)));

@@ -157,6 +157,7 @@ impl Plan {
             Role::Until => "the answer of `until`".into(),
             Role::StartCarried(table) => format!("the first `{}`", carried(table)),
             Role::SavedCarried(table) => format!("the restored `{}`", carried(table)),
+            Role::Delete(table) => format!("the keys to delete from `{}`", carried(table)),
             Role::Update(table) => format!("the update of `{}`", carried(table)),
             Role::Sink(sink) => format!("the sink `{}`", self.graph.sinks[sink].name),
         }

@@ -32,6 +32,8 @@ pub enum Horizon {
     Until,
     /// A batch that has not come yet.
     Batch,
+    /// Nothing but a user.
+    Endless,
 }
 
 impl Work {
@@ -40,7 +42,7 @@ impl Work {
     pub fn after(self, done: u64, most_left: u64) -> Self {
         let foreseen = match self.horizon {
             Horizon::LastIteration => most_left,
-            Horizon::Until => done.max(SETTLING_ITERATIONS),
+            Horizon::Until | Horizon::Endless => done.max(SETTLING_ITERATIONS),
             Horizon::Batch => done.max(1),
         };
         Self { iterations: foreseen.min(most_left), ..self }
@@ -59,6 +61,6 @@ impl Work {
 
     /// When the run ends, if this takes so long. No one knows when a stream's batches will come.
     pub fn end_ms(&self, now_ms: u64, time_left: Duration) -> Option<u64> {
-        (self.horizon != Horizon::Batch).then(|| now_ms + time_left.as_millis() as u64)
+        matches!(self.horizon, Horizon::LastIteration | Horizon::Until).then(|| now_ms + time_left.as_millis() as u64)
     }
 }

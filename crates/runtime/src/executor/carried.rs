@@ -39,6 +39,8 @@ const RESTORE_DIVISOR: usize = 4;
 /// What this version's checkpoint needs of this worker's carried rows, for each table.
 pub(super) struct Unsaved {
     tables: Vec<Parts>,
+    /// A snapshot needs these too. Unless all workers take one in this version, it replaces no earlier rows.
+    deleted: Vec<Parts>,
     /// Whether that is all rows, and not only those that changed.
     is_snapshot: bool,
 }
@@ -47,23 +49,25 @@ pub(super) struct Unsaved {
 pub(super) async fn run(opened: &Opened) -> Result<Unsaved, Fault> {
     let tables = if opened.last { 0 } else { opened.executor.plan.graph.carried.len() };
     let handed_on = try_join_all((0..tables).map(|table| hand_on(opened, table))).await?;
-    let (whole, changes): (Vec<_>, Vec<_>) = handed_on.into_iter().unzip();
-    let rows = |tables: &[Parts]| tables.iter().flatten().map(|part| part.rows() as u64).sum();
+    let (whole, changes, deleted): (Vec<_>, Vec<_>, Vec<_>) = handed_on.into_iter().collect();
+    let rows = |tables: &[Parts]| tables.iter().flatten().map(|part| part.rows() as u64).sum::<u64>();
     // No checkpoint has the first rows of a table that is new in a fork.
     let start = &opened.executor.start;
     let is_first = opened.version == start.first && !start.new_tables.carried.is_empty();
-    let is_snapshot =
-        is_first || (opened.version != BEFORE_LOOP && is_snapshot(opened.version, rows(&whole), rows(&changes)));
-    Ok(Unsaved { tables: if is_snapshot { whole } else { changes }, is_snapshot })
+    let is_snapshot = is_first
+        || (opened.version != BEFORE_LOOP
+            && is_snapshot(opened.version, rows(&whole), rows(&changes) + rows(&deleted)));
+    Ok(Unsaved { tables: if is_snapshot { whole } else { changes }, deleted, is_snapshot })
 }
 
-/// Gives the table of the next version, and the rows in which it differs.
-async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts), Fault> {
+/// Gives the table of the next version, the rows that were written to it, and those that were deleted.
+async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts, Parts), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
     let get = |role| executor.tables.get_role(role, version);
-    let (mut changes, first) = (Parts::new(), executor.start.first);
+    let (mut changes, mut deleted, first) = (Parts::new(), Parts::new(), executor.start.first);
     let id = executor.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
-    let next = if version == BEFORE_LOOP && executor.start.begins_with(Role::StartCarried(table)) {
+    let described = &executor.plan.graph.carried[table];
+    let mut next = if version == BEFORE_LOOP && executor.start.begins_with(Role::StartCarried(table)) {
         let start =
             |executor: &_, table: &_, _, rows: &_| with_loaded(executor, rows, |rows| carried::start(table, rows));
         for_each_shard(opened, table, id, executor.tables.joined(&get(Role::StartCarried(table)).await), start).await?
@@ -71,7 +75,13 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts), Fault>
         let restore = |executor: &_, table: &_, _, saved: &_| restore(executor, table, saved);
         for_each_shard(opened, table, id, executor.tables.joined(&get(Role::SavedCarried(table)).await), restore)
             .await?
-    } else if executor.plan.graph.carried[table].update.is_some() {
+    } else {
+        get(Role::Carried(table)).await
+    };
+    if version != BEFORE_LOOP && described.delete.is_some() {
+        (next, deleted) = delete(opened, table, id, next, get(Role::Delete(table)).await).await?;
+    }
+    if version != BEFORE_LOOP && described.update.is_some() {
         changes = get(Role::Update(table)).await;
         let changes = changes.clone();
         let update = move |executor: &Arc<Executor>, table: &_, part: usize, old: &_| {
@@ -79,12 +89,35 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts), Fault>
             let changes = changes[part].load()?;
             with_loaded(executor, old, |old| carried::update(table, old, &changes))
         };
-        for_each_shard(opened, table, id, get(Role::Carried(table)).await, update).await?
-    } else {
-        get(Role::Carried(table)).await
-    };
+        next = for_each_shard(opened, table, id, next, update).await?;
+    }
     executor.tables.set(id, first.max(version + 1), next.clone());
-    Ok((next, changes))
+    Ok((next, changes, deleted))
+}
+
+/// Gives the shards without the rows that have these `keys`, and those rows.
+async fn delete(
+    opened: &Opened,
+    table: usize,
+    id: TableId,
+    parts: Parts,
+    keys: Parts,
+) -> Result<(Parts, Parts), Fault> {
+    let shard = |(old, keys): (Arc<Stored>, Arc<Stored>)| {
+        let executor = opened.executor.clone();
+        opened.executor.compute(opened.version, None, move || {
+            if keys.rows() == 0 {
+                return Ok((old, None));
+            }
+            let _claim = executor.claim(old.loading_bytes() + keys.bytes() + UPDATE_ROW_BYTES * keys.rows())?;
+            let divided = carried::delete(&executor.plan.graph.carried[table], &*old.load()?, &*keys.load()?)?;
+            let store = |rows| executor.memory.store(rows, executor.tables.keeping(id));
+            Ok::<_, Fault>(divided.map_or((old, None), |(kept, deleted)| (store(kept), Some(store(deleted)))))
+        })
+    };
+    let shards = try_join_all(parts.into_iter().zip(keys).map(shard).collect::<Vec<_>>()).await?;
+    let (kept, deleted): (Parts, Vec<_>) = shards.into_iter().unzip();
+    Ok((kept, deleted.into_iter().flatten().collect()))
 }
 
 async fn for_each_shard(
@@ -132,21 +165,22 @@ fn restore(executor: &Arc<Executor>, table: &CarriedTable, saved: &Stored) -> Re
 }
 
 /// This worker's share of the version's checkpoint.
-pub(super) async fn save(opened: &Opened, Unsaved { tables, is_snapshot }: Unsaved) -> Result<Checkpoints, Fault> {
-    Ok(Checkpoints { workers: 1, snapshots: is_snapshot.into(), carried: save_rows(opened, tables).await? })
+pub(super) async fn save(opened: &Opened, unsaved: Unsaved) -> Result<Checkpoints, Fault> {
+    Ok(Checkpoints { workers: 1, snapshots: unsaved.is_snapshot.into(), carried: save_rows(opened, unsaved).await? })
 }
 
 /// The rows are encoded and stored in rounds, as memory allows.
-async fn save_rows(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRows>, Fault> {
+async fn save_rows(opened: &Opened, Unsaved { tables, deleted, .. }: Unsaved) -> Result<Vec<CarriedRows>, Fault> {
     let (executor, version) = (&opened.executor, opened.version);
-    if tables.iter().flatten().all(|part| part.rows() == 0) {
+    if tables.iter().chain(&deleted).flatten().all(|part| part.rows() == 0) {
         return Ok(Vec::new());
     }
     let _turn = if executor.start.is_tight { Some(executor.saving.lock().await) } else { None };
     let tuning = executor.start.tuning;
     let round_bytes = ((executor.memory.budget_bytes / ROUND_DIVISOR) as usize).max(tuning.file_bytes / 8);
-    let mut unsaved = encoded(&tables, version, round_bytes.min(tuning.file_bytes / 4));
-    drop(tables);
+    let most_bytes = round_bytes.min(tuning.file_bytes / 4);
+    let mut unsaved = encoded(&tables, version, false, most_bytes).chain(encoded(&deleted, version, true, most_bytes));
+    drop((tables, deleted));
     let mut saved = Vec::new();
     loop {
         let encode = move || {
@@ -176,6 +210,7 @@ async fn save_rows(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRow
 fn encoded(
     tables: &[Parts],
     version: Version,
+    are_deleted: bool,
     most_bytes: usize,
 ) -> Box<dyn Iterator<Item = Result<CarriedBatch, Fault>> + Send> {
     let mut spill_buffers = Vec::new();
@@ -191,7 +226,7 @@ fn encoded(
         let encode = move |batch: Batch| {
             let rows = batch.encode();
             check_savable("a row of a carried table", rows.len())?;
-            Ok(CarriedBatch { table, version, rows })
+            Ok(CarriedBatch { table, version, rows, are_deleted })
         };
         batches.map(encode).chain(fault.map(Err))
     }))
@@ -207,13 +242,14 @@ async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> 
     join_all(files.into_iter().map(store).collect::<Vec<_>>()).await
 }
 
-/// One table's rows in a file of the checkpoint, each with the version that wrote it.
+/// One table's rows in a file of the checkpoint, each with its [`carried::sequence_number`].
 pub(super) async fn read_saved(executor: &Executor, table: usize, file: FileName) -> Result<Feed, Fault> {
     let batches: Vec<CarriedBatch> = stored::decode(&executor.load(file).await?).map_err(Fault::garbled)?;
-    let with_version = |saved: CarriedBatch| {
+    let with_number = |saved: CarriedBatch| {
         let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;
-        let version = Column::constant(ScalarValue::Int64(Some(saved.version as i64)), batch.rows());
-        Ok(Batch::new([batch.columns(), &[version]].concat(), batch.rows()))
+        let number = carried::sequence_number(saved.version, saved.are_deleted);
+        let number = Column::constant(ScalarValue::Int64(Some(number)), batch.rows());
+        Ok(Batch::new([batch.columns(), &[number]].concat(), batch.rows()))
     };
-    Ok(Box::new(batches.into_iter().filter(move |saved| saved.table == table).map(with_version)))
+    Ok(Box::new(batches.into_iter().filter(move |saved| saved.table == table).map(with_number)))
 }

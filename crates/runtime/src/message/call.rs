@@ -188,7 +188,7 @@ pub struct Start {
     /// The workflow and its inputs.
     pub definition: Definition,
     /// For each input, the name of the run's own copy of it.
-    pub copies: Vec<Option<baton_protocol::Digest>>,
+    pub copies: Vec<Option<baton_protocol::checkpoint::FileName>>,
     /// The run whose files those copies are.
     pub copies_of: RunKey,
     /// What the run was admitted with.

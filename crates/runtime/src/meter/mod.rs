@@ -74,8 +74,10 @@ impl Meters {
         let mut meters = self.0.lock();
         let earlier = meters.iter().position(|other| other.run == start.run && other.epoch <= start.epoch);
         let earlier = earlier.and_then(|earlier| meters.remove(earlier)).map(|meter| meter.counts.lock().clone());
-        let has_same_plan =
-            |Counts { reading, .. }: &Counts| reading.sizing == plan.sizing && reading.revision == plan.replan;
+        // A refreshed input may change the plan too.
+        let has_same_plan = |Counts { reading, .. }: &Counts| {
+            reading.sizing == plan.sizing && reading.revision == plan.replan && reading.fits(plan)
+        };
         let (reading, worker) = match earlier.filter(has_same_plan) {
             Some(Counts { reading, worker, .. }) => (reading.continued(start.epoch), worker),
             None => {

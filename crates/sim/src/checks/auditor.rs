@@ -128,6 +128,12 @@ impl Auditor {
                 }
             }
         }
+        if let Some(oldest) =
+            new.oldest.filter(|&it| !is_late && old.as_ref().is_some_and(|old| old.oldest != Some(it)))
+        {
+            durable::check_oldest(&world.drives.lock(), run, oldest.head)?;
+            world.count("checkpoints that became a run's oldest");
+        }
         let Some(saved) = new.saved else {
             books.files.clear();
             return Ok(());
@@ -149,7 +155,7 @@ impl Auditor {
                 return Ok(());
             }
             let drives = world.drives.lock();
-            books.files = durable::files_after(&drives, run, saved.head, new.base_version())?;
+            books.files = durable::files_after(&drives, run, saved.head, durable::bases(&new))?;
             // A checkpoint that the catalog has forgotten may have replaced earlier files, and had them removed.
             books.files.retain(|file| !self.may_have_forgotten || file.epoch == saved.head.epoch);
             let destroyed = if self.are_losses_known { Destroyed::DoesNotCount } else { Destroyed::Counts };
@@ -158,7 +164,7 @@ impl Auditor {
             world.mark(Moment::Committed, writer);
         } else if old.and_then(|old| old.saved).is_some_and(|old| old.head != saved.head) {
             // Or it was lost with the catalog and has been made again, to the same bytes, in place of the last one.
-            let named = durable::files_after(&world.drives.lock(), run, saved.head, new.base_version())?;
+            let named = durable::files_after(&world.drives.lock(), run, saved.head, durable::bases(&new))?;
             books.files.retain(|file| named.contains(file));
         }
         Ok(())
@@ -232,7 +238,7 @@ impl Auditor {
                 named.insert(path);
             }
             let Some(saved) = record.saved else { continue };
-            for file in durable::files_after(&drives, &record.run, saved.head, record.base_version())? {
+            for file in durable::files_after(&drives, &record.run, saved.head, durable::bases(&record))? {
                 // No client reads what a run that has ended would have gone on from, so with every copy gone that is
                 // not computed again.
                 let is_moot = record.phase.has_ended()

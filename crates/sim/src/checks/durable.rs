@@ -1,6 +1,6 @@
 //! Promise 3: a version is saved only once its checkpoint is durable on two machines, and released only after that.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use baton_protocol::{
     Digest, Version,
@@ -29,23 +29,24 @@ pub enum Destroyed {
 
 /// The head, the files that it names and those that its segments name, as far as any disk still has those lists.
 pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeSet<FileName>, Violation> {
-    files_after(drives, run, head, 0)
+    files_after(drives, run, head, 0..=0)
 }
 
-/// The same for a run whose first version is the one after `base`.
+/// The same for a run whose first version is the one after one of the [`bases`].
 pub fn files_after(
     drives: &[Drive],
     run: &RunKey,
     head: FileName,
-    base: Version,
+    bases: RangeInclusive<Version>,
 ) -> Result<BTreeSet<FileName>, Violation> {
     let path = path_of(run, &head);
     let Some(contents) = any_copy(drives, run, &head) else { return Ok([head].into()) };
     let decoded: Head = decode(contents).map_err(|error| Violation::new(RULE, format!("{path}: {error}")))?;
+    let base = decoded.segments.first().map_or(*bases.start(), |segment| segment.first - 1);
     let covered = decoded.segments.iter().flat_map(|segment| segment.first..=segment.last);
     require!(
         RULE,
-        covered.eq(base + 1..=head.version),
+        bases.contains(&base) && covered.eq(base + 1..=head.version),
         "{path} does not hold each version once: {:?}",
         decoded.segments
     );
@@ -58,6 +59,11 @@ pub fn files_after(
         files.extend(outputs.iter().flat_map(VersionOutput::files));
     }
     Ok(files.into_iter().chain([head]).collect())
+}
+
+/// There is only one, unless `retain` has let versions go. The head drops those a checkpoint later than the record.
+pub fn bases(record: &RunRecord) -> RangeInclusive<Version> {
+    record.forked_at()..=record.base_version()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,6 +137,16 @@ pub fn check_copies(drives: &[Drive], run: &RunKey, file: &FileName, destroyed: 
     let machines: BTreeSet<_> = drives.iter().filter(has_copy).map(|drive| drive.machine).collect();
     let rule = if destroyed == Destroyed::Counts { RULE } else { REPAIR_RULE };
     require!(rule, machines.len() >= 2, "{path} is saved, and durable only on the machines {machines:?}");
+    Ok(())
+}
+
+/// A run's oldest checkpoint is whole, and consists only of irreplaceable files.
+pub fn check_oldest(drives: &[Drive], run: &RunKey, head: FileName) -> Verdict {
+    let decoded = any_copy(drives, run, &head).and_then(|contents| decode::<Head>(contents).ok());
+    for file in decoded.iter().flat_map(Head::files).chain([head]) {
+        require!(RULE, file.is_irreplaceable(), "the oldest checkpoint names {}", path_of(run, &file));
+        check_copies(drives, run, &file, Destroyed::Counts)?;
+    }
     Ok(())
 }
 

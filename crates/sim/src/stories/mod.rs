@@ -12,6 +12,7 @@ mod congestion;
 mod cut_off_worker;
 mod departed_members;
 mod drained_coordinator;
+mod endless;
 mod experiments;
 mod failed_fsync;
 mod flaky_witnesses;
@@ -178,6 +179,7 @@ const STORIES: &[(&str, Story)] = &[
     ("lone_epochs", |cluster, seed| lost_epochs::just_after_an_opening(cluster, seed).boxed()),
     ("experiments", |cluster, seed| experiments::story(cluster, seed).boxed()),
     ("two_new_disks", |cluster, seed| last_witness::and_two_new_disks(cluster, seed).boxed()),
+    ("endless", |cluster, seed| endless::story(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

@@ -13,6 +13,7 @@ pub enum Role {
     Start,
     Next,
     Update,
+    Delete,
     Until,
 }
 
@@ -24,6 +25,7 @@ impl Role {
             Self::Start => format!("start of `{name}`"),
             Self::Next => format!("next of `{name}`"),
             Self::Update => format!("update of `{name}`"),
+            Self::Delete => format!("delete of `{name}`"),
             Self::Until => "`until`".into(),
         }
     }
@@ -32,7 +34,7 @@ impl Role {
     pub fn check_table(self, table: &Definition, varies_with: Option<&str>) -> Result<(), SqlError> {
         let hint = match (self, table.kind) {
             (_, Kind::Model) => "a model is no table: it is the first argument of `predict`",
-            (Self::Step | Self::Update, _) | (Self::Next | Self::Until, Kind::State) => return Ok(()),
+            (Self::Step | Self::Update | Self::Delete, _) | (Self::Next | Self::Until, Kind::State) => return Ok(()),
             (Self::Next, Kind::Step) | (Self::Start, Kind::FixedInput) => return Ok(()),
             (Self::Start, Kind::Step) if varies_with.is_none() => return Ok(()),
             (Self::Start, _) => {

@@ -35,6 +35,7 @@ impl Compiler<'_> {
             iterations: sections.iterations,
             in_flight: sections.in_flight,
             max_state_bytes: sections.max_state_bytes,
+            retained_versions: sections.retained_versions,
             nodes: std::mem::take(&mut self.nodes),
             inputs: inputs.into_iter().collect::<Option<_>>()?,
             state: state.into_iter().collect::<Option<_>>()?,
@@ -88,24 +89,30 @@ impl Compiler<'_> {
             let refusal = refuse_as_key(field.data_type(), "a key").err();
             self.report(column, &format!("the `key` of `{name}`"), refusal);
         }
+        let is_whole = !key.is_empty() && key.len() == definition.key.len();
+        let key_schema = table.schema.project(&key).ok().filter(|_| is_whole).map(Arc::new);
+        let delete = self.feedback(position, Role::Delete, key_schema.as_ref());
         Some(CarriedTable {
             name: name.to_string(),
             schema: table.schema.clone(),
             key,
             start: table.start,
             update: update?,
+            delete: delete?,
         })
     }
 
-    /// The table's `next` or `update`, if it has one. The outer `None` stands for an error.
+    /// The table's `next`, `update` or `delete`, if it has one. The outer `None` stands for an error.
     fn feedback(&mut self, position: usize, role: Role, schema: Option<&SchemaRef>) -> Option<Option<NodeId>> {
         let definition = &self.sections.tables[position];
-        let Some(sql) = &definition.feedback else { return Some(None) };
+        let sql = if role == Role::Delete { &definition.delete } else { &definition.feedback };
+        let Some(sql) = sql else { return Some(None) };
         let origin = role.origin(&definition.name.value);
         let query = self.parse(sql, &origin)?;
         let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
-        let values =
-            tables::conform(lowered.values, schema).map_err(|sql_error| self.report(sql, &origin, [sql_error])).ok()?;
+        let values = tables::conform(lowered.values, schema, role)
+            .map_err(|sql_error| self.report(sql, &origin, [sql_error]))
+            .ok()?;
         let first = self.nodes.len();
         let result = Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone());
         if role == Role::Next && self.sections.in_flight > 1 {

@@ -11,6 +11,7 @@ use baton_protocol::view::Diagnostic;
 use baton_types::partly_cast;
 use datafusion_expr::Operator;
 
+use super::Role;
 use crate::{
     algebra::expr::{cast, ready_for_cast, test},
     file::Text,
@@ -45,12 +46,13 @@ pub fn check_output(names: &[String], schema: &Schema) -> Result<(), SqlError> {
     }
 }
 
-/// Casts the columns of a `next` or `update` to those of its table, by position.
-pub fn conform(values: Vec<Expr>, table: &Schema) -> Result<Vec<Expr>, SqlError> {
+/// Casts the columns of a `next` or `update` to those of its table, or of a `delete` to those of its key, by position.
+pub fn conform(values: Vec<Expr>, table: &Schema, role: Role) -> Result<Vec<Expr>, SqlError> {
     let fields = table.fields();
     if values.len() != fields.len() {
         let names: Vec<_> = fields.iter().map(|field| field.name().as_str()).collect();
-        let cause = format!("it gives {} column(s), but `start` gives {}", values.len(), fields.len());
+        let wanted = if role == Role::Delete { "the `key` has" } else { "`start` gives" };
+        let cause = format!("it gives {} column(s), but {wanted} {}", values.len(), fields.len());
         return Err(SqlError::new(cause, format!("select {}, in this order", names.join(", "))));
     }
     let convert = |(value, field): (Expr, &Arc<Field>)| {

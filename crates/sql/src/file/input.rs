@@ -11,6 +11,7 @@ use encoding_rs::{Encoding, UTF_8};
 
 use super::{
     Definition, Kind, Sections, Text,
+    sections::MAX_COUNTED_ITERATIONS,
     yaml::{Shape, Yaml},
 };
 use crate::InputPath;
@@ -24,8 +25,9 @@ const MAX_NULLS: usize = 100;
 impl Sections {
     pub(super) fn read_input(&mut self, name: &Text, input: &Yaml) {
         let earlier_errors = self.diagnostics.len();
-        let keys = ["path", "version", "columns", "csv", "iceberg", "postgres", "run", "table", "kafka", "rejects"];
-        let [path, version, columns, csv, iceberg, postgres, run, table, kafka, rejects] = match input.shape {
+        let keys =
+            ["path", "version", "columns", "csv", "iceberg", "postgres", "run", "table", "kafka", "rejects", "refresh"];
+        let [path, version, columns, csv, iceberg, postgres, run, table, kafka, rejects, refresh] = match input.shape {
             Shape::Mapping(_) => self.fields(Some(input), "an input", keys),
             _ => keys.map(|key| (key == "path").then_some(input)),
         };
@@ -72,8 +74,23 @@ impl Sections {
         // Files that are read without one of their options would only give misleading errors.
         let source = path.filter(|_| self.diagnostics.len() == earlier_errors);
         self.define_input(name, spec.clone(), source.clone());
+        if let Some(refresh) = refresh {
+            self.read_refresh(name, refresh);
+        }
         if let Some(rejects) = rejects {
             self.define_rejects(rejects, name, spec, source);
+        }
+    }
+
+    fn read_refresh(&mut self, name: &Text, refresh: &Yaml) {
+        let period = self.number(Some(refresh), "refresh", 1..=MAX_COUNTED_ITERATIONS);
+        let Some(input) = self.inputs.last_mut().filter(|input| *input.name == *name.value) else { return };
+        if input.is_stream {
+            self.diagnostics.push(refresh.text.diagnostic("a stream is new in every iteration", "remove `refresh`"));
+        } else if input.spec.version.is_some() {
+            self.diagnostics.push(refresh.text.diagnostic("a `version` never changes", "remove it, or `refresh`"));
+        } else {
+            input.refresh = period;
         }
     }
 
@@ -96,9 +113,9 @@ impl Sections {
         if let Some(Text { line, column, .. }) = source
             && self.tables.iter().all(|other| other.name.value != name.value)
         {
-            self.inputs.push(InputPath { name: name.value.to_string(), spec, is_stream, line, column });
+            self.inputs.push(InputPath { name: name.value.to_string(), spec, is_stream, refresh: None, line, column });
         }
-        self.define(Definition { name: name.clone(), kind, source, feedback: None, key: vec![] });
+        self.define(Definition::new(name, kind, source));
     }
 
     fn read_connected_table(&mut self, value: &Yaml, what: &str) -> Option<ConnectedTable> {

@@ -7,13 +7,13 @@ impl Sections {
     pub fn ask(&mut self, queries: &[String]) {
         self.sinks.clear();
         if !queries.is_empty() {
-            self.tables.iter_mut().for_each(|table| table.feedback = None);
+            self.tables.iter_mut().for_each(|table| (table.feedback, table.delete) = (None, None));
         }
         let text = |value: &str| Text { value: value.into(), line: 1, column: 1, written: value.into() };
         for (query, number) in queries.iter().zip(1..) {
             // No file can give a table this name.
             let (name, source) = (text(&format!("query {number}")), Some(text(query)));
-            self.define(Definition { name: name.clone(), kind: Kind::Step, source, feedback: None, key: Vec::new() });
+            self.define(Definition::new(&name, Kind::Step, source));
             self.sinks.push(SinkSection { name: name.clone(), from: name, order_by: Vec::new(), destination: None });
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use baton_plan::Graph;
-use baton_protocol::{params::Params, text::Name, view::Diagnostic};
+use baton_protocol::{ENDLESS, params::Params, text::Name, view::Diagnostic};
 
 use super::{
     Text,
@@ -16,6 +16,8 @@ use crate::{InputPath, query::FunctionText, sql_error::suggest};
 /// Of a workflow, with the queries of its files.
 pub const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_TABLES: usize = 2000;
+pub(super) const MAX_COUNTED_ITERATIONS: u64 = 1_000_000_000;
+const _: () = assert!(ENDLESS == Graph::MAX_ITERATIONS);
 const MAX_IN_FLIGHT: u64 = 1024;
 const DEFAULT_STATE_BYTES: u64 = 16 << 20;
 const MAX_STATE_BYTES: u64 = 1 << 30;
@@ -32,6 +34,7 @@ pub struct Sections {
     pub iterations: u64,
     pub in_flight: u64,
     pub max_state_bytes: u64,
+    pub retained_versions: Option<u64>,
     pub until: Option<Text>,
     /// Whether a rule set may change although it has no `next`. The file does not say so.
     pub has_amended_rules: bool,
@@ -52,7 +55,14 @@ pub struct Definition {
     pub source: Option<Text>,
     /// A `next` or an `update`.
     pub feedback: Option<Text>,
+    pub delete: Option<Text>,
     pub key: Vec<Text>,
+}
+
+impl Definition {
+    pub(super) fn new(name: &Text, kind: Kind, source: Option<Text>) -> Self {
+        Self { name: name.clone(), kind, source, feedback: None, delete: None, key: vec![] }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,13 +112,15 @@ impl Sections {
             return Err(root.text.diagnostic("this is not a workflow", "start from one of the workflows in examples/"));
         }
         let mut sections = Self { name: "workflow".into(), ..Self::default() };
-        let keys = ["name", "params", "functions", "inputs", "models", "loop", "state", "carry", "steps", "sinks"];
-        let [name, params, functions, inputs, models, settings, state, carry, steps, sinks] =
+        let keys =
+            ["name", "params", "functions", "inputs", "models", "loop", "retain", "state", "carry", "steps", "sinks"];
+        let [name, params, functions, inputs, models, settings, retain, state, carry, steps, sinks] =
             sections.fields(Some(&root), "a workflow", keys);
         if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
             sections.name = Name::from(&*name.value).to_string();
         }
         sections.read_loop(&root.text, settings);
+        sections.retained_versions = retain.and_then(|retain| sections.read_retain(retain));
         sections.each(params, "`params`", Self::read_param);
         sections.each(functions, "`functions`", Self::read_function);
         sections.each(inputs, "`inputs`", Self::read_input);
@@ -117,7 +129,7 @@ impl Sections {
         sections.each(carry, "`carry`", Self::read_carried);
         sections.each(steps, "`steps`", |sections, name, query| {
             let source = sections.query(query);
-            sections.define(Definition { name: name.clone(), kind: Kind::Step, source, feedback: None, key: vec![] });
+            sections.define(Definition::new(name, Kind::Step, source));
         });
         sections.each(sinks, "`sinks`", Self::read_sink);
         Ok(sections)
@@ -135,27 +147,44 @@ impl Sections {
                 ),
             );
         }
-        self.iterations = self.number(iterations, "iterations", 1..=Graph::MAX_ITERATIONS).unwrap_or(1);
+        self.iterations = match iterations.map(|it| (&it.text, it.text.value.parse())) {
+            Some((text, _)) if &*text.value == "endless" => ENDLESS,
+            Some((_, Ok(number @ 1..=MAX_COUNTED_ITERATIONS))) => number,
+            Some((text, _)) => {
+                let hint = format!("give a whole number from 1 to {MAX_COUNTED_ITERATIONS}, or `endless`");
+                self.diagnostics.push(text.diagnostic(format!("`iterations` cannot be `{}`", text.value), hint));
+                1
+            }
+            None => 1,
+        };
         self.in_flight = self.number(in_flight, "in_flight", 1..=MAX_IN_FLIGHT).unwrap_or(1);
         self.max_state_bytes =
             self.number(state_bytes, "max_state_bytes", 1..=MAX_STATE_BYTES).unwrap_or(DEFAULT_STATE_BYTES);
         self.until = until.and_then(|until| self.query(until));
     }
 
+    fn read_retain(&mut self, retain: &Yaml) -> Option<u64> {
+        let [versions] = self.fields(Some(retain), "`retain`", ["versions"]);
+        let versions = self.required(&Text { value: "retain".into(), ..retain.text.clone() }, "versions", versions);
+        self.number(versions, "versions", 1..=MAX_COUNTED_ITERATIONS)
+    }
+
     fn read_state(&mut self, name: &Text, table: &Yaml) {
         let [start, next] = self.fields(Some(table), "a state table", ["start", "next"]);
         let source = self.required(name, "start", start).and_then(|start| self.query(start));
         let feedback = next.and_then(|next| self.query(next));
-        self.define(Definition { name: name.clone(), kind: Kind::State, source, feedback, key: vec![] });
+        self.define(Definition { feedback, ..Definition::new(name, Kind::State, source) });
     }
 
     fn read_carried(&mut self, name: &Text, table: &Yaml) {
-        let [key, start, update] = self.fields(Some(table), "a carried table", ["key", "start", "update"]);
+        let [key, start, update, delete] =
+            self.fields(Some(table), "a carried table", ["key", "start", "update", "delete"]);
         let key = key.filter(|key| !matches!(&key.shape, Shape::List(columns) if columns.is_empty()));
         let key = self.required(name, "key", key).map(|key| self.column_names(key)).unwrap_or_default();
         let source = self.required(name, "start", start).and_then(|start| self.query(start));
         let feedback = update.and_then(|update| self.query(update));
-        self.define(Definition { name: name.clone(), kind: Kind::Carried, source, feedback, key });
+        let delete = delete.and_then(|delete| self.query(delete));
+        self.define(Definition { feedback, delete, key, ..Definition::new(name, Kind::Carried, source) });
     }
 
     fn read_sink(&mut self, name: &Text, sink: &Yaml) {

@@ -1,0 +1,187 @@
+//! Fixes a run's inputs anew, for its coordinator. That derives one submission from another, as a fork does.
+
+use baton_connectors::{File, Snapshot};
+use baton_coordinator::{RefreshRequest, Refreshed, inherited_refreshes};
+use baton_plan::Graph;
+use baton_protocol::{
+    Digest, Version,
+    checkpoint::{FileName, RunKey},
+    delivery::ADDED_COLUMNS,
+    provenance::RefreshedInput,
+    real_places::RealPlaces,
+    record::RunRecord,
+    refreshes::{Refresh, Refreshes},
+    stored,
+    view::{Refusal, Submit},
+};
+use baton_submission::{Basis, Submission};
+use baton_types::Service;
+use bytes::Bytes;
+
+use crate::{
+    Worker, deliveries,
+    forks::{check_fit, out_of_reach},
+    provenance::fixed_input,
+    unavailable,
+};
+
+/// A list is written again with each refresh, until it has so many.
+const LISTED_REFRESHES: usize = 32;
+
+impl Worker {
+    /// Answers a coordinator.
+    pub async fn refresh_inputs(&self, request: RefreshRequest) -> Result<Refreshed, String> {
+        self.try_refresh(request).await.map_err(|refusal| match refusal {
+            // Their causes may quote the input, and a run's reason must not.
+            Refusal::Diagnostics(diagnostics) => format!(
+                "with the inputs as they are now, the workflow is in error on line {}. `baton check` says why",
+                diagnostics.first().map_or(1, |first| first.line)
+            ),
+            refusal => refusal.to_string(),
+        })
+    }
+
+    async fn try_refresh(&self, request: RefreshRequest) -> Result<Refreshed, Refusal> {
+        let (parts, RefreshRequest(run, version)) = (&self.parts, &request);
+        let (entry, version) = (parts.registry.get(&run.id).await.map_err(unavailable)?, *version);
+        let record = entry.live().filter(|record| record.run == *run);
+        let record = record.ok_or_else(|| Refusal::NotFound(format!("there is no run {}", run.id)))?;
+        let previous = parts.coordinator.submission_at(record, version - 1).await.map_err(Refusal::Unavailable)?;
+        let graph = self.graph_of(&previous).await?;
+        let holder = previous.inheritance.lender.as_ref().unwrap_or(run);
+
+        let inherited = inherited_refreshes(&parts.store, run, &previous).await.map_err(out_of_reach)?;
+        let (mut basis, mut due, mut anew) = (Submission::clone(&previous), Vec::new(), Vec::new());
+        for position in
+            Vec::from_iter((0..graph.inputs.len()).filter(|&it| previous.inputs[it].is_refreshed_for(version)))
+        {
+            let input = &graph.inputs[position];
+            if let Some(old) = inherited.iter().find(|it| it.shown.version == version && it.shown.input == input.name) {
+                let theirs = parts
+                    .coordinator
+                    .refreshed_submission(holder, old.submission)
+                    .await
+                    .map_err(Refusal::Unavailable)?;
+                basis.inputs[position] = theirs.inputs[old.position].clone();
+                basis.definition.inputs[position] = theirs.definition.inputs[old.position].clone();
+                due.push((position, old.shown.at_ms));
+                continue;
+            } else if let Some(Service::Postgres(table)) = &input.spec.service
+                && !parts.connections.contains(&table.connection)
+                && let Some(other) = deliveries::connected_worker(parts, &table.connection).await
+            {
+                let reply = parts.fleet.call(&other, &request).await;
+                return reply.unwrap_or_else(|error| Err(error.to_string())).map_err(Refusal::Unavailable);
+            }
+            due.push((position, parts.fleet.host.now_ms()));
+            anew.push(input.name.clone());
+        }
+
+        let mut submission = self.derive_refreshed(record, (&basis, &graph), &anew, version).await?;
+        // A scratch run copies only what it cannot read otherwise.
+        let most_bytes = if holder == run { parts.coordinator.tuning.copied_input_bytes } else { 0 };
+        self.copy_inputs_up_to(&mut submission, holder, most_bytes).await?;
+        let mut real_places = RealPlaces::default();
+        real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
+        Ok(Refreshed { refreshes: self.list_refresh(record, (&submission, &graph), &due, version).await?, real_places })
+    }
+
+    async fn derive_refreshed(
+        &self,
+        record: &RunRecord,
+        (previous, graph): (&Submission, &Graph),
+        refresh: &[String],
+        version: Version,
+    ) -> Result<Submission, Refusal> {
+        let definition = &previous.definition;
+        let request = Submit {
+            id: record.run.id.clone(),
+            workflow: definition.workflow.clone(),
+            data: definition.data.clone(),
+            params: Default::default(),
+            owner: record.facts.owner.to_string(),
+            workers: None,
+        };
+        let basis = Basis {
+            parent: previous,
+            sources: &record.facts.sources,
+            refresh,
+            reads_first_batch: false,
+            has_amended_rules: definition.has_amended_rules,
+            queries: definition.queries.clone(),
+        };
+        let (mut submission, ..) = self.check(&request, Some(basis)).await?;
+        let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
+        pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
+        if submission.columns != previous.columns || check_fit(graph, &*self.graph_of(&submission).await?, 0).is_err() {
+            let cause =
+                "has other columns, or other types, which would change those of the output or of a carried table";
+            return Err(Refusal::Invalid(format!("`{}` {cause}", refresh.join("` or `"))));
+        }
+        (submission.inheritance, submission.demand.workers) = (previous.inheritance.clone(), previous.demand.workers);
+        submission.refreshed_for = Some(version);
+        Ok(submission)
+    }
+
+    /// Stores the submission, and gives the list that ends with its `due` inputs. Each is a position, and when it was fixed.
+    async fn list_refresh(
+        &self,
+        record: &RunRecord,
+        (submission, graph): (&Submission, &Graph),
+        due: &[(usize, u64)],
+        version: Version,
+    ) -> Result<FileName, Refusal> {
+        let (run, contents) = (&record.run, stored::encode(submission));
+        let in_force_until =
+            submission.inputs.iter().filter_map(|input| input.lasts_until(version)).min().unwrap_or(version);
+        let file = FileName::kept_until(in_force_until, Digest::of(&contents));
+        let mut list = match record.refreshes {
+            Some(newest) => self.parts.store.load(run, &[newest]).await.map_err(out_of_reach)?,
+            None => Refreshes::default(),
+        };
+        if list.recent.len() >= LISTED_REFRESHES {
+            // What is still read is listed again, so that the earlier list can go with its last submission.
+            list.recent.retain(|refresh| refresh.shown.last_version >= version);
+            list.earlier = record.refreshes;
+        }
+        for &(position, at_ms) in due {
+            let (name, pinned) = (graph.inputs[position].name.clone(), &submission.inputs[position]);
+            let fixed = fixed_input(name, pinned, &submission.definition.inputs[position], 0);
+            let shown = RefreshedInput {
+                input: fixed.name,
+                version,
+                last_version: pinned.lasts_until(version).unwrap_or(version),
+                at_ms,
+                table_version: fixed.version,
+                rows: fixed.rows,
+                digest: fixed.digest,
+            };
+            list.recent.push(Refresh { shown, submission: file, position });
+        }
+        let list = stored::encode(&list);
+        let name = FileName::kept_until(in_force_until, Digest::of(&list));
+        tokio::try_join!(self.keep_as(run, file, contents), self.keep_as(run, name, list)).map(|_| name)
+    }
+
+    /// Gives a run an irreplaceable file with this name.
+    pub(crate) async fn keep_as(&self, run: &RunKey, name: FileName, contents: Bytes) -> Result<(), Refusal> {
+        let kept = self.parts.store.put(run, name, contents).await;
+        kept.map_err(|error| Refusal::Unavailable(format!("too few workers: {error}")))
+    }
+}
+
+/// No client's rights are at hand, so an input must still be what those were checked for at submission.
+fn check_source(name: &str, service: Option<&Service>, old: &Snapshot, new: &Snapshot) -> Result<(), Refusal> {
+    let uid = |snapshot: &Snapshot| snapshot.table.as_ref().map(|table| table.id.clone());
+    let is_delivered_to = |snapshot: &Snapshot| ADDED_COLUMNS.iter().all(|it| snapshot.schema().index_of(it).is_ok());
+    let cause = match service {
+        Some(Service::Run { id, .. }) if uid(old) != uid(new) => {
+            format!("run {id} was deleted, and another has its id")
+        }
+        Some(Service::Postgres(_)) if is_delivered_to(new) && !is_delivered_to(old) => {
+            "it now holds the rows of runs".into()
+        }
+        _ => return Ok(()),
+    };
+    Err(Refusal::Invalid(format!("input `{name}`: {cause}")))
+}

@@ -1,0 +1,23 @@
+"""A topic's run that refreshes an input and lets old versions go."""
+
+from .topics import cuts_of, now_ms, rows_of
+
+
+def test_a_fork_from_the_oldest_version_has_its_parents_cuts_across_refreshes(cluster, topic):
+    topic.start = now_ms()
+    topic.send(*[(at % 3, at) for at in range(0, 60_000, 70)])
+    (topic.folder / "rates.csv").write_text("rate\n1\n")
+    text = topic.workflow("endless").read_text().replace("inputs:", "inputs:\n  rates: {path: rates.csv, refresh: 7}")
+    text = text.replace("SELECT id, total FROM live", "SELECT id, total * rate AS total FROM rates CROSS JOIN live")
+    run = cluster.submit(topic.write(text + "retain: {versions: 20}"), topic.folder)
+    cluster.wait_for_status(run, "versions to go", lambda it: it["oldest_version"] > 1)
+    cluster.command("cancel", run)
+    oldest, last = (cluster.status(run)[it] for it in ("oldest_version", "saved_version"))
+    batches, cuts = {id: it for id, it in topic.by_timestamps().items() if it <= last}, cuts_of(cluster, run)
+    assert topic.output(cluster, run) == rows_of(batches, after=oldest - 1)
+
+    file = topic.write(text.replace("endless", str(last)))
+    fork = cluster.command("fork", run, "--at", oldest, "--file", file).stdout.strip()
+    cluster.command("delete", run)
+    cluster.wait_for_phase(fork, "finished")
+    assert cuts_of(cluster, fork) == cuts[1:] and topic.output(cluster, fork) == rows_of(batches, after=oldest)
