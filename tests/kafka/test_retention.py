@@ -1,4 +1,8 @@
-"""A topic's run that refreshes an input and lets old versions go."""
+"""How long a topic's cuts are kept, and on how many machines."""
+
+from collections import Counter
+
+from faults.fleet import Fleet, kill
 
 from .topics import cuts_of, now_ms, rows_of
 
@@ -21,3 +25,13 @@ def test_a_fork_from_the_oldest_version_has_its_parents_cuts_across_refreshes(cl
     cluster.command("delete", run)
     cluster.wait_for_phase(fork, "finished")
     assert cuts_of(cluster, fork) == cuts[1:] and topic.output(cluster, fork) == rows_of(batches, after=oldest)
+
+
+def test_saved_cuts_are_on_two_machines_more_than_are_spare(broker, topic, tmp_path):
+    with Fleet(tmp_path / "fleet", 6, members=1, BATON_KAFKA_BUS=broker.address, BATON_SPARE_MACHINES="2") as fleet:
+        fleet.wait_for_phase(run := topic.submit(fleet, iterations=1), "finished")
+        kill(fleet.workers)
+        names = [it.name for worker in fleet.workers for it in worker.files() if it.parent.name.startswith(run)]
+        # The head, and the segment. A file that is still being written has a longer name.
+        copies = Counter(name for name in names if not name.startswith("0-0-")).most_common(2)
+        assert len(copies) == 2 and all(count >= 4 for _, count in copies)

@@ -9,7 +9,9 @@ use baton_cluster::run_errors;
 use baton_host::{MANY_BYTES, Turn};
 use baton_protocol::{
     Digest, Version,
-    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, NewTables, Retained, Segment, VersionOutput, pack},
+    checkpoint::{
+        CarriedBatch, CarriedRows, FileName, GROUP_WITH_CUTS, Head, NewTables, Retained, Segment, VersionOutput, pack,
+    },
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
     stored,
@@ -45,6 +47,7 @@ pub(crate) struct Saver<'a> {
     lease: &'a Lease,
     loop_end: &'a LoopEnd,
     file_bytes: usize,
+    group: usize,
     has_stream: bool,
     head: Head,
     history: Digest,
@@ -78,6 +81,7 @@ impl<'a> Saver<'a> {
             lease,
             loop_end,
             file_bytes,
+            group: if lease.record().facts.timetable.is_some() { GROUP_WITH_CUTS } else { 0 },
             has_stream,
             head,
             history,
@@ -290,7 +294,7 @@ impl<'a> Saver<'a> {
     }
 
     fn add_digested(&mut self, digest: Digest, contents: Bytes) -> FileName {
-        let name = FileName { group: 0, epoch: self.lease.epoch, version: self.head.version, digest };
+        let name = FileName { group: self.group, epoch: self.lease.epoch, version: self.head.version, digest };
         self.unwritten.push((name, contents));
         name
     }

@@ -31,6 +31,10 @@ const LONGEST_SNAPSHOT_PERIOD: u64 = 16;
 /// They are saved whole sooner if that adds no more than this part to what is written.
 const SNAPSHOT_COST_DIVISOR: u64 = 4;
 
+/// The group of Loop End's files in a run with a Kafka topic. A cut cannot be computed again once a record has come late, so they
+/// are on as many machines as [irreplaceable](FileName::irreplaceable) files. No [`Origin`] has this number.
+pub const GROUP_WITH_CUTS: usize = 3;
+
 /// Whether a worker saves all of its carried rows in `version`, and not only the `changed` ones.
 ///
 /// A restore reads the last snapshot and all changes since, so tables that change much get snapshots often. A snapshot
@@ -79,7 +83,8 @@ pub fn is_valid_id(id: &str) -> bool {
 /// The name of one of a run's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileName {
-    /// Files with the same number are kept on the same machines. Loop End's have 0. See [`Origin`] for the others.
+    /// Files with the same number are kept on the same machines. Loop End's have 0 or [`GROUP_WITH_CUTS`].
+    /// See [`Origin`] for the others.
     pub group: usize,
     /// The epoch that wrote it.
     pub epoch: Epoch,

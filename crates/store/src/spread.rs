@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use baton_host::Host;
 use baton_protocol::{
-    checkpoint::{FileName, RunKey},
+    checkpoint::{FileName, GROUP_WITH_CUTS, RunKey},
     copies::{Copies, DURABLE_COPIES, Member, irreplaceable_copies, replicas},
 };
 use bytes::Bytes;
@@ -91,7 +91,7 @@ impl Store {
 
     /// On how many machines the file is durable.
     pub fn needed_copies(&self, name: &FileName) -> usize {
-        if !name.is_irreplaceable() {
+        if !name.is_irreplaceable() && name.group != GROUP_WITH_CUTS {
             return DURABLE_COPIES;
         }
         let members = self.local_stores.members();
