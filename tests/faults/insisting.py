@@ -25,7 +25,7 @@ class Recorder:
         with self._lock:
             print(json.dumps(event), file=self.log)
 
-    def insist(self, op, run, *words, **sent):
+    def insist(self, op, run, *words, final_refusal=None, **sent):
         """Asks random nodes. `words` follow the verb. Gives what the command printed."""
         deadline = time.time() + GIVE_UP_AFTER_S
         while True:
@@ -37,6 +37,8 @@ class Recorder:
             self.record(event)
             if done.returncode == 0 or (op == "delete" and "there is no run" in done.stderr):
                 return done.stdout
+            if final_refusal and final_refusal in done.stderr:
+                return None
             assert time.time() < deadline, event
             time.sleep(0.2)
 

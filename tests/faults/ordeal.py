@@ -55,7 +55,9 @@ class Ordeal:
             root, variables, bucket = serve(network, stack, arrived)
             settings = {"network": network, "threads": scene.threads, **scene.variables, **variables}
             settings |= stallable_disks(self.cache)
-            if "record_inputs.py" in scene.recorders:
+            if "record_endless.py" in scene.recorders:
+                settings["BATON_KAFKA_BUS"] = f"{network.CLIENTS}:9092"
+            if {"record_inputs.py", "record_endless.py"} & set(scene.recorders):
                 settings["BATON_POSTGRES_CLAIMS"] = self._serve_database(stack)
             if scene.secured:
                 fleet = SecuredFleet(self.folder, root, scene.workers, **settings)
@@ -104,7 +106,8 @@ class Ordeal:
         def start(script, binary, *options):
             common = ["--nodes", fleet.addresses, "--data", root, "--history", self.history, "--baton", binary]
             command = [*fleet.network.enter(), sys.executable, HERE / script, *common, *options]
-            return subprocess.Popen(list(map(str, command)), env=fleet.processes.env | fleet.credentials())
+            variables = fleet.processes.env | fleet.credentials() | {"PYTHONPATH": str(HERE.parent)}
+            return subprocess.Popen(list(map(str, command)), env=variables)
 
         load = ["--probe", "--analysts", self.scene.analysts, "--seed", self.seed, *self.scene.workflows]
         recorders = [start("record.py", BATON, *load, *(f"--standing={workflow}" for workflow in self.scene.standing))]

@@ -24,8 +24,8 @@ process.roles=broker,controller
 node.id=1
 controller.quorum.voters=1@127.0.0.1:{controller}
 controller.listener.names=CONTROLLER
-listeners=PLAINTEXT://127.0.0.1:{plain},SECURE://127.0.0.1:{secure},CONTROLLER://127.0.0.1:{controller}
-advertised.listeners=PLAINTEXT://127.0.0.1:{plain},SECURE://localhost:{secure}
+listeners=PLAINTEXT://{address},SECURE://127.0.0.1:{secure},CONTROLLER://127.0.0.1:{controller}
+advertised.listeners=PLAINTEXT://{address},SECURE://localhost:{secure}
 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT
 listener.name.secure.sasl.enabled.mechanisms=SCRAM-SHA-512,PLAIN
 listener.name.secure.scram-sha-512.sasl.jaas.config={security}.scram.ScramLoginModule required;
@@ -53,19 +53,21 @@ SHORT_LIVED = ("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
 class Kafka:
     """Up inside a `with` block."""
 
-    def __init__(self, folder, java_options=SHORT_LIVED):
-        self.folder = Path(folder)
+    def __init__(self, folder, java_options=SHORT_LIVED, address=None):
+        self.folder, self.address = Path(folder), address
         self._java = ["java", *java_options, "-cp", f"{ROOT}/.venv/kafka/*"]
 
     def __enter__(self):
         self.folder.mkdir(parents=True, exist_ok=True)
         self._reserved = {name: reserve_port() for name in ("plain", "secure", "controller")}
         self._ports = {name: holder.getsockname()[1] for name, holder in self._reserved.items()}
-        self.address = f"127.0.0.1:{self._ports['plain']}"
+        self.address = self.address or f"127.0.0.1:{self._ports['plain']}"
         self.authority = make_certificate(self.folder, "server")
         keys = "".join((self.folder / name).read_text() for name in ("server.key", "server.crt"))
         (self.folder / "server.pem").write_text(keys)
-        settings = SETTINGS.format(**self._ports, password=PASSWORD, security="org.apache.kafka.common.security")
+        settings = SETTINGS.format(
+            **self._ports, address=self.address, password=PASSWORD, security="org.apache.kafka.common.security"
+        )
         (self.folder / "server.properties").write_text(settings)
         user = f"SCRAM-SHA-512=[name=baton,password={PASSWORD}]"
         options = "-t", os.urandom(11).hex()[:21] + "A", "-c", "server.properties", "--add-scram", user
