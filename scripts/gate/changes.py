@@ -16,7 +16,7 @@ LIKELY = {
     "console": "test_console",
     "python": "test_python",
     "examples": "test_examples",
-    "docs": "test_manual test_handbook test_configuration test_descriptions",
+    "docs": "test_manual test_tutorial test_handbook test_configuration test_descriptions",
 }
 
 
