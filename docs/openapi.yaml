@@ -584,6 +584,7 @@ components:
         saved_version: {type: integer, description: "The newest, or 0."}
         oldest_version: {type: integer, description: "The oldest that can be read: 1, unless it is a fork, or `retain` has let older ones go."}
         reason: {type: [string, "null"], description: "Why it is waiting, paused or failed. A failed run's error may quote its data; a list of runs has a summary that does not."}
+        reason_code: {type: [string, "null"], description: "A stable name for the kind of reason. `baton reasons` lists them."}
         place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
         iterations: {type: [integer, "null"], description: The most that may run. Null for an endless run.}
         epoch: {type: [integer, "null"], description: "Counts the attempts, and never goes back. It is null while a restarted catalog cannot confirm it."}

@@ -60,6 +60,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [one-optimizer](one-optimizer.md): Rewrites are named rules with switches, and replans count bytes. Why one replan was 2.4 times slower.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
+- [the-failing-row](the-failing-row.md): An error quotes the columns that the run needs where it arises.
 - [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.
@@ -137,6 +138,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
 - [configuration-and-libraries](configuration-and-libraries.md): Settings are one clap struct; metrics and tables use libraries, and tokens and the OpenAPI file do not.
 - [python-client](python-client.md): The Python client runs the command.
+- [a-short-manual](a-short-manual.md): What moved and what was rewritten; codes for reasons; the tutorial's data.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
 - [forks](forks.md): A fork is a run with a first checkpoint; previews and old carried tables are forks too; sweeps.

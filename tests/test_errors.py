@@ -3,6 +3,7 @@
 To replay a random workflow: `pytest tests/test_errors.py --seeds SEED`.
 """
 
+import json
 import re
 
 import duckdb
@@ -237,3 +238,31 @@ def test_tracking_errors_changes_no_answer(case, tracking, tmp_path):
     workflow, data = case.write(tmp_path)
     tracking.run(workflow, data, tmp_path / "got")
     case.check(case.answer(data, tmp_path / "want"), tmp_path / "got")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, note, ratio FROM ratios",
+        "SELECT id, note FROM ratios WHERE ratio > 5",
+        "SELECT note, max(id) AS id, sum(ratio) + 1 AS total FROM ratios GROUP BY note HAVING count(*) > 0",
+        "SELECT * FROM (SELECT id, note, rank() OVER (ORDER BY ratio) + 1 AS place FROM ratios) WHERE id = 2",
+        "SELECT r.id, r.note FROM ratios r JOIN t ON t.id = r.ratio",
+    ],
+)
+def test_the_message_quotes_the_row_in_which_the_error_arose(query, cluster, other_ways, tmp_path):
+    """Also if it reaches the result in another row. The column that nothing reads is not read for the message."""
+    rows = "i AS id, 'cannot cast' || repeat('!', 99) AS note, 'unread' AS other, 7 AS paid, if(i = 812, 3, 9) AS items"
+    duckdb.sql(f"COPY (SELECT {rows} FROM range(5000) r(i)) TO '{tmp_path}/t.parquet'")
+    steps = {"ratios": "SELECT *, paid / (items - $iteration) AS ratio FROM t", "result": query}
+    workflow = {"inputs": {"t": "t.parquet"}, "loop": {"iterations": 5}, "steps": steps}
+    (tmp_path / "w.yaml").write_text(json.dumps(workflow | {"sinks": {"out": {"from": "result"}}}))
+    for way in cluster, *other_ways.values():
+        run = way.submit(tmp_path / "w.yaml", tmp_path)
+        way.command("status", run, "--follow", check=False)
+        status = way.status(run)
+        cause, row = status["reason"].split(", in the row with ")
+        assert cause.startswith("iteration 3: step `ratios`") and status["reason_code"] == "failed"
+        assert row == f"id = 812, note = 'cannot cast{'!' * 49}...', paid = 7, items = 3"
+        listed = map(json.loads, way.command("status", "--json", "--phase", "failed").stdout.splitlines())
+        assert [it["reason"] for it in listed if it["id"] == run] == ["iteration 3: step `ratios`: division by zero"]

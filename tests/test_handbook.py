@@ -28,11 +28,12 @@ def test_systemd_finds_no_fault_with_the_units(unit, tmp_path):
 
 
 def test_each_reason_in_the_handbook_is_one_that_baton_gives():
-    source = "".join(file.read_text() for file in (ROOT / "crates").glob("*/src/**/*.rs"))
-    table = (ROOT / "docs/reasons.md").read_text()
-    reasons = re.findall(r"^\| (?:paused|queued|running) \| `(.*?)`", table, re.MULTILINE)
-    assert len(reasons) >= 10
-    assert not [reason for reason in reasons if f'"{reason}' not in source.replace("{DURABLE_COPIES}", "2")]
+    assert (ROOT / "docs/reasons.md").read_text() == baton("reasons").stdout, "baton reasons > docs/reasons.md"
+    files = [file for file in (ROOT / "crates").glob("*/src/**/*.rs") if file.parent.name != "reasons"]
+    source = "".join(file.read_text() for file in files)
+    reasons = re.findall(r"^\| `\w+` \| (.*?) \|", baton("reasons").stdout, re.MULTILINE)
+    assert len(reasons) >= 25
+    assert not [reason for reason in reasons if not re.search('"' + re.escape(reason).replace("…", "{.*?}"), source)]
 
 
 class Machine:

@@ -215,3 +215,4 @@ def test_a_catalog_that_dies_just_after_up_leaves_a_run_paused_with_the_reason(t
         for worker in cluster.nodes("worker"):
             status = json.loads(baton("status", run, "--json", "--timeout", 5, "--cluster", worker["address"]).stdout)
             assert (status["phase"], status["saved_version"]) == ("paused", 1) and "quorum" in status["reason"]
+            assert status["reason_code"] == "no_quorum"

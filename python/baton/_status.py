@@ -47,6 +47,8 @@ class Status:
     """For a run that reads Kafka: how long ago the first batch ended that it has yet to save."""
     oldest_version: int = 1
     """The oldest that can be read: 1, unless it is a fork, or `retain` has let older ones go."""
+    reason_code: str | None = None
+    """A stable name for the kind of reason. `baton reasons` lists them."""
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

@@ -121,6 +121,8 @@ enum Command {
     Schema,
     /// Print the reference of every environment variable that Baton reads
     Config,
+    /// Print every reason for which a run may wait, with its code and what to do
+    Reasons,
 }
 
 /// All that a child process of this program can be asked to do.
@@ -192,6 +194,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Completions(args) => describe::completions(args, Cli::command()),
         Command::Schema => describe::schema(format),
         Command::Config => describe::config(&Cli::command(), format),
+        Command::Reasons => describe::reasons(format),
     }
 }
 

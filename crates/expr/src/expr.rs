@@ -58,10 +58,12 @@ pub enum ExprKind {
     Function(Arc<ScalarUDF>, Vec<Expr>),
     /// `rule_score` or `rules_hit`.
     Rules(RuleCall),
-    /// The value, or NULL where it is an error. This and the next two occur only in a plan that tracks errors.
+    /// The value, or NULL where it is an error. This and the next three occur only in a plan that tracks errors.
     Try(Box<Expr>),
     /// The message where the value is an error, and else NULL. A new error is blamed on the query with this name.
     ErrorOf(Box<Expr>, Arc<str>),
+    /// The first expression, which is a message or NULL. One that quotes no row yet gets the others, with these names.
+    InRow(Vec<Expr>, Arc<[String]>),
     /// The first expression, but an error with the second as its message wherever that is not NULL.
     Raise(Box<Expr>, Box<Expr>),
     /// The range bucket of a `Float64`, as an `Int32`. Only the optimizer writes this and the next.
@@ -187,7 +189,7 @@ impl Expr {
             Try(x) | ErrorOf(x, _) | RangeBucket(x, _) | Likely(x, _) => vec![x],
             Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
             Case(arms, otherwise) => arms.iter().flat_map(|(when, then)| [when, then]).chain([&**otherwise]).collect(),
-            Function(_, arguments) => arguments.iter().collect(),
+            Function(_, arguments) | InRow(arguments, _) => arguments.iter().collect(),
             Rules(call) => call.arguments.iter().flatten().collect(),
         }
     }
@@ -203,7 +205,7 @@ impl Expr {
             Case(arms, otherwise) => {
                 arms.iter_mut().flat_map(|(when, then)| [when, then]).chain([&mut **otherwise]).collect()
             }
-            Function(_, arguments) => arguments.iter_mut().collect(),
+            Function(_, arguments) | InRow(arguments, _) => arguments.iter_mut().collect(),
             Rules(call) => call.arguments.iter_mut().flatten().collect(),
         }
     }

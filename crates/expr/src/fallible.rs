@@ -58,6 +58,7 @@ fn is_total(expr: &Expr) -> bool {
     use ExprKind::*;
     match &expr.kind {
         Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | Case(..) | Try(_) | ErrorOf(..) => true,
+        InRow(..) => true,
         // A kernel may fail for some item of a list or a struct, although it has a result for any plain value.
         _ if expr.children().iter().any(|child| child.data_type.is_nested()) => false,
         InList(..) => true,

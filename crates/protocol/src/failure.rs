@@ -16,6 +16,9 @@ use crate::{
 /// Follows the summary in a run's status, if no worker in reach has the full message.
 pub const MESSAGE_OUT_OF_REACH: &str = " (the full message is out of reach)";
 
+/// What follows this in a message is the failing row, whose names and values say nothing of the cause.
+const IN_THE_ROW: &str = ", in the row with ";
+
 /// How a message begins if it names a part of the workflow.
 const ORIGINS: [&str; 12] = [
     "step `",
@@ -66,7 +69,7 @@ impl Failure {
     pub fn of_evaluation(message: &str) -> Self {
         let message = Text::from(message);
         let origin = origin(&message);
-        let rest = message[origin.map_or(0, str::len)..].to_lowercase();
+        let rest = without_row(&message[origin.map_or(0, str::len)..]).to_lowercase();
         let cause = CAUSES.iter().find(|(words, _)| rest.contains(words)).map_or("an error", |(_, cause)| cause);
         let summary = origin.map_or(cause.into(), |origin| format!("{origin}: {cause}"));
         Self { summary: summary.into(), message }
@@ -93,6 +96,11 @@ impl fmt::Debug for Failure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.summary.fmt(f)
     }
+}
+
+/// A message without the row that it quotes, which may be any of those that fail.
+pub fn without_row(message: &str) -> &str {
+    message.split_once(IN_THE_ROW).map_or(message, |(cause, _)| cause)
 }
 
 /// The start of a message, such as ``step `scored` ``. The engine puts that before whatever a library has said.

@@ -42,6 +42,7 @@ pub mod provenance;
 pub mod quota;
 pub mod ranges;
 pub mod real_places;
+pub mod reasons;
 pub mod record;
 pub mod refreshes;
 pub mod relay;

@@ -101,8 +101,9 @@ impl Phase {
     }
 }
 
-/// A run, as `baton status` shows it.
+/// A run, as `baton status` shows it. As JSON it also has its [`RunStatus::reason_code`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RunStatus {
     /// Its id.
     pub id: String,

@@ -1,8 +1,9 @@
-//! `completions`, `schema` and `config`: what shells, editors and operators need to know of Baton.
+//! `completions`, `schema`, `config` and `reasons`: what shells, editors and operators need to know of Baton.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use baton_protocol::reasons::{KINDS, Kind};
 use clap_complete::Shell;
 
 use crate::{
@@ -49,6 +50,16 @@ pub fn config(cli: &clap::Command, format: Format) -> Result<()> {
     let head = "| variable | value | default | meaning |\n| --- | --- | --- | --- |";
     let tables = String::from_iter(tables.iter().map(|(heading, rows)| format!("\n## {heading}\n\n{head}{rows}\n")));
     let page = format!("{}{}", include_str!("configuration.md"), tables.trim_end());
+    format.answer(&page, show::Lines::of_own(&page));
+    Ok(())
+}
+
+/// The text of docs/reasons.md.
+pub fn reasons(format: Format) -> Result<()> {
+    let mut page = include_str!("reasons.md").trim_end().to_owned();
+    for Kind { code, wordings, advice } in KINDS {
+        page += &format!("\n| `{code}` | {} | {advice} |", wordings[0]);
+    }
     format.answer(&page, show::Lines::of_own(&page));
     Ok(())
 }

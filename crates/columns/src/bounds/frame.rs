@@ -100,7 +100,7 @@ impl BoundsFrame<'_> {
             Step::Rules(site) => self.hits(site, form)?.result(site.function),
             Step::Apply(function) => self.apply(function, form, is_total),
             // A row that may fail stays one, though its error would be caught. So these matter only without an error.
-            Step::Try => Some(self.node(form.arguments[0])),
+            Step::Try | Step::InRow(_) => Some(self.node(form.arguments[0])),
             Step::ErrorOf(_) => {
                 let no_message = Bounds::exact(Column::null(&form.data_type, self.rows));
                 Some(Bounds { fails: self.node(form.arguments[0]).fails, ..no_message })

@@ -67,7 +67,13 @@ impl Attempter<'_> {
                 self.node(form.arguments[0], rows)?.values,
                 &self.node(form.arguments[1], rows)?.values,
             ),
-            Step::Column(_) | Step::Literal(_) | Step::Iteration | Step::Last | Step::Try | Step::ErrorOf(_) => {
+            Step::Column(_)
+            | Step::Literal(_)
+            | Step::Iteration
+            | Step::Last
+            | Step::Try
+            | Step::ErrorOf(_)
+            | Step::InRow(_) => {
                 unreachable!("it cannot fail")
             }
         }

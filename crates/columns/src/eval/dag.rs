@@ -59,6 +59,7 @@ pub(crate) enum Step {
     Apply(Function),
     Try,
     ErrorOf(Arc<str>),
+    InRow(Arc<[String]>),
     Raise,
 }
 
@@ -196,6 +197,7 @@ fn step(expression: &Expr) -> Step {
         ExprKind::Rules(call) => Step::Rules(RuleSite::new(call)),
         ExprKind::Try(_) => Step::Try,
         ExprKind::ErrorOf(_, origin) => Step::ErrorOf(origin.clone()),
+        ExprKind::InRow(_, names) => Step::InRow(names.clone()),
         ExprKind::Raise(..) => Step::Raise,
         ExprKind::RangeBucket(_, buckets) => Step::Apply(Function::RangeBucket(*buckets)),
         ExprKind::Likely(..) => unreachable!("a hint has no node"),

@@ -29,7 +29,7 @@ impl Effort {
     pub fn of(form: &Form, id: usize, nodes: &[Node]) -> Option<Self> {
         let own = match &form.step {
             Step::Column(_) => return Some(Self { columns: vec![id], passes: 0 }),
-            Step::Rules(_) | Step::Try | Step::ErrorOf(_) | Step::Raise => return None,
+            Step::Rules(_) | Step::Try | Step::ErrorOf(_) | Step::InRow(_) | Step::Raise => return None,
             Step::Apply(function) if function.may_explode() => return None,
             Step::Apply(function) => passes(function, form, nodes),
             Step::Case => form.arguments.len() / 2,

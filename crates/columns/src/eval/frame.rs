@@ -189,6 +189,14 @@ impl<'a> Frame<'a> {
             Step::Apply(function) => self.apply(function, form),
             Step::Try => Ok(self.attempt(form.arguments[0])?.values),
             Step::ErrorOf(origin) => Ok(self.attempt(form.arguments[0])?.messages(origin)),
+            Step::InRow(names) => {
+                let messages = self.node(form.arguments[0])?;
+                if messages.nulls().is_some_and(|nulls| nulls.null_count() == rows) {
+                    return Ok(messages);
+                }
+                let values = form.arguments[1..].iter().map(|&id| self.node(id)).collect::<Result<Vec<_>, _>>()?;
+                Ok(super::failing_row::quote(&messages, names, &values)?)
+            }
             Step::Raise => {
                 Ok(Attempt::carried(self.node(form.arguments[0])?, &self.node(form.arguments[1])?)?.or_fail()?)
             }

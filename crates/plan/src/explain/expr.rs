@@ -42,6 +42,7 @@ pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
         ExprKind::Likely(condition, _) => plain(condition),
         ExprKind::Try(value) => format!("try({})", plain(value)),
         ExprKind::ErrorOf(value, _) => format!("error_of({})", plain(value)),
+        ExprKind::InRow(values, _) => plain(&values[0]),
         ExprKind::Raise(value, error) => format!("unless_error({}, {})", plain(value), plain(error)),
         ExprKind::Rules(call) => {
             let function = if call.function == RuleFunction::Score { "rule_score" } else { "rules_hit" };

@@ -50,7 +50,8 @@ impl Findings {
             vec![region.to_string(), first.to_string(), sparkline(cutoffs), last.to_string()]
         });
         let table = show::table(&["region", "first", "cutoff, version by version", "last"], rows.collect());
-        Ok(show::Lines::from("The thresholds settle:").and(table))
+        Ok(show::Lines::from("The thresholds, which follow the scores for as long as the rules keep changing:")
+            .and(table))
     }
 
     /// The highest scores of the last version.

@@ -12,6 +12,7 @@
 //! have failed has a column for that. Nothing in it can fail, except one projection in front of each result,
 //! and those that [`strictness`] adds.
 
+mod failing_row;
 mod grouping;
 mod join;
 mod rows;
@@ -43,7 +44,7 @@ pub(crate) fn track_errors(mut graph: Graph) -> Graph {
     };
     let checked: Vec<NodeId> = roots.into_iter().map(check).collect();
     graph.roots_mut().into_iter().zip(checked).for_each(|(root, checked)| *root = checked);
-    drop_unread(graph)
+    failing_row::quote_rows(drop_unread(graph))
 }
 
 impl Builder<'_> {
