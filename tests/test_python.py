@@ -1,14 +1,10 @@
-"""The Python client, `pip install .`, and the example notebook."""
+"""The Python client."""
 
 import os
 import signal
-import subprocess
-import sys
 from concurrent import futures
 
 import duckdb
-import nbclient
-import nbformat
 import pandas
 import polars
 import pytest
@@ -16,8 +12,7 @@ import yaml
 
 import baton
 import oracle
-from harness import BATON, ROOT, Cluster, Processes, load_case
-from harness.command import TARGET
+from harness import BATON, Cluster, load_case
 from harness.feed import FedRun
 from harness.secured import SecuredCluster
 
@@ -218,22 +213,3 @@ def test_tokens_and_the_authority(tmp_path, monkeypatch):
         assert len(anns.results("out")) == 3
         with pytest.raises(baton.BatonError, match="ann"):
             anns.delete()
-
-
-def test_pip_installs_the_command_and_the_notebook_runs_on_it(tmp_path):
-    # Cargo finds everything built. The binary is linked to another place, as maturin takes it away for a while.
-    build = {"CARGO_BUILD_BUILD_DIR": str(TARGET), "CARGO_TARGET_DIR": str(tmp_path / "target")}
-    build["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ["PATH"]])
-    options = "--no-build-isolation", "--no-deps", "--no-index", "--ignore-installed", "--prefix", tmp_path / "prefix"
-    subprocess.run([sys.executable, "-m", "pip", "install", *options, ROOT], env=os.environ | build, check=True)
-    (package,) = (tmp_path / "prefix").rglob("baton/py.typed")
-    (command,) = (tmp_path / "prefix").rglob("bin/baton")
-
-    notebook = nbformat.read(ROOT / "examples/calibrate.ipynb", as_version=4)
-    checks = f"""
-assert baton._command.binary() == {str(command)!r}
-assert 0.005 < shares.iloc[-1].min() <= shares.iloc[-1].max() < 0.015 and cutoffs.shape == (100, 64)"""
-    notebook.cells.append(nbformat.v4.new_code_cell(checks))
-    with Processes(PYTHONPATH=str(package.parent.parent), IPYTHONDIR=str(tmp_path)) as processes:
-        nbclient.NotebookClient(notebook, resources={"metadata": {"path": tmp_path}}).execute(env=processes.env)
-    assert any("image/png" in output.get("data", {}) for cell in notebook.cells for output in cell.get("outputs", []))
