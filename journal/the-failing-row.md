@@ -23,3 +23,6 @@ The row is part of the message, so it goes only [where the run's rows may](error
 ## What it does not do
 
 A step that only sums `a / b` needs no key, so its message has `a` and `b` alone. Those are enough for a `WHERE`. A sum that overflows has no single row.
+
+Of several failing rows the message quotes whichever is met first. To choose the least, the run would have to finish the iteration, which [was a hundred times as slow](errors-as-values.md#wrong-guesses).
+The simulator had compared whole messages, as all rows of its failing workflow gave the same one. It now leaves out the two values in which those rows differ, and still compares the state that is quoted.

@@ -2,7 +2,7 @@
 
 use arrow::util::pretty::pretty_format_batches;
 use baton_protocol::{
-    failure::{Failure, MESSAGE_OUT_OF_REACH},
+    failure::{Failure, MESSAGE_OUT_OF_REACH, without_row},
     view::{NamedTable, Phase, RunStatus},
 };
 
@@ -42,11 +42,23 @@ pub fn check_full_message(status: &RunStatus) -> Verdict {
     Ok(())
 }
 
+/// All rows of `fails` fail at once, and the message may quote any. They differ only in the values of these two columns.
+fn for_any_row(message: &str) -> (&str, Vec<&str>) {
+    let cause = without_row(message);
+    let columns = message[cause.len()..].split(", ").map(|column| match column.split_once(" = ") {
+        Some((name, _)) if name.ends_with("region") || name.ends_with("amount") => name,
+        _ => column,
+    });
+    (cause, columns.collect())
+}
+
 /// The full message of an error is a file, which faults may take out of reach. The status must then say so, and have
 /// the summary of the right message: that of an input's error is its beginning.
 fn tells_the_same(wanted: &Option<String>, got: &Option<String>) -> bool {
     let summary = got.as_ref().and_then(|got| got.strip_suffix(MESSAGE_OUT_OF_REACH));
-    let (Some(wanted), Some(summary)) = (wanted, summary) else { return wanted == got };
+    let (Some(wanted), Some(summary)) = (wanted, summary) else {
+        return wanted.as_deref().map(for_any_row) == got.as_deref().map(for_any_row);
+    };
     let (iteration, message) =
         wanted.split_at(if wanted.starts_with("iteration ") { wanted.find(": ").map_or(0, |at| at + 2) } else { 0 });
     match message.starts_with("input `") {
