@@ -74,7 +74,9 @@ pub async fn why(args: Args, format: Format) -> Result<()> {
         show::note(format_args!("only versions {} to {to} are searched; `--from 1` searches all", why.first));
     }
     let Some(shown) = why.appearances.iter().rfind(|it| args.at.is_none_or(|at| at == it.version)) else {
-        let versions = args.at.map_or_else(|| format!("any of the {searched}"), |version| format!("version {version}"));
+        let which = if is_part { " that were searched" } else { "" };
+        let versions =
+            args.at.map_or_else(|| format!("any of the {searched}{which}"), |version| format!("version {version}"));
         bail!("{} has no row with {} in {versions}; `--not` says where it dropped out", args.sink, show::key(&why.key));
     };
     match format {

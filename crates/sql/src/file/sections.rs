@@ -274,7 +274,12 @@ impl Sections {
         for (key, value) in self.entries(mapping, what) {
             let mut position = keys.iter().position(|known| **known == *key.value);
             if position.is_none() {
-                let hint = suggest(&key.value, "keys", keys);
+                let hint = match value.shape {
+                    Shape::Null if !key.value.chars().all(|it| it.is_alphabetic() || it == '_') => {
+                        "between braces, YAML ends a value at its first comma; put the whole value in quotes".into()
+                    }
+                    _ => suggest(&key.value, "keys", keys),
+                };
                 // Reading on as if the hint had been taken spares a row of complaints about what then seems missing.
                 position = keys
                     .iter()
