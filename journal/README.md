@@ -138,6 +138,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
 - [configuration-and-libraries](configuration-and-libraries.md): Settings are one clap struct; metrics and tables use libraries, and tokens and the OpenAPI file do not.
 - [python-client](python-client.md): The Python client runs the command.
+- [packaging](packaging.md): A wheel and an archive from one build; what takes the binary's room, and why it is not halved.
 - [a-short-manual](a-short-manual.md): What moved and what was rewritten; codes for reasons; the tutorial's data.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
