@@ -26,6 +26,7 @@ and before any worker hears of it. So no commit can lack it. Its files [expire](
 - **An input that cannot be read** pauses the run. When it is read is not fixed in any case, and a failure would throw the carried tables away.
 - **A replay** takes an epoch for each refresh, and hands its checkpoint from one to the next. It is still committed only if it ends with the saved digest.
 - **A fork** gets copies of its parent's later refreshes. When it comes to one, it derives its own submission from those rows, since its workflow may differ.
+- **Planning again** begins anew with each refresh, and must pay before the next. When it had all of an endless run to pay in, a tiny run soon used up its changes of plan.
 - **Rights.** No client is there to ask. So another run's table must still be that run's, and a table may not have become one that runs deliver to.
 
 An input that has not changed is copied again. Sharing the copy would need a count of references in place of the names.

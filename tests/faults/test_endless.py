@@ -251,6 +251,34 @@ def test_a_table_is_refreshed_by_a_worker_that_has_the_connection(tmp_path):
         assert {it["rate"] for it in answers(fleet, "preview", live.id, "charged", "--at", 6)} == {6}
 
 
+def test_many_refreshes_of_two_inputs_are_repeated_by_a_replay_and_by_a_fork(tmp_path):
+    clock, reader = tmp_path / "clock.yaml", tmp_path / "reader.yaml"
+    clock.write_text("{loop: {iterations: endless}, state: {s: {start: SELECT 1 AS n, next: SELECT n + 1 FROM s}}}")
+    reader.write_text("""
+inputs:
+  often: {run: clock, table: state/s, refresh: 1}
+  seldom: {run: clock, table: state/s, refresh: 25}
+loop: {iterations: 40}
+steps: {seen: "SELECT often.n AS often, seldom.n AS seldom FROM often CROSS JOIN seldom"}
+sinks: {seen: {from: seen}}
+""")
+    with Fleet(tmp_path, 2, members=1) as fleet:
+
+        def rows(run):
+            fleet.command("results", run, "--out", out := tempfile.mkdtemp(dir=tmp_path), "--follow")
+            return oracle.read_output(out)["sinks/seen"].to_pylist()
+
+        fleet.wait_for_version(fleet.submit(clock, tmp_path, "--id", "clock"), 1)
+        want = rows(run := fleet.submit(reader, tmp_path))
+        fleet.command("delete", "clock")
+        listed = answers(fleet, "show", run)[0]["refreshes"]
+        assert len(listed) == 40 and all(want[it["version"] - 1][it["input"]] == it["table_version"] for it in listed)
+        assert lose_saved_files(fleet)
+        start(fleet.workers)
+        assert rows(run) == want
+        assert rows(fleet.command("fork", run, "--at", 20).stdout.strip()) == want[20:]
+
+
 def test_an_input_that_no_longer_fits_pauses_the_run_until_it_does(tmp_path):
     with Cluster(tmp_path / "cluster", 2) as cluster:
         live = Live(cluster, tmp_path)

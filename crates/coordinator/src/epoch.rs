@@ -172,6 +172,8 @@ impl Coordinating<'_> {
         let has_stream = submission.has_stream();
         let retained_versions = executor.plan.graph.retained_versions.filter(|_| self.lease.stops_after.is_none());
         let retention = Retention::new(retained_versions, &head);
+        let planned_until =
+            executor.plan.graph.iterations.min(submission.lasts_until(head.version + 1).unwrap_or(u64::MAX));
         let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
@@ -184,7 +186,7 @@ impl Coordinating<'_> {
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
             moved = stragglers::even_out(self.lease, &self.loop_end, &executor, start_time), if lost.is_none() => moved?,
-            planned = replan::improve(self.lease, &self.loop_end, &executor), if lost.is_none() => planned?,
+            planned = replan::improve(self.lease, &self.loop_end, &executor, planned_until), if lost.is_none() => planned?,
         }
         let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);
         Err(if is_still_led { Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup) } else { Outcome::Done })

@@ -45,7 +45,11 @@ pub(crate) async fn run(lease: &Lease, loop_end: &LoopEnd, retention: &Retention
     let change = |record: &mut RunRecord| {
         record.refreshes = Some(refreshed.refreshes);
         record.real_places.add(refreshed.real_places.iter());
-        record.replans.forget();
+        // What was counted is of other rows. And the limit on changes of plan is not for months.
+        match record.replans.fallback() {
+            Some(_) => record.replans.forget(),
+            None => record.replans = Default::default(),
+        }
         loop_end.report(record);
     };
     lease.write(change).await

@@ -7,7 +7,9 @@ use std::{future::pending, sync::Arc};
 
 use baton_optimizer::Replanning;
 use baton_plan::{Replan, Strategy};
-use baton_protocol::{bounds::MAX_REVISION_BYTES, codec, ledger::Ledger, record::RunRecord, replans::stretch_of};
+use baton_protocol::{
+    Version, bounds::MAX_REVISION_BYTES, codec, ledger::Ledger, record::RunRecord, replans::stretch_of,
+};
 use baton_runtime::{Executor, fan_out};
 
 use crate::{
@@ -20,8 +22,13 @@ pub(crate) fn revision(record: &RunRecord) -> Replan {
     record.replans.revision().and_then(|revision| codec::decode(revision).ok()).unwrap_or_default()
 }
 
-/// Returns once the record names another plan.
-pub(crate) async fn improve(lease: &Lease, loop_end: &LoopEnd, executor: &Arc<Executor>) -> Result<(), Deposed> {
+/// Returns once the record names another plan. That has to pay by the `last` version that it would serve.
+pub(crate) async fn improve(
+    lease: &Lease,
+    loop_end: &LoopEnd,
+    executor: &Arc<Executor>,
+    last: Version,
+) -> Result<(), Deposed> {
     let (service, start) = (&lease.service, &executor.start);
     let is_allowed = match start.tuning.replanning {
         Replanning::Never => false,
@@ -38,7 +45,7 @@ pub(crate) async fn improve(lease: &Lease, loop_end: &LoopEnd, executor: &Arc<Ex
         loop_end.ledger.until(|ledger| stretch_of(next(ledger), start.first) > stretches).await;
         let next = loop_end.ledger.peek(next);
         stretches = stretch_of(next, start.first);
-        let iterations = executor.plan.graph.iterations.saturating_sub(next);
+        let iterations = last.saturating_sub(next);
         if iterations == 0 {
             return pending().await;
         }

@@ -132,8 +132,7 @@ impl Worker {
         version: Version,
     ) -> Result<FileName, Refusal> {
         let (run, contents) = (&record.run, stored::encode(submission));
-        let in_force_until =
-            submission.inputs.iter().filter_map(|input| input.lasts_until(version)).min().unwrap_or(version);
+        let in_force_until = submission.lasts_until(version).unwrap_or(version);
         let file = FileName::kept_until(in_force_until, Digest::of(&contents));
         let mut list = match record.refreshes {
             Some(newest) => self.parts.store.load(run, &[newest]).await.map_err(out_of_reach)?,

@@ -17,6 +17,11 @@ impl PinnedInput {
 }
 
 impl Submission {
+    /// The last version that has the same submission as this one, unless all have.
+    pub fn lasts_until(&self, version: Version) -> Option<Version> {
+        self.inputs.iter().filter_map(|input| input.lasts_until(version)).min()
+    }
+
     /// Whether this is the first version to need a later submission.
     pub fn is_outdated_in(&self, version: Version) -> bool {
         self.refreshed_for != Some(version) && self.inputs.iter().any(|input| input.is_refreshed_for(version))
