@@ -27,16 +27,13 @@ pub fn values_before(neighbour: Neighbour, share: f64) -> Kernel {
     Kernel::new(format!("values_before[{neighbour:?} {share}]"), None, move |arguments| {
         let before = |count: i64| match neighbour {
             Neighbour::Reaching => ((i128::from(count) * parts(share) - 1) / PARTS) as i64,
-            Neighbour::Below => position(count, share).floor() as i64,
-            Neighbour::Above => position(count, share).ceil() as i64,
+            Neighbour::Below => position(count, share) as i64,
+            Neighbour::Above => {
+                let position = position(count, share);
+                position as i64 + i64::from(position > position as i64 as f64)
+            }
         };
-        // The rows of a group are together.
-        let mut last = (0, before(0));
-        let places = arguments[0].as_primitive::<Int64Type>().values().iter().map(|&count| {
-            last = if count == last.0 { last } else { (count, before(count)) };
-            last.1
-        });
-        Ok(Arc::new(PrimitiveArray::<Int64Type>::new(places.collect(), arguments[0].nulls().cloned())))
+        Ok(Arc::new(arguments[0].as_primitive::<Int64Type>().unary::<_, Int64Type>(before)))
     })
 }
 

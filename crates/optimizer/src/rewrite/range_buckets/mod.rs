@@ -49,6 +49,8 @@ enum Method {
 enum Way {
     /// From the row's place, to which the rows of the earlier range buckets are added.
     Place,
+    /// It is the size of the whole partition.
+    Size,
     /// `dense_rank`: the earlier range buckets' groups of peers are added, once they are sorted.
     Dense,
     /// An aggregate of all rows so far goes on from that of the earlier range buckets.
@@ -61,6 +63,8 @@ enum Way {
 struct Bucketing {
     /// How many leading bits make a range bucket.
     bits: i32,
+    /// What places and sizes are counted by: see [`places::counting`].
+    count: AggregateCall,
     /// The positions of the calls that any reader needs, and their ways.
     ways: Vec<(usize, Way)>,
     settling: Option<Settling>,
@@ -109,9 +113,10 @@ impl Method {
             return Some(Self::Count(needed));
         }
 
-        let ways: Vec<_> =
-            needed.into_iter().map(|at| Some((at, Way::of(&window.calls[at])?))).collect::<Option<_>>()?;
-        let are_places = ways.iter().all(|(_, way)| matches!(way, Way::Place));
+        let count = places::counting(window, &needed);
+        let way = |at: usize| Some((at, Way::of(window, &window.calls[at], &count)?));
+        let ways: Vec<_> = needed.into_iter().map(way).collect::<Option<_>>()?;
+        let are_places = ways.iter().all(|(_, way)| matches!(way, Way::Place | Way::Size));
         let settling = are_places.then(|| Settling::of(facts, node, window)).flatten();
         // Settling costs a few rows little, and spares many their sort. So it assumes that a guess is far too low.
         let is_guess = settling.is_some() && estimate.is_wild_guess() && !facts.is_counted;
@@ -122,9 +127,11 @@ impl Method {
             || !has_prepared_order(facts, *input, window);
         let least_rows = if settling.is_some() { LEAST_SETTLING_PARTITION_ROWS } else { LEAST_PARTITION_ROWS };
         let pays = is_large(rows) && partition_rows >= least_rows && beats_prepared;
-        let bits = (partition_rows.log2() as i32 - RANGE_BUCKET_ROWS_BITS).clamp(3, 12);
+        // A quantile leaves one range bucket open, and fewer are counted more quickly.
+        let most_bits = if settling.is_some() && !count.arguments.is_empty() { 6 } else { 12 };
+        let bits = (partition_rows.log2() as i32 - RANGE_BUCKET_ROWS_BITS).clamp(3, most_bits);
         let is_possible = baton_plan::has_range_buckets(&window.order_by[0].value.data_type);
-        (is_possible && (pays || must_cut)).then_some(Self::Cut(Bucketing { bits, ways, settling }.into()))
+        (is_possible && (pays || must_cut)).then_some(Self::Cut(Bucketing { bits, count, ways, settling }.into()))
     }
 }
 
@@ -149,7 +156,7 @@ fn has_prepared_order(facts: &Facts, mut node: NodeId, window: &Window) -> bool 
 }
 
 impl Way {
-    fn of(call: &WindowCall) -> Option<Self> {
+    fn of(window: &Window, call: &WindowCall, count: &AggregateCall) -> Option<Self> {
         use WindowFunction::*;
         let frame = &call.frame;
         let ends_here = frame.end_bound == Bound::CurrentRow
@@ -157,6 +164,8 @@ impl Way {
         match &call.function {
             RowNumber | Rank | PercentRank | CumeDist | Ntile(_) => Some(Self::Place),
             DenseRank => Some(Self::Dense),
+            _ if window.total(call) == Some(count) => Some(Self::Size),
+            _ if places::up_to_peers(call) == Some(count) => Some(Self::Place),
             Aggregate(aggregate) if frame.start_bound.is_unbounded() && ends_here => {
                 let is_possible = running::can_go_on(aggregate) && aggregate.data_type == call.data_type;
                 is_possible.then(|| Self::Running(aggregate.clone()))

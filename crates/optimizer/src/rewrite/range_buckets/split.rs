@@ -10,7 +10,7 @@ use super::{
     places,
     running::{self, Measure, Measured, measure_range_buckets},
 };
-use crate::rewrite::builder::{Builder, aggregate, binary, count, numbering};
+use crate::rewrite::builder::{Builder, aggregate, binary, numbering};
 
 /// Gives the node that has the window's rows.
 pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, bucketing: &Bucketing) -> NodeId {
@@ -21,8 +21,8 @@ pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, buc
     let keys = builder
         .as_columns(&mut rows, partition.chain([("range_bucket", first.value.range_bucket(bucketing.bits))]).collect());
 
-    let (measures, firsts) = measures(ways);
-    let is_measured = ways.iter().any(|(_, way)| matches!(way, Way::Place | Way::Running(_)));
+    let (measures, firsts) = measures(bucketing);
+    let is_measured = ways.iter().any(|(_, way)| matches!(way, Way::Place | Way::Size | Way::Running(_)));
     let table = is_measured.then(|| measure_range_buckets(&mut builder, rows, &keys, first, &measures));
     let look_up =
         |builder: &mut Builder, rows: &mut NodeId, table| Measured::of(&builder.join(rows, &keys, table), keys.len());
@@ -43,6 +43,7 @@ pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, buc
         let written = &window.calls[*at];
         let call = match way {
             Way::Place => places::within_range_bucket(written),
+            Way::Size => numbering(WindowFunction::Rank),
             Way::Dense => numbering(WindowFunction::DenseRank),
             Way::Running(call) => running::within_range_bucket(written, call, &earlier(&measured, first)),
             Way::Near(reach) => reach.within_range_bucket(written),
@@ -69,6 +70,7 @@ pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, buc
                 let Measured { total, earlier, .. } = measured.as_ref().expect("it is joined");
                 places::result(&window.calls[*at], binary(Plus, &earlier[0], within), total)
             }
+            Way::Size => measured.as_ref().expect("it is joined").total.clone(),
             Way::Dense => binary(Plus, &earlier(&dense, 0)[0], within),
             Way::Running(call) => running::result(call, within, &earlier(&measured, first)),
             Way::Near(_) => within.clone(),
@@ -84,8 +86,8 @@ pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, buc
 
 /// What the calls need to know of the earlier range buckets, beginning with their rows; and where each call's own part
 /// begins.
-fn measures(ways: &[(usize, Way)]) -> (Vec<Measure>, Vec<usize>) {
-    let (mut measures, mut firsts) = (vec![Measure::counting("rows", count())], Vec::new());
+fn measures(Bucketing { ways, count, .. }: &Bucketing) -> (Vec<Measure>, Vec<usize>) {
+    let (mut measures, mut firsts) = (vec![Measure::counting("rows", count.clone())], Vec::new());
     for (_, way) in ways {
         firsts.push(measures.len());
         if let Way::Running(call) = way {

@@ -10,7 +10,7 @@ mod trace;
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateFunction, Expr, NodeId, Relation, Window, WindowFunction, fields_of};
-use datafusion_expr::Operator::{IsNotDistinctFrom, Plus};
+use datafusion_expr::Operator::{Gt, IsNotDistinctFrom, Plus};
 
 use self::{
     readers::{Concern, Walk},
@@ -19,7 +19,7 @@ use self::{
 use super::{places, running::Measured};
 use crate::{
     analysis::Facts,
-    rewrite::builder::{Builder, aggregate, binary, integer, not},
+    rewrite::builder::{Builder, aggregate, binary, either, integer, not},
 };
 
 /// About so many of the rows are in open range buckets.
@@ -49,8 +49,18 @@ impl Settling {
         let (mut results, mut traces) = (Vec::new(), trace::Traces::new());
         for &column in facts.needs.outputs[node].range(width..) {
             let call = &window.calls[column - width];
+            if window.total(call).is_some() {
+                results.push((column, total.clone()));
+                traces.insert(column, Trace::known(total.clone()));
+                continue;
+            }
+            // A count of values leaves out the range bucket of the NULLs.
+            let first = match call.function {
+                WindowFunction::Aggregate(_) => either(binary(Gt, &own, &integer(0)), integer(1), integer(0)),
+                _ => integer(1),
+            };
             let [low, high] =
-                [&integer(1), &own].map(|place| places::result(call, binary(Plus, &earlier[0], place), &total));
+                [&first, &own].map(|place| places::result(call, binary(Plus, &earlier[0], place), &total));
             results.push((column, low.clone()));
             traces.insert(
                 column,

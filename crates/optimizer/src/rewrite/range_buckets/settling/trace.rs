@@ -29,6 +29,11 @@ pub(super) struct Threshold {
 }
 
 impl Trace {
+    /// A value that is the same at every place.
+    pub fn known(value: Expr) -> Self {
+        Self { bounds: Some([value.clone(), value]), differs: Vec::new() }
+    }
+
     /// A value that is not `is_coarse` differs in nearly every range bucket, and is taken to do so in all.
     pub fn between(low: Expr, high: Expr, is_coarse: bool) -> Self {
         let differs = if is_coarse { binary(IsDistinctFrom, &low, &high) } else { Expr::literal(true.into()) };
@@ -57,7 +62,7 @@ impl Tracer<'_> {
             differs.extend((!differs.contains(test)).then(|| test.clone()));
         }
         if differs.is_empty() {
-            return None;
+            return known(expr, traces).filter(|_| !columns_of([expr]).is_empty()).map(Trace::known);
         }
         let bounds = |at: usize| children[at].as_ref()?.bounds.clone();
         Some(match &expr.kind {
@@ -90,6 +95,18 @@ impl Tracer<'_> {
         thresholds.extend((at == thresholds.len()).then_some(threshold));
         Some([0, 1].map(|end| Expr::column(self.first_column + 2 * at + end, value.data_type.clone())))
     }
+}
+
+/// The value of an expression that cannot fail, and reads only columns that are [known](Trace::known).
+fn known(expr: &Expr, traces: &Traces) -> Option<Expr> {
+    if let Some(column) = expr.as_column() {
+        return Some(traces.get(&column).filter(|trace| trace.differs.is_empty())?.bounds.as_ref()?[0].clone());
+    }
+    let children = expr.children().into_iter().map(|child| known(child, traces)).collect::<Option<Vec<_>>>()?;
+    let mut value = (expr.is_total() && !expr.depends_on_version()).then(|| expr.clone())?;
+    value.children_mut().into_iter().zip(children).for_each(|(child, known)| *child = known);
+    // A chain of steps could double it again and again.
+    Some(value).filter(|value| value.effort() <= 4 * Expr::CALL_EFFORT)
 }
 
 fn compared(operator: Operator, [least, most]: [Expr; 2], [other_least, other_most]: [Expr; 2]) -> Trace {
