@@ -34,7 +34,7 @@ impl Evaluator {
         Self { dag: builder.finish(), roots, kernels, is_lazy: false }
     }
 
-    /// The same, but arithmetic on floats is put off until a result is read, for a caller that uses [`crate::each_tile`].
+    /// The same, but arithmetic on floats is put off until a result is read, and is then done in one pass with what reads it.
     pub fn lazy(self) -> Self {
         Self { is_lazy: true, ..self }
     }

@@ -14,7 +14,7 @@
 //! | module | what it is |
 //! | --- | --- |
 //! | `allocator` | a front end for the memory allocator |
-//! | `simd` | loops that use the processor's vector instructions |
+//! | `simd` | loops, and an interpreter of arithmetic on floats, that use the processor's vector instructions |
 //! | `hash` | hashes of single values |
 //! | `column` | one column, and the ways to store it |
 //! | `batch` | columns of equal length |
@@ -52,7 +52,7 @@ pub use allocator::Allocator;
 pub use batch::Batch;
 pub use bounds::{Bounds, BoundsContext, BoundsEvaluator, Mask, RuleBounds};
 pub use column::{
-    Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selection, TILE_ROWS, Values, each_tile,
+    Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selection, TILE_ROWS, Values, condense_runs, each_tile,
     is_stored_as_ints,
 };
 pub use eval::Kernels;

@@ -30,7 +30,9 @@ impl Grouping {
     pub fn ids(&self) -> Cow<'_, [Id]> {
         match self {
             Self::Runs { groups, starts } => {
-                runs(groups, starts).flat_map(|(group, rows)| rows.map(move |_| group as Id)).collect()
+                let mut ids = Vec::with_capacity(starts[groups.len()] as usize);
+                runs(groups, starts).for_each(|(group, rows)| ids.resize(rows.end, group as Id));
+                ids.into()
             }
             Self::Ids(ids) | Self::Segments { ids, .. } => ids.into(),
             Self::Coded { codes, groups, .. } => codes.look_up(groups).into(),

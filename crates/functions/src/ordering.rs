@@ -48,6 +48,7 @@ pub fn float_to_ordinal(float: f64) -> i64 {
 }
 
 /// The opposite of [`float_to_ordinal`].
+#[inline(always)]
 pub fn ordinal_to_float(ordinal: i64) -> f64 {
     f64::from_bits(flip_negative(ordinal) as u64)
 }

@@ -3,6 +3,8 @@
 //! This costs about as much as one iteration would. After it, every look-up of that key is next to the one before, and
 //! a batch has a narrow range of keys. It changes only the speed: no operator takes the order on trust.
 
+use std::ops::RangeInclusive;
+
 use arrow::{array::Array, datatypes::DataType};
 use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values, hash_rows, simd};
 
@@ -10,7 +12,7 @@ use baton_functions::ordering::bools_as_ints;
 
 use crate::{
     Result,
-    keys::{Codes, ColumnIds, PackedKeys},
+    keys::{ColumnIds, PackedKeys, possible_values},
     order::{Buckets, Digits, Direction, Order},
 };
 
@@ -22,20 +24,22 @@ pub(crate) fn by_key(batches: &[Batch], key: &[usize], kernels: Kernels) -> Resu
     cluster(batches, key, MOST_ROWS, kernels)
 }
 
-/// The same by as many of the `categories` as leave long runs, and within stretches that fit in the cache.
+/// The same by as many of the `categories` as leave runs, those with the fewest values first. A stretch fits in the cache,
+/// unless that would make the runs short.
 pub(crate) fn by_categories(batches: &[Batch], categories: &[usize]) -> Result<Vec<Batch>> {
-    const STRETCH_ROWS: usize = 8 * BATCH_ROWS;
-    const RUN_ROWS: usize = 64;
+    const STRETCH_ROWS: RangeInclusive<usize> = 8 * BATCH_ROWS..=32 * BATCH_ROWS;
+    const RUN_ROWS: RangeInclusive<usize> = 8..=1024;
     let Some(sample) = batches.iter().max_by_key(|batch| batch.rows()) else { return Ok(Vec::new()) };
-    let count = |&at: &usize| Some((Codes::of(&sample.columns()[at..=at], sample.rows())?.count, at));
+    let count = |&at: &usize| Some((possible_values(sample.column(at))?, at));
     let mut counts = Vec::from_iter(categories.iter().filter_map(count));
     counts.sort_unstable();
-    let mut room = STRETCH_ROWS.min(batches.iter().map(Batch::rows).sum()) / RUN_ROWS;
+    let (most_rows, mut runs) = (batches.iter().map(Batch::rows).sum::<usize>().min(*STRETCH_ROWS.end()), 1);
     let key = Vec::from_iter(counts.into_iter().map_while(|(count, at)| {
-        room /= count;
-        (room > 0).then_some(at)
+        runs = Some(runs * count).filter(|runs| runs * RUN_ROWS.start() <= most_rows)?;
+        Some(at)
     }));
-    if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, STRETCH_ROWS, Kernels::Fast) }
+    let stretch_rows = (runs * RUN_ROWS.end()).clamp(*STRETCH_ROWS.start(), *STRETCH_ROWS.end());
+    if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, stretch_rows, Kernels::Fast) }
 }
 
 fn cluster(batches: &[Batch], key: &[usize], most_rows: usize, kernels: Kernels) -> Result<Vec<Batch>> {

@@ -10,7 +10,7 @@ use baton_plan::{EdgeId, StageId};
 
 use crate::{
     Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, coalesce::Coalescer, key_cache::Entries,
-    punctuation,
+    layers::Layers, punctuation,
 };
 
 /// How often a lane calls its [`Supervisor`].
@@ -61,7 +61,7 @@ pub(crate) trait Operation: Send {
         Ok(())
     }
 
-    /// Takes between one and [`BATCH_ROWS`] rows.
+    /// Takes between one and [`BATCH_ROWS`] rows, or [`Layers::MOST_ROWS`].
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()>;
 
     /// Takes as many partial groups of rows that it will not be given. Only an aggregate has any.
@@ -369,7 +369,8 @@ impl Downstream<'_, '_> {
     /// Goes a slice at a time, so that each slice is still in the cache for the last reader.
     fn deliver(&mut self, batch: &Batch) -> Result<()> {
         self.position.inspect(|&position| self.ledger.charge(position));
-        let (mut offset, mut step) = (0, BATCH_ROWS);
+        let has_layers = batch.rows() > BATCH_ROWS && Layers::of(batch.columns()).is_some();
+        let (mut offset, mut step) = (0, if has_layers { Layers::MOST_ROWS } else { BATCH_ROWS });
         while offset < batch.rows() {
             let slice = batch.slice(offset, step.min(batch.rows() - offset));
             if slice.is_too_wide() {

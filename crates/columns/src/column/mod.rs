@@ -12,6 +12,8 @@ pub(crate) mod gather;
 mod hits;
 mod ints;
 mod look_up;
+mod operand;
+mod program;
 mod scrub;
 mod selection;
 mod serial;
@@ -40,13 +42,14 @@ pub(crate) use convert::{constant_int, int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub use fixed::Lineage;
+pub(crate) use formula::Step;
 pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
 pub use look_up::LookUp;
 use parking_lot::Mutex;
 pub use selection::Selection;
 pub(crate) use serial::Serial;
-pub use tiles::{TILE_ROWS, each_tile};
+pub use tiles::{TILE_ROWS, condense_runs, each_tile};
 pub use values::Values;
 pub(crate) use weak::WeakColumn;
 
@@ -334,7 +337,7 @@ impl Column {
                     Recipe::Taken(from, selection) => gather::take(from, selection),
                     Recipe::Hits(hits) => hits.lists(self.rows()),
                     Recipe::Formula(formula) => {
-                        let floats = tiles::collect(&[[self]]).remove(0);
+                        let floats = tiles::collect(&[self]).remove(0);
                         Stored::new(Values::Float(floats), formula.nulls.clone())
                     }
                 })

@@ -63,7 +63,7 @@ impl Selection {
 
     /// Where each run of equal positions starts, and then the number of rows; if the runs are long.
     pub(super) fn long_runs(&self) -> Option<&[u32]> {
-        const RUN_ROWS: usize = 32;
+        const RUN_ROWS: usize = 128;
         let changes = |rows: usize| {
             let changes = self.positions().changes(rows);
             ((simd::count_set(&changes) + 1) * RUN_ROWS <= rows).then_some(changes)

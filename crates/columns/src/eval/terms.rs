@@ -1,6 +1,5 @@
 //! Finds the weighted sums among a graph's nodes, for [`crate::fast::linear`].
 
-use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
 use super::{
@@ -10,29 +9,21 @@ use super::{
 use crate::{fast::linear::Term, plain::Function};
 
 impl Dag {
-    /// The terms of `form`, in order, if it is a sum, a difference or a product of numbers. A node that has other
+    /// The terms of `form`, in order, if it is a sum, a difference or a product of integers. A node that has other
     /// readers is not looked into, since its value is needed anyway.
     pub(super) fn terms(&self, form: &Form) -> Option<Vec<Term<NodeId>>> {
-        let data_type = Some(&form.data_type).filter(|of| of.is_integer() || **of == DataType::Float64)?;
+        let data_type = Some(&form.data_type).filter(|of| of.is_integer())?;
         let inner = |id: NodeId| {
             let node = &self.nodes[id];
             (!node.is_shared && node.form.data_type == *data_type).then_some(&node.form)
         };
-        let factor = |id: NodeId| match inner(id) {
-            Some(Form { step: Step::Apply(Function::Cast), arguments, data_type: DataType::Float64, .. })
-                if self.nodes[arguments[0]].form.data_type.is_integer() =>
-            {
-                arguments[0]
-            }
-            _ => id,
-        };
         let term = |id: NodeId, is_subtracted| match inner(id).and_then(binary) {
-            Some((Operator::Multiply, x, y)) => Term { is_subtracted, factors: (factor(x), Some(factor(y))) },
-            _ => Term { is_subtracted, factors: (factor(id), None) },
+            Some((Operator::Multiply, x, y)) => Term { is_subtracted, factors: (x, Some(y)) },
+            _ => Term { is_subtracted, factors: (id, None) },
         };
         let mut link = binary(form)?;
         if let (Operator::Multiply, x, y) = link {
-            return Some(vec![Term { is_subtracted: false, factors: (factor(x), Some(factor(y))) }]);
+            return Some(vec![Term { is_subtracted: false, factors: (x, Some(y)) }]);
         }
         let mut terms = Vec::new();
         while let (operator @ (Operator::Plus | Operator::Minus), left, right) = link {

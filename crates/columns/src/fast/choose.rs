@@ -35,10 +35,13 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
     if let [(value, chosen), (null, _)] = branches
         && null.as_constant().is_some_and(ScalarValue::is_null)
         && (data_type.is_integer() || data_type.is_decimal() || data_type == &DataType::Float64)
-        && !matches!(value.values(), Values::Arrow(_))
+        && (data_type == &DataType::Float64 || !matches!(value.values(), Values::Arrow(_)))
     {
         let valid = NullBuffer::union(value.nulls(), Some(&NullBuffer::new(chosen.clone())));
-        return Some(Column::new(data_type.clone(), value.values().clone(), valid));
+        return match value.is_unread_formula() {
+            true => floats::blend(chosen, value, null, valid),
+            false => Some(Column::new(data_type.clone(), value.values().clone(), valid)),
+        };
     }
     match data_type {
         DataType::Boolean => {

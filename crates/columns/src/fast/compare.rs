@@ -3,7 +3,7 @@
 use std::ops::Not;
 
 use arrow::{
-    array::{BooleanBufferBuilder, Datum, StringViewArray},
+    array::{Datum, StringViewArray},
     buffer::{BooleanBuffer, NullBuffer},
     compute::kernels::{cmp, comparison},
     datatypes::DataType,
@@ -15,8 +15,9 @@ use super::{both_valid, operand::IntOperand};
 use crate::{
     Column, Int, Values,
     column::width::{TEXT_FACTOR, most_bytes},
-    column::{constant_int, with_width},
-    each_tile, simd, with_ints,
+    column::{constant_int, tiles, with_width},
+    simd::{self, Op},
+    with_ints,
 };
 
 /// Every comparison is one of these, with its sides swapped or its result negated.
@@ -116,7 +117,8 @@ fn slots(test: Test, left: &Column, right: &Column) -> Option<BooleanBuffer> {
         (data_type, _) if data_type != right.data_type() => None,
         (DataType::Boolean, Test::Equal) => Some(!&(left.bools()? ^ right.bools()?)),
         (DataType::Boolean, Test::Greater) => Some(left.bools()? & &right.bools()?.not()),
-        (DataType::Float64, _) => Some(floats(test, left, right)),
+        (DataType::Float64, Test::Equal) => Some(tiles::compare(Op::Equal, left, right)),
+        (DataType::Float64, Test::Greater) => Some(tiles::compare(Op::Greater, left, right)),
         (DataType::Utf8, _) if [left, right].iter().all(|side| side.has_more_text_than(most_text)) => None,
         (DataType::Utf8, _) => texts(test, left, right),
         _ => Some(ints(test, IntOperand::new(left)?, IntOperand::new(right)?, rows)),
@@ -136,18 +138,6 @@ fn ints(test: Test, x: IntOperand, y: IntOperand, rows: usize) -> BooleanBuffer 
             }
         }),
     }
-}
-
-fn floats(test: Test, left: &Column, right: &Column) -> BooleanBuffer {
-    let mut bits = BooleanBufferBuilder::new(left.rows());
-    each_tile(&[[left, right]], |_, rows, [x, y]| {
-        let own = match test {
-            Test::Equal => simd::zip_bits(x, y, rows.len(), |a, b| (a == b) | a.is_nan() & b.is_nan()),
-            Test::Greater => simd::zip_bits(x, y, rows.len(), |a, b| ((a > b) | a.is_nan()) & !b.is_nan()),
-        };
-        bits.append_buffer(&own);
-    });
-    bits.finish()
 }
 
 fn texts(test: Test, left: &Column, right: &Column) -> Option<BooleanBuffer> {

@@ -1,13 +1,12 @@
-//! A weighted sum of columns, such as a model's score. No product and no widened column is ever written out.
+//! A weighted sum of integers, such as a model's score. No product and no widened column is ever written out.
 //!
-//! Integers are added to a strip of sums that stays in the nearest cache. Floats take one step of a formula for each term.
+//! The terms are added to a strip of sums that stays in the nearest cache.
 
 use arrow::{buffer::NullBuffer, datatypes::DataType};
-use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use super::{
-    arithmetic, floats,
+    arithmetic,
     operand::{IntOperand, int_column, within},
 };
 use crate::{
@@ -19,17 +18,17 @@ use crate::{
 
 const STRIP_ROWS: usize = 256;
 
-/// One or two factors, added or subtracted. In a sum of floats, a factor may be an integer that awaits its cast.
+/// One or two factors, added or subtracted.
 pub(crate) struct Term<T> {
     pub is_subtracted: bool,
     pub factors: (T, Option<T>),
 }
 
-/// The terms added from left to right, with the very roundings, or the absence of overflow, of doing so step by step.
+/// The terms added from left to right, if no step of that can overflow.
 pub(crate) fn sum(terms: &[Term<Column>], data_type: &DataType) -> Option<Column> {
     // Constants alone are remembered, and stay constants.
     terms.iter().flat_map(Term::factors).find(|factor| factor.as_constant().is_none())?;
-    if data_type == &DataType::Float64 { float_sum(terms) } else { int_sum(terms, data_type) }
+    int_sum(terms, data_type)
 }
 
 impl<T> Term<T> {
@@ -40,13 +39,9 @@ impl<T> Term<T> {
 
 impl Term<Column> {
     /// The term as a constant and a column. `None` for the constant stands for one.
-    fn split<W>(
-        &self,
-        weight: impl Fn(&ScalarValue) -> Option<W>,
-        multiply: impl Fn(&Column, &Column) -> Option<Column>,
-    ) -> Option<(Option<W>, Column)> {
+    fn split(&self, multiply: impl Fn(&Column, &Column) -> Option<Column>) -> Option<(Option<i64>, Column)> {
         let (first, Some(second)) = &self.factors else { return Some((None, self.factors.0.clone())) };
-        Some(match [first, second].map(|factor| factor.as_constant().and_then(&weight)) {
+        Some(match [first, second].map(|factor| factor.as_constant().and_then(constant_int)) {
             [Some(weight), _] => (Some(weight), second.clone()),
             [_, Some(weight)] => (Some(weight), first.clone()),
             _ => (None, multiply(first, second)?),
@@ -59,7 +54,7 @@ fn int_sum(terms: &[Term<Column>], data_type: &DataType) -> Option<Column> {
     if terms.iter().flat_map(Term::factors).any(|factor| factor.data_type() != data_type) {
         return None;
     }
-    let split = terms.iter().map(|term| term.split(constant_int, multiply)).collect::<Option<Vec<_>>>()?;
+    let split = terms.iter().map(|term| term.split(multiply)).collect::<Option<Vec<_>>>()?;
     // The product of two columns is already the result.
     if let ([Term { is_subtracted: false, factors: (_, Some(_)) }], [(None, product)]) = (terms, &split[..]) {
         return Some(product.clone());
@@ -96,43 +91,6 @@ pub(super) fn add_ints<T: Int>(constant: i64, terms: &[(i64, &Ints)], rows: usiz
             }
         },
     )
-}
-
-fn float_sum(terms: &[Term<Column>]) -> Option<Column> {
-    let as_floats = |x: &Column| if x.data_type().is_integer() { floats::from_ints(x) } else { Some(x.clone()) };
-    let multiply = |x: &Column, y: &Column| match y.data_type().is_integer() {
-        true => step(&as_floats(x)?, y, |x, y| x * y),
-        false => step(y, x, |y, x| x * y),
-    };
-    // Adding -0 changes nothing, while adding 0 would turn -0 into 0.
-    let mut sum = Column::constant((-0.0f64).into(), terms[0].factors.0.rows());
-    for (at, term) in terms.iter().enumerate() {
-        if let (x, Some(y)) = &term.factors
-            && x.ptr_eq(y)
-            && !term.is_subtracted
-        {
-            sum = step(&sum, x, |sum, x| sum + x * x)?;
-            continue;
-        }
-        let (weight, column) = term.split(constant_float, multiply)?;
-        let weight = weight.unwrap_or(1.0) * if term.is_subtracted { -1.0 } else { 1.0 };
-        sum = match column.as_constant().and_then(constant_float) {
-            Some(value) => step(&sum, &Column::constant((weight * value).into(), sum.rows()), |sum, x| sum + x)?,
-            None if at == 0 && weight == 1.0 => as_floats(&column)?,
-            None => step(&sum, &column, move |sum, x| sum + weight * x)?,
-        };
-    }
-    Some(sum)
-}
-
-/// `f` of floats and of a factor, which may await its cast.
-#[inline(always)]
-fn step(left: &Column, factor: &Column, f: impl Fn(f64, f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
-    floats::zip_ints(left, factor, f).or_else(|| floats::zip(left, factor, 1, f))
-}
-
-fn constant_float(value: &ScalarValue) -> Option<f64> {
-    if let ScalarValue::Float64(float) = value { *float } else { constant_int(value).map(|int| int as f64) }
 }
 
 fn nulls<W>(split: &[(W, Column)]) -> Option<NullBuffer> {

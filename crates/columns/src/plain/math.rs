@@ -13,6 +13,7 @@ use baton_expr::EvalError;
 use datafusion_expr::ColumnarValue;
 
 use super::conform;
+use crate::simd;
 
 /// The function of this name, or `None` if DataFusion's own is exact.
 pub(super) fn apply(
@@ -41,10 +42,10 @@ pub(super) fn apply(
 
 fn unary(name: &str) -> Option<fn(f64) -> f64> {
     Some(match name {
-        "exp" => super::exp,
-        "ln" => super::ln,
-        "log2" => super::log2,
-        "log" | "log10" => super::log10,
+        "exp" => simd::exp,
+        "ln" => simd::ln,
+        "log2" => simd::log2,
+        "log" | "log10" => simd::log10,
         "cbrt" => libm::cbrt,
         "sin" => libm::sin,
         "cos" => libm::cos,
@@ -65,9 +66,9 @@ fn unary(name: &str) -> Option<fn(f64) -> f64> {
 
 fn binary(name: &str) -> Option<fn(f64, f64) -> f64> {
     Some(match name {
-        "power" => super::power,
+        "power" => simd::power,
         "atan2" => libm::atan2,
-        "log" => |base, x| super::log10(x) / super::log10(base),
+        "log" => |base, x| simd::log10(x) / simd::log10(base),
         _ => return None,
     })
 }

@@ -6,7 +6,6 @@ mod cheap;
 mod compare;
 mod control;
 mod corrections;
-mod exp_ln;
 mod function;
 mod groups;
 mod growth;
@@ -39,9 +38,6 @@ pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
 use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
-pub(crate) use exp_ln::{
-    begin_exp, begin_ln, exp, finish_exp, finish_ln, is_ordinary_power, ln, log2, log10, ordinary_power, power,
-};
 pub(crate) use function::Function;
 pub use sandboxed::{FUNCTION_TASK, use_sandboxes};
 

@@ -1,74 +1,73 @@
 //! Divides many floats by one, without the processor's divider, which takes four times as long. The bits are the same.
+//!
+//! A reciprocal in two floats gives the quotient to 103 bits, and so one of the two floats beside it. Its remainder is
+//! then exact, and by Markstein's theorem one correction with the rounded reciprocal gives the nearest.
 
-use super::{Level, extend, level, vectorised};
+use super::{
+    floats::Floats,
+    register::{LESS, Register},
+};
 
 /// Within these, no step overflows, and none loses bits to an underflow.
 const DIVISORS: std::ops::Range<f64> = 1e-90..1e90;
-const LEAST_DIVIDEND: f64 = 1e-150;
+const LEAST_DIVIDEND: f64 = 1e-140;
 const GREATEST_DIVIDEND: f64 = 1e150;
+/// If a divisor's last `n` bits are zero, no quotient is within `107 - n` bits of the middle between two floats. With so
+/// many, as a whole number mostly has, none needs a correction.
+const SHORT_ZEROS: u32 = 8;
 
-/// Appends `dividend / divisor` for each.
-pub(crate) fn extend_divided(out: &mut Vec<f64>, dividends: &[f64], divisor: f64) {
-    let has_fused_multiply = level() > Level::Baseline;
-    if !(has_fused_multiply && DIVISORS.contains(&divisor.abs()) && by_reciprocal(out, dividends, divisor)) {
-        extend(out, dividends, move |dividend| dividend / divisor);
+/// What follows from a divisor alone.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Divisor {
+    value: f64,
+    /// The nearest float to the reciprocal, or zero if that is of no use.
+    reciprocal: f64,
+    /// Neither part is negative, so a zero keeps its sign.
+    high: f64,
+    low: f64,
+    is_short: bool,
+}
+
+impl Divisor {
+    #[inline(always)]
+    fn new(value: f64) -> Self {
+        let reciprocal = if DIVISORS.contains(&value) { 1.0 / value } else { 0.0 };
+        let high = f64::from_bits(reciprocal.to_bits() - u64::from(reciprocal.mul_add(-value, 1.0) < 0.0));
+        let low = high.mul_add(-value, 1.0) / value;
+        Self { value, reciprocal, high, low, is_short: value.to_bits().trailing_zeros() >= SHORT_ZEROS }
+    }
+
+    /// `x / value`. It remembers the latest `value`. `are_ints` says that `x` has been cast from integers.
+    #[inline(always)]
+    pub(super) fn divide<R: Register, const N: usize>(
+        &mut self,
+        x: Floats<R, N>,
+        value: f64,
+        are_ints: bool,
+    ) -> Floats<R, N> {
+        let has_fused_multiply = R::LANES > 1;
+        if has_fused_multiply && value.to_bits() != self.value.to_bits() {
+            *self = Self::new(value);
+        }
+        if !has_fused_multiply || self.reciprocal.to_bits() == 0 || !(are_ints || are_in_range(x)) {
+            return x / value;
+        }
+        let near = x.mul_add(Floats::from(self.high), x * self.low);
+        if self.is_short {
+            return near;
+        }
+        near.mul_add(Floats::from(value), -x).mul_add(Floats::from(-self.reciprocal), near)
     }
 }
 
-/// A reciprocal in two floats gives one of the two floats beside the quotient. Its remainder is then exact, and by
-/// Markstein's theorem one correction with the rounded reciprocal gives the nearest. Appends nothing unless all are in range.
-fn by_reciprocal(out: &mut Vec<f64>, dividends: &[f64], divisor: f64) -> bool {
-    out.reserve(dividends.len());
-    let slots = &mut out.spare_capacity_mut()[..dividends.len()];
-    let are_in_range = vectorised(
-        #[inline(always)]
-        move |_| {
-            let high = 1.0 / divisor;
-            let (low, mut are_in_range) = (high.mul_add(-divisor, 1.0) / divisor, true);
-            for (slot, &x) in slots.iter_mut().zip(dividends) {
-                let near = x.mul_add(high, x * low);
-                let nearest = near.mul_add(-divisor, x).mul_add(high, near);
-                // The sums would lose the sign of a zero.
-                slot.write(if x == 0.0 { x * high } else { nearest });
-                are_in_range &= (x.abs() < GREATEST_DIVIDEND) & ((x.abs() > LEAST_DIVIDEND) | (x == 0.0));
-            }
-            are_in_range
-        },
-    );
-    if are_in_range {
-        // SAFETY: the loop wrote that many slots.
-        unsafe { out.set_len(out.len() + dividends.len()) };
+/// Zero is, and so is NaN.
+#[inline(always)]
+fn are_in_range<R: Register, const N: usize>(dividends: Floats<R, N>) -> bool {
+    let sizes = dividends.abs();
+    // The bits before those of zero are a NaN, which `min` and `max` pass over.
+    let (before, mut least, mut greatest) = (sizes.add_bits(u64::MAX), R::splat(1.0), R::splat(1.0));
+    for at in 0..N {
+        (least, greatest) = (before.0[at].min(least), sizes.0[at].max(greatest));
     }
-    are_in_range
-}
-
-#[test]
-fn quotients_have_the_bits_of_a_division() {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    let mut random = StdRng::seed_from_u64(1);
-    let odd = [0.0, -0.0, 5e-324, 1e-300, 1e-149, 1e149, f64::MAX, f64::INFINITY, f64::NAN];
-    for round in 0..3000 {
-        // Long stretches of ones or of zeros are the hard cases for a reciprocal.
-        let fraction = random.random::<u64>() >> random.random_range(12..64) ^ [0, (1 << 52) - 1][round % 2];
-        let divisor =
-            f64::from_bits(random.random::<u64>() & 1 << 63 | random.random_range(680..1370) << 52 | fraction);
-        let mut dividends = vec![odd[round % odd.len()]];
-        for _ in 0..100 {
-            // The quotient is very near to the middle between two floats.
-            let x = random.random_range(1.0..2.0f64).mul_add(divisor, divisor * f64::EPSILON / 2.0);
-            dividends.extend([x, -x.next_up(), x.next_down(), f64::from(random.random::<i32>())]);
-        }
-        for divisor in [divisor, odd[round / 9 % odd.len()], round as f64] {
-            super::at_each_level(|| {
-                let mut got = Vec::new();
-                extend_divided(&mut got, &dividends, divisor);
-                assert_eq!(got.len(), dividends.len());
-                for (got, x) in got.into_iter().zip(&dividends) {
-                    let want = x / divisor;
-                    assert!(got.to_bits() == want.to_bits() || got.is_nan() && want.is_nan(), "{x:e} / {divisor:e}");
-                }
-            });
-        }
-    }
+    least.test::<LESS>(R::splat(LEAST_DIVIDEND)) | R::splat(GREATEST_DIVIDEND).test::<LESS>(greatest) == 0
 }

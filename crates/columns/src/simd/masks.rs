@@ -31,6 +31,7 @@ impl<T: Copy> Side<'_, T> {
 }
 
 /// A bitmap as aligned words. The bits beyond its length may be anything.
+#[derive(Clone)]
 pub(crate) struct Words(ScalarBuffer<u64>);
 
 impl Words {
@@ -108,15 +109,8 @@ fn pair_bits<A: Copy>(left: &[A], right: &[A], f: impl Fn(A, A) -> bool) -> Bool
 /// `chosen` for each row whose bit is set, and `other` for the rest.
 #[inline(always)]
 pub fn blend<T: Copy>(mask: &BooleanBuffer, chosen: Side<T>, other: Side<T>) -> Vec<T> {
-    let mut out = Vec::with_capacity(mask.len());
-    extend_blended(&mut out, &Words::new(mask), mask.len(), chosen, other);
-    out
-}
-
-/// Appends [`blend`] of so many rows.
-#[inline(always)]
-pub(crate) fn extend_blended<T: Copy>(out: &mut Vec<T>, words: &[u64], rows: usize, chosen: Side<T>, other: Side<T>) {
-    out.reserve(rows);
+    let (words, rows) = (&Words::new(mask), mask.len());
+    let mut out = Vec::with_capacity(rows);
     let (slots, rest) = out.spare_capacity_mut()[..rows].as_chunks_mut::<64>();
 
     for (slot, row) in rest.iter_mut().zip(slots.len() * 64..) {
@@ -128,7 +122,8 @@ pub(crate) fn extend_blended<T: Copy>(out: &mut Vec<T>, words: &[u64], rows: usi
         blend_chunks(slots, words, chunks(chosen, &repeated.0), chunks(other, &repeated.1));
     }
     // SAFETY: every whole chunk has been written, and the rest.
-    unsafe { out.set_len(out.len() + rows) };
+    unsafe { out.set_len(rows) };
+    out
 }
 
 /// The chunks of a side, and the step from one row's chunk to the next.

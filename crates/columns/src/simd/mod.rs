@@ -2,23 +2,31 @@
 
 mod bitwise;
 mod compress;
+mod condense;
 mod divide;
+mod exp_ln;
 mod flags;
+mod floats;
 mod lookup;
 mod loops;
+mod machine;
 mod masks;
+mod register;
 mod width;
 
 use std::sync::OnceLock;
 
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
-pub(crate) use divide::extend_divided;
+pub(crate) use condense::{Condensed, Condenser};
+pub(crate) use divide::Divisor;
+pub(crate) use exp_ln::{exp, is_ordinary_power, ln, log2, log10, power};
 pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
 pub use loops::{extend, map, zip};
-pub(crate) use loops::{extend_in_two_passes, extend_zipped, fill, prefetch};
+pub(crate) use machine::{Cursor, Instruction, Kernel, Machine, Op, STRIP_ROWS};
 pub use masks::{Side, bits, blend, count_set, zip_bits};
-pub(crate) use masks::{Words, add_where, extend_blended, set_positions};
+pub(crate) use masks::{Words, add_where, set_positions};
+pub(crate) use register::SMALL_TABLE_ROWS;
 pub(crate) use width::{Width, with_width};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.

@@ -13,7 +13,10 @@ use super::{
     build::{binary, case, evaluate, ints, iteration, lit, show, typed},
     random::{COLUMNS, Random},
 };
-use crate::{Batch, Kernels, plain, simd::at_each_level};
+use crate::{
+    Batch, Kernels,
+    simd::{self, at_each_level},
+};
 
 /// Each row's result is what the plain path gives for that row alone, and a batch fails only if one of its rows does.
 pub fn check(expression: &Expr, batch: &Batch, at: &crate::Iteration, seed: u64) {
@@ -112,20 +115,20 @@ fn powers_and_logarithms_are_almost_always_the_nearest_float() {
     let edges = [0.0, -0.0, 1.0, -1.0, 5e-324, 709.78, 709.79, -745.1, -745.2, f64::MAX, f64::INFINITY, f64::NAN];
     let spread = (0..200_000).map(|at| (fraction() - 0.3) * [1e-9, 3.0, 40.0, 1500.0, 1e200][at % 5]);
     for x in spread.chain(edges).chain([f64::NEG_INFINITY]) {
-        compare(x, plain::exp(x), x.exp());
-        compare(x, plain::ln(x), x.ln());
-        compare(x, plain::log2(x), x.log2());
+        compare(x, simd::exp(x), x.exp());
+        compare(x, simd::ln(x), x.ln());
+        compare(x, simd::log2(x), x.log2());
 
         // The C library's log10 is itself off by up to two units.
-        assert!(x <= 0.0 || x.is_nan() || plain::log10(x).to_bits().abs_diff(x.log10().to_bits()) <= 2);
+        assert!(x <= 0.0 || x.is_nan() || simd::log10(x).to_bits().abs_diff(x.log10().to_bits()) <= 2);
         for y in [0.37, -7.9] {
-            compare(x, plain::power(x, y), x.powf(y));
+            compare(x, simd::power(x, y), x.powf(y));
         }
-        compare(x, plain::ln(1.0 + x), (1.0 + x).ln());
+        compare(x, simd::ln(1.0 + x), (1.0 + x).ln());
     }
     println!("{off} of {tried} differ from the C library's");
     assert!(off * 50 < tried);
-    assert_eq!((plain::exp(0.0), plain::ln(1.0), plain::ln(8.0) / plain::ln(2.0)), (1.0, 0.0, 3.0));
+    assert_eq!((simd::exp(0.0), simd::ln(1.0), simd::ln(8.0) / simd::ln(2.0)), (1.0, 0.0, 3.0));
 }
 
 #[test]
@@ -133,12 +136,12 @@ fn whole_powers_and_logarithms_are_exact() {
     for base in 1..20_000u64 {
         for (exponent, exact) in (0..20).map_while(|at| Some((at, base.checked_pow(at).filter(|&all| all < 1 << 53)?)))
         {
-            assert_eq!(plain::power(base as f64, exponent.into()), exact as f64);
+            assert_eq!(simd::power(base as f64, exponent.into()), exact as f64);
         }
-        assert_eq!(plain::power((base * base) as f64, 0.5), base as f64);
+        assert_eq!(simd::power((base * base) as f64, 0.5), base as f64);
     }
-    (-22..=22).for_each(|at| assert_eq!(plain::log10(format!("1e{at}").parse().unwrap()), f64::from(at)));
-    (-1000..1000).for_each(|at| assert_eq!(plain::log2(libm::scalbn(1.0, at)), f64::from(at)));
+    (-22..=22).for_each(|at| assert_eq!(simd::log10(format!("1e{at}").parse().unwrap()), f64::from(at)));
+    (-1000..1000).for_each(|at| assert_eq!(simd::log2(libm::scalbn(1.0, at)), f64::from(at)));
 }
 
 /// DataFusion's kernels were not written to this rule, so each is tried with every short list of common types.

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod build;
+mod formulas;
 mod kernels;
 mod layers;
 mod letters;

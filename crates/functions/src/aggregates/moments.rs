@@ -18,7 +18,6 @@ use super::sum::FloatSums;
 use crate::{
     Accumulator, Aggregate, Failure, Frames, Grouping, Result, Signature, Typing,
     exact::{Dyadic, FloatSum, LEAST_EXPONENT, float_terms},
-    zip,
 };
 
 /// What is made of the sums.
@@ -111,9 +110,10 @@ impl<S: Statistic> Aggregate for OfMoments<S> {
 
     fn over_frames(&self, _: &Signature, frames: &Frames, arguments: &[Column]) -> Result<Column> {
         let terms = Terms::new(&self.1, arguments)?;
+        let floats = terms.floats.iter().map(float_terms).collect::<Result<Vec<_>>>()?;
         let step = |(count, sums, outliers): &mut (i64, Vec<FloatSum>, Outliers), row: usize, sign: i64| {
             *count += sign;
-            for (sum, terms) in sums.iter_mut().zip(&terms.floats) {
+            for (sum, terms) in sums.iter_mut().zip(&floats) {
                 if sign > 0 { sum.add(terms[row]) } else { sum.remove(terms[row]) }
             }
             terms.outliers.get(row).inspect(|own| outliers.add(own, sign));
@@ -164,8 +164,7 @@ impl<S: Statistic> Accumulator for Moments<S> {
             self.outliers.resize_with(self.groups, Outliers::default);
             grouping.each(&mut self.outliers, &outliers, |sums, own| sums.add(own, 1));
         }
-        let terms = Vec::from_iter(floats.into_iter().map(|terms| Column::from_floats(terms, None)));
-        FloatSums::update_together(grouping, self.sums.iter_mut().zip(&terms))
+        FloatSums::update_together(grouping, self.sums.iter_mut().zip(&floats))
     }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
@@ -199,7 +198,9 @@ impl<S: Statistic> Accumulator for Moments<S> {
     fn state_of_rows(&self, arguments: &[Column]) -> Result<Vec<Column>> {
         let (Terms { floats, outliers }, mut state) = (Terms::new(&self.statistic, arguments)?, Vec::new());
         for (sums, terms) in self.sums.iter().zip(floats) {
-            state.extend(sums.state_of_rows(&[Column::from_floats(terms, arguments[0].nulls().cloned())])?);
+            state.extend(
+                sums.state_of_rows(&[Column::from_floats(float_terms(&terms)?, arguments[0].nulls().cloned())])?,
+            );
         }
         state.extend(Outliers::columns(outliers, arguments[0].rows(), self.statistic.moments()));
         Ok(state)
@@ -230,25 +231,28 @@ fn column_of(results: Vec<Option<f64>>) -> Column {
 /// What each row adds to the sums.
 struct Terms {
     /// Each argument, and for each product two floats that add up to exactly that. A row of `outliers` has zeros.
-    floats: Vec<Vec<f64>>,
+    floats: Vec<Column>,
     /// One for each row, unless no row has an outlier.
     outliers: Vec<Outliers>,
 }
 
 impl Terms {
     fn new(statistic: &impl Statistic, arguments: &[Column]) -> Result<Self> {
-        let floats = arguments.iter().map(|argument| Ok(float_terms(argument)?.to_vec()));
-        let (mut floats, mut outliers) = (floats.collect::<Result<Vec<_>>>()?, Vec::new());
+        let (mut floats, mut outliers) = (arguments.iter().map(float_terms).collect::<Result<Vec<_>>>()?, Vec::new());
         let masks = floats.iter().map(|values| simd::bits(values, is_outlier));
-        for row in masks.reduce(|one, other| &one | &other).expect("it has an argument").set_indices() {
-            outliers.resize_with(floats[0].len(), Outliers::default);
-            let finite = |values: &mut Vec<f64>| values[row].is_finite().then(|| std::mem::take(&mut values[row]));
-            let values = floats.iter_mut().map(finite).map(Option::unwrap_or_default);
-            outliers[row] = Outliers::of(values, statistic.products());
+        if let Some(rows) = masks.reduce(|one, other| &one | &other).filter(|rows| rows.has_true()) {
+            let mut copies = Vec::from_iter(floats.iter().map(|values| values.to_vec()));
+            outliers.resize_with(rows.len(), Outliers::default);
+            for row in rows.set_indices() {
+                let finite = |values: &mut Vec<f64>| values[row].is_finite().then(|| std::mem::take(&mut values[row]));
+                let values = copies.iter_mut().map(finite).map(Option::unwrap_or_default);
+                outliers[row] = Outliers::of(values, statistic.products());
+            }
+            floats = copies.into_iter().map(Into::into).collect();
         }
+        let mut floats = Vec::from_iter(floats.into_iter().map(|values| Column::from_floats(values, None)));
         for &[one, other] in statistic.products() {
-            let (one, other) = (&floats[one], &floats[other]);
-            floats.extend([zip(one, other, |a, b| a * b), zip(one, other, |a, b| a.mul_add(b, -(a * b)))]);
+            floats.extend(floats[one].exact_product(&floats[other]));
         }
         Ok(Self { floats, outliers })
     }
@@ -257,7 +261,7 @@ impl Terms {
 /// Whether it is so large or so small that floats may not hold its products exactly.
 #[inline(always)]
 fn is_outlier(value: f64) -> bool {
-    (value.abs() > 1e120 && value.is_finite()) || (value.abs() < 1e-120 && value != 0.0)
+    (value.abs() > 1e120) & value.is_finite() | (value.abs() < 1e-120) & (value != 0.0)
 }
 
 /// For rows with an outlier: the sums of the arguments, in units of 2^[`LEAST_EXPONENT`], and those of the products, in

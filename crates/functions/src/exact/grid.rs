@@ -61,22 +61,6 @@ impl Grid {
         exponent < self.fine.to_bits() >> FRACTION_BITS
     }
 
-    /// The sums of the terms' parts.
-    pub fn total(self, terms: &[f64]) -> Parts {
-        let sums = simd::vectorised(
-            #[inline(always)]
-            move |_| {
-                let (mut coarse, mut fine) = (0u64, 0u64);
-                for &term in terms {
-                    let (rounded, _) = self.cut(term);
-                    (coarse, fine) = (coarse.wrapping_add(rounded[0]), fine.wrapping_add(rounded[1]));
-                }
-                [coarse, fine]
-            },
-        );
-        self.parts(sums, terms.len() as u64)
-    }
-
     /// Writes the parts of each term.
     pub fn cut_each(self, terms: &[f64], all: &mut [Parts]) {
         simd::vectorised(

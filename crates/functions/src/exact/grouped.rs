@@ -5,10 +5,7 @@
 
 use std::ops::Range;
 
-use baton_columns::{
-    Column, TILE_ROWS, each_tile,
-    simd::{self, Side},
-};
+use baton_columns::{Column, TILE_ROWS, condense_runs, each_tile, simd};
 
 use super::{
     FloatSum,
@@ -24,8 +21,8 @@ const ROOM_PER_GROUP: usize = 64;
 /// An addition in memory must wait for the last one to the same place, so few groups get several places each.
 const FEW_GROUPS: usize = 64;
 const PLACES_OF_FEW: usize = 4;
-/// A loop for each run pays if they have so many rows on average.
-const LONG_RUN_ROWS: usize = 64;
+/// Runs are added up in registers if they have so many rows on average.
+const LONG_RUN_ROWS: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct GroupedSums {
@@ -53,10 +50,13 @@ enum Targets<'a> {
 }
 
 /// Adds each column of floats to its sums. What the columns have in common is computed once, and none is written out.
-pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], terms: &[[&Column; 1]]) {
+pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], terms: &[&Column]) {
     let Some(groups) = sums.first().map(|first| first.sums.len()) else { return };
     let mut ids;
     let targets = match grouping {
+        Grouping::Runs { groups, starts } if groups.len() * LONG_RUN_ROWS <= terms[0].rows() => {
+            return condense_runs(terms, starts, |at, run, term| sums[at].sums[groups[run] as usize].add(term));
+        }
         Grouping::Runs { groups, starts } => Targets::Runs(groups, starts),
         _ => {
             ids = grouping.ids();
@@ -66,10 +66,9 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
             Targets::Places(&ids, if groups <= FEW_GROUPS { PLACES_OF_FEW } else { 1 })
         }
     };
-    let mut scratch = vec![[0; 2]; TILE_ROWS.min(terms[0][0].rows()) + 1];
-    each_tile(terms, |at, rows, [terms]| match terms {
-        Side::Slots(terms) => sums[at].add_tile(&targets, rows, terms, &mut scratch),
-        Side::Constant(term) => sums[at].add_tile(&targets, rows.clone(), &vec![term; rows.len()], &mut scratch),
+    let mut scratch = vec![[0; 2]; TILE_ROWS.min(terms[0].rows()) + 1];
+    each_tile(terms, |rows, tiles| {
+        sums.iter_mut().zip(tiles).for_each(|(sums, terms)| sums.add_tile(&targets, rows.clone(), terms, &mut scratch))
     });
 }
 
@@ -167,9 +166,6 @@ fn add_runs(
     let runs = first..starts.partition_point(|&start| (start as usize) < rows.end);
     let bound = |run: usize| (starts[run] as usize).clamp(rows.start, rows.end) - rows.start;
     let mut add = |run: usize, parts| sums[groups[run] as usize] = plus(sums[groups[run] as usize], parts);
-    if runs.len() * LONG_RUN_ROWS <= terms.len() {
-        return runs.for_each(|run| add(run, grid.total(&terms[bound(run)..bound(run + 1)])));
-    }
     // No branch depends on the length of a run, which the processor could not guess.
     grid.cut_each(terms, scratch);
     scratch[terms.len()] = [0; 2];
@@ -205,7 +201,7 @@ mod tests {
                         if run_rows == 1 { Grouping::Ids(ids) } else { Grouping::Runs { groups: ids, starts } };
                     added.extend(grouping.ids().iter().copied().zip(terms.clone()));
                     sums.sums.resize_with(groups as usize, FloatSum::default);
-                    add_together(&grouping, &mut [&mut sums], &[[&Column::from_floats(terms, None)]]);
+                    add_together(&grouping, &mut [&mut sums], &[&Column::from_floats(terms, None)]);
                 }
                 let mut differences = sums.settle().to_vec();
                 added.into_iter().for_each(|(group, term)| differences[group as usize].remove(term));

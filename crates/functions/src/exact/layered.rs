@@ -14,7 +14,15 @@ pub fn sum_layers(terms: &[f64], groups: usize) -> Vec<f64> {
             #[inline(always)]
             |_| {
                 let [mut highs, mut lows, mut losses] = [[0.0f64; STRIP_GROUPS]; 3];
-                for layer in terms.chunks(groups) {
+                // The sum of the first two terms loses nothing.
+                let paired = if terms.len() >= 2 * groups { 2 } else { 0 };
+                if paired > 0 {
+                    let pairs = terms[first..groups].iter().zip(&terms[groups + first..]);
+                    for ((high, low), (&one, &other)) in highs.iter_mut().zip(&mut lows).zip(pairs) {
+                        (*high, *low) = two_sum(one + 0.0, other);
+                    }
+                }
+                for layer in terms.chunks(groups).skip(paired) {
                     for (((high, low), loss), &term) in
                         highs.iter_mut().zip(&mut lows).zip(&mut losses).zip(&layer[first..])
                     {

@@ -1,6 +1,8 @@
 //! One aggregate call for all groups. It handles NULLs, `DISTINCT` and counts, and its function's accumulator does the
 //! rest.
 
+use std::borrow::Cow;
+
 use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
@@ -86,18 +88,27 @@ impl Call {
         groups: usize,
         arguments: impl Iterator<Item = &'a [Column]>,
     ) -> Result<()> {
-        let mut sums = Vec::new();
+        let (mut sums, mut all_terms) = (Vec::new(), Vec::new());
         for (call, arguments) in calls.iter_mut().zip(arguments) {
-            if call.known.is_some() || call.accumulator.as_float_sums().is_none() || arguments[0].nulls().is_some() {
+            let has_nulls = |terms: &Column| terms.nulls().is_some();
+            // Within a run, zeros are added more quickly than the other terms could be picked.
+            let takes_zeros = |terms: &Column| grouping.has_long_runs() && terms.data_type() == &DataType::Float64;
+            let is_sum = call.known.is_none() && call.accumulator.as_float_sums().is_some();
+            let Some(terms) = arguments.first().filter(|terms| is_sum && (!has_nulls(terms) || takes_zeros(terms)))
+            else {
                 call.update(grouping, groups, arguments)?;
                 continue;
-            }
+            };
             check_memory(0)?;
-            call.resize(groups, false);
-            call.count(grouping);
-            sums.extend(call.accumulator.as_float_sums().zip(arguments.first()));
+            call.resize(groups, has_nulls(terms));
+            match terms.nulls() {
+                None => call.count(grouping),
+                Some(valid) => call.count(&grouping.take(&Selection::from_mask(valid.inner()))),
+            }
+            sums.extend(call.accumulator.as_float_sums());
+            all_terms.push(if has_nulls(terms) { Cow::Owned(terms.or_zero()) } else { Cow::Borrowed(terms) });
         }
-        FloatSums::update_together(grouping, sums)
+        FloatSums::update_together(grouping, sums.into_iter().zip(all_terms.iter().map(|terms| &**terms)))
     }
 
     /// Takes rows, after which there are `groups` groups.

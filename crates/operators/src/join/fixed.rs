@@ -10,7 +10,7 @@ use baton_digest::Digest;
 use super::index::{Found, Index, Keys};
 use crate::{
     Part,
-    fixed::Computed,
+    fixed::{Computed, fixed_copy},
     key_cache::Entries,
     keys::{Id, MISSING},
 };
@@ -22,8 +22,9 @@ pub(super) struct FixedJoinSpec {
     pub left_key: Computed,
     /// The positions of the right's key, if the right is made in each version and its key is just columns.
     pub right_key: Option<Vec<usize>>,
-    /// Whether the right's keys are sure to stay. Those of a carried table are trusted once they have.
+    /// Whether the right's keys are sure to stay. Those of a carried table or of the state are trusted once they have.
     pub is_lasting: bool,
+    pub is_state: bool,
 }
 
 /// The id that each row of a batch of fixed keys finds in one index.
@@ -85,7 +86,9 @@ impl FixedJoinSpec {
     pub fn index(&self, right: &Part, entries: &Entries) -> Option<Index> {
         let key = self.right_key.as_ref().filter(|_| right.rows() > 0)?;
         let piece = |batch| {
-            let lineage = Lineage::of(Batch::project(batch, key).columns())?;
+            let key = Batch::project(batch, key);
+            let copies = self.is_state.then(|| Vec::from_iter(key.columns().iter().map(fixed_copy)));
+            let lineage = Lineage::of(copies.as_deref().unwrap_or(key.columns()))?;
             (lineage.is_filter() && lineage.is_dense()).then(|| (lineage.digest(), lineage, batch))
         };
         let mut pieces = right.batches().iter().map(piece).collect::<Option<Vec<_>>>()?;
@@ -116,7 +119,8 @@ impl FixedJoinSpec {
             }
         };
         let rows = Batch::new((0..right.schema().fields().len()).map(column).collect(), right.rows());
-        Some(Index::with_keys(&rows, keys).fixed())
+        let index = Index::with_keys(&rows, keys);
+        Some(if self.is_state { index } else { index.fixed() })
     }
 }
 

@@ -1,16 +1,18 @@
 //! Gives the pairs in [layers](crate::layers), where each left row has the same few matches, and a later operator groups
 //! the pairs by their left row.
 
-use baton_columns::{BATCH_ROWS, Batch, Column, Int, Ints, Selection, TILE_ROWS, simd, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Int, Ints, Selection, simd, with_ints};
 
 use super::{Index, Join};
 use crate::{Result, keys::Codes, lane::Downstream, layers::Layers, order::changes_if_sorted};
 
 /// With more, a batch would have too few groups for a loop over each layer to pay.
 const MOST_LAYERS: usize = BATCH_ROWS / 64;
+/// A batch is cut into so many. Smaller pieces would fit the cache better, but starting each operator would cost more.
+const USUAL_PIECES: usize = 4;
 
 impl Join {
-    /// Takes all rows between two punctuations. They are cut into pieces whose pairs fit a batch, and each of those gets a
+    /// Takes all rows between two punctuations. They are cut into pieces whose pairs fit the cache, and each of those gets a
     /// punctuation of its own.
     pub(super) fn push_layers(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
         let (index, spec) = (self.index(next)?, self.spec.clone());
@@ -21,8 +23,9 @@ impl Join {
         let Some((_, layers)) = self.first_matches(&left.slice(0, 1), &index, next)? else {
             return self.push_now(left, next);
         };
-        let most_rows = BATCH_ROWS / layers;
-        let most_rows = most_rows - most_rows % if most_rows >= TILE_ROWS { TILE_ROWS } else { 64 };
+        let pieces = layers.min(USUAL_PIECES).max((layers * BATCH_ROWS).div_ceil(Layers::MOST_ROWS));
+        // Each layer then begins with a word of a bitmap.
+        let most_rows = BATCH_ROWS.div_ceil(pieces).next_multiple_of(64).min(Layers::MOST_ROWS / layers / 64 * 64);
         let mut start = 0;
         while start < left.rows() {
             let is_cut = |&row: &usize| row == left.rows() || changes.value(row);

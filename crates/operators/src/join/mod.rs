@@ -91,11 +91,13 @@ impl JoinSpec {
     /// Lets it remember its matches in `right`.
     pub fn with_fixed_keys(self, join: &baton_plan::Join, right: &Table) -> Self {
         let left: Vec<Expr> = join.keys.iter().map(|(left, _)| left.clone()).collect();
-        let is_made_anew = (right.scope, right.role) == (Scope::EachVersion, Role::Rows);
+        let is_state = matches!(right.role, Role::State(_));
+        let is_made_anew = is_state || (right.scope, right.role) == (Scope::EachVersion, Role::Rows);
         let fixed = FixedJoinSpec {
             left_key: Computed::new(&left, self.kernels),
             right_key: self.right_exprs.iter().map(|key| key.as_column().filter(|_| is_made_anew)).collect(),
-            is_lasting: right.scope == Scope::Once,
+            is_lasting: right.scope == Scope::Once && !is_state,
+            is_state,
         };
         Self { fixed: Some(fixed), ..self }
     }

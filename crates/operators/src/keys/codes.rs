@@ -117,6 +117,11 @@ impl Codes {
     }
 }
 
+/// At most how many values a column has, if they can be listed.
+pub(crate) fn possible_values(column: &Column) -> Option<usize> {
+    Some(slot_range(column, i32::MAX as usize)?.1 + usize::from(column.nulls().is_some()))
+}
+
 /// The least slot that a column may have, or zero if that is near, and how many there are from there.
 fn slot_range(column: &Column, most: usize) -> Option<(i64, usize)> {
     match column.values() {

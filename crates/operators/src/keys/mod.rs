@@ -25,7 +25,7 @@ use baton_columns::{Column, Kernels, Selection};
 use baton_sandbox::ensure_memory;
 
 pub(crate) use self::{
-    codes::Codes,
+    codes::{Codes, possible_values},
     column::ColumnIds,
     runs::run_starts,
     set::KeySet,

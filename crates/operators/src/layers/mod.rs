@@ -10,7 +10,7 @@ mod totals;
 
 use arrow::buffer::BooleanBuffer;
 use baton_columns::{
-    Batch, Column, Ints, Selection,
+    BATCH_ROWS, Batch, Column, Ints, Selection,
     simd::{self, Side},
 };
 
@@ -27,6 +27,9 @@ pub(crate) struct Layers {
 }
 
 impl Layers {
+    /// A batch in layers may be larger than others, as most of its columns are never written out.
+    pub const MOST_ROWS: usize = 4 * BATCH_ROWS;
+
     /// Those of some columns, if there are several.
     pub fn of(columns: &[Column]) -> Option<Self> {
         let (first, cycle) = columns.iter().find_map(Column::as_cycle)?;
@@ -65,8 +68,8 @@ impl Layers {
     /// have in common is not copied.
     pub fn filter(&self, batch: &Batch, mask: &BooleanBuffer) -> Batch {
         let Some(rows) = self.only_rows(mask) else { return batch.filter(mask) };
-        let column = |column: &Column| self.of_group(column).unwrap_or_else(|| column.take(&rows));
-        Batch::new(batch.columns().iter().map(column).collect(), self.groups)
+        let pick = |column: &Column| self.of_group(column).unwrap_or_else(|| column.take(&rows));
+        Batch::new(batch.columns().iter().map(|column| column.picked_by(&pick)).collect(), self.groups)
     }
 
     /// The row of each group, if `mask` has just one.

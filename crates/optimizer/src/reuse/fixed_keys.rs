@@ -76,7 +76,12 @@ impl Finder<'_> {
             Operator::Project(values) => passed_on(values, fixed),
             Operator::Join(table, join) => {
                 let (left, right): (Vec<Expr>, Vec<Expr>) = join.keys.iter().cloned().unzip();
-                reuse.has_fixed_keys = is_fixed_key(&left, fixed) && is_fixed_key(&right, &self.of_table(*table));
+                let of_right = match self.plan.tables[*table].role {
+                    // What fixed keys are looked up by mostly stays too. The join finds out whether it does.
+                    Role::State(_) => right.iter().filter_map(Expr::as_column).collect(),
+                    _ => self.of_table(*table),
+                };
+                reuse.has_fixed_keys = is_fixed_key(&left, fixed) && is_fixed_key(&right, &of_right);
                 joined(join, fixed, width)
             }
             Operator::Aggregate(aggregation)

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Until it has had so many rows for each group, terms are added one at a time.
-const ROWS_PER_GRID_GROUP: usize = 8;
+const ROWS_PER_GRID_GROUP: usize = 3;
 /// The same if each group's rows are together.
 const ROWS_PER_GRID_RUN: usize = 4;
 
@@ -54,7 +54,7 @@ impl FloatSums {
             let is_worth_a_grid = has_runs || own.rows >= ROWS_PER_GRID_GROUP * own.groups.sums.len();
             if is_worth_a_grid && own.kernels == Kernels::Fast && column.data_type() == &DataType::Float64 {
                 sums.push(&mut own.groups);
-                terms.push([column]);
+                terms.push(column);
             } else {
                 grouping.each(&mut own.groups.sums, &float_terms(column)?, |sum, &term| sum.add(term));
             }

@@ -1,0 +1,186 @@
+//! Powers and logarithms, which a model takes of every row, without branches or tables, so that they suit vectors.
+//!
+//! They carry their leading terms in two floats and round once at the end. That makes them almost always the nearest
+//! float, and so the same as in other databases.
+
+use super::{
+    floats::Floats,
+    register::{EQUAL, LESS, ROUNDER, Register},
+};
+
+/// ln 2 in two parts. The first has 32 bits, so its product with an exponent is exact.
+const LN_2_HIGH: f64 = f64::from_bits(std::f64::consts::LN_2.to_bits() & !0x1f_ffff);
+const LN_2_LOW: f64 = 1.908_214_929_270_587_7e-10;
+
+/// The natural logarithms of 2 and of 10, inverted, and what rounding took from each.
+const LOG2_E: (f64, f64) = (std::f64::consts::LOG2_E, 2.035_527_374_093_103_3e-17);
+const LOG10_E: (f64, f64) = (std::f64::consts::LOG10_E, 1.098_319_650_216_765e-17);
+
+/// e to the power of `x`.
+pub(crate) fn exp(x: f64) -> f64 {
+    Floats([x]).exp().0[0]
+}
+
+/// The natural logarithm.
+pub(crate) fn ln(x: f64) -> f64 {
+    Floats([x]).ln().0[0]
+}
+
+#[inline(always)]
+pub(crate) fn log2(x: f64) -> f64 {
+    Floats([x]).log(LOG2_E).0[0]
+}
+
+#[inline(always)]
+pub(crate) fn log10(x: f64) -> f64 {
+    Floats([x]).log(LOG10_E).0[0]
+}
+
+/// `x` to the power of `y`.
+pub(crate) fn power(x: f64, y: f64) -> f64 {
+    if is_ordinary_power(x, y) {
+        Floats([x]).ordinary_power(Floats([y])).0[0]
+    } else if y == 2.0 {
+        x * x
+    } else {
+        libm::pow(x, y)
+    }
+}
+
+/// The exponent multiplies the error of the logarithm, so it must be small.
+#[inline(always)]
+pub(crate) fn is_ordinary_power(x: f64, y: f64) -> bool {
+    (x > 0.0) & (x < f64::INFINITY) & (y.abs() <= 8.0) & (y != 2.0)
+}
+
+impl<R: Register, const N: usize> Floats<R, N> {
+    #[inline(always)]
+    pub fn exp(self) -> Self {
+        Self::exp_of_sum(self, Self::from(0.0))
+    }
+
+    #[inline(always)]
+    pub fn ln(self) -> Self {
+        self.logarithm(self.precise_ln().0)
+    }
+
+    #[inline(always)]
+    fn log(self, (factor, factor_low): (f64, f64)) -> Self {
+        let (high, low) = Self::product(self.precise_ln(), (Self::from(factor), Self::from(factor_low)));
+        self.logarithm(high + low)
+    }
+
+    /// For the rows of which [`is_ordinary_power`] is true.
+    #[inline(always)]
+    pub fn ordinary_power(self, y: Self) -> Self {
+        // In the other rows it might underflow, which takes the processor very long.
+        let base = Self::from(0.0).choose::<LESS>(self, self, 1.0);
+        let (high, low) = Self::product(base.precise_ln(), (y, Self::from(0.0)));
+        Self::exp_of_sum(high, low)
+    }
+
+    #[inline(always)]
+    fn exp_of_sum(x: Self, x_low: Self) -> Self {
+        // x = k ln 2 + r. Beyond these limits the result is zero or infinite anyway.
+        let x = Self::from(720.0).min(Self::from(-760.0).max(x));
+        let k = x * std::f64::consts::LOG2_E + ROUNDER - ROUNDER;
+        let (r, r_low) = Self::two_sum(x - k * LN_2_HIGH, x_low - k * LN_2_LOW);
+        let square = r * r;
+        let tail = square * r * r.polynomial(&INVERSE_FACTORIALS);
+        let (linear, linear_low) = Self::ordered_sum(Self::from(1.0), r);
+        let (head, head_low) = Self::ordered_sum(linear, square * 0.5);
+        let mantissa = head + (tail + (linear_low + head_low + r_low * linear));
+        // The result is the same zero, but an underflow takes the processor very long.
+        x.choose::<LESS>(-750.0, 0.0, mantissa).scale(k)
+    }
+
+    /// The natural logarithm of a positive number, and what rounding took from it.
+    #[inline(always)]
+    fn precise_ln(self) -> (Self, Self) {
+        // x = 2^k (1 + f), with 1 + f between the roots of 1/2 and of 2.
+        const ROOT: u64 = std::f64::consts::FRAC_1_SQRT_2.to_bits();
+        let normal = self.choose::<LESS>(f64::MIN_POSITIVE, self * (1u64 << 54) as f64, self);
+        let above = normal.add_bits((1024 << 52) - ROOT);
+        let bias = self.choose::<LESS>(f64::MIN_POSITIVE, ROUNDER + 1024.0 + 54.0, ROUNDER + 1024.0);
+        let k = (above.shift_down() | ROUNDER) - bias;
+        let f = (above & Self::from_bits((1 << 52) - 1)).add_bits(ROOT) - 1.0;
+        let inverse = Self::from(1.0) / (f + 2.0);
+        // ln(1 + f) = 2 atanh(s) = 2s + 2s^3/3 + ..., where s = f / (2 + f). With 24 bits of s the remainder of that
+        // division is exact, and gives the rest of s.
+        let (s, f_high) = (f * inverse, f.leading_bits());
+        let s_high = s.leading_bits();
+        let s_low = (f - s_high * 2.0 - s_high * f_high - s_high * (f - f_high)) * inverse;
+        let square = s * s;
+        let tail = s * square * square.polynomial(&TWICE_ODD_INVERSES);
+        let (head, head_low) = Self::ordered_sum(k * LN_2_HIGH, s_high * 2.0);
+        Self::ordered_sum(head, tail + (head_low + s_low * 2.0 + k * LN_2_LOW))
+    }
+
+    /// `result`, or the logarithm of what is not a positive number.
+    #[inline(always)]
+    fn logarithm(self, result: Self) -> Self {
+        let result = self.choose::<LESS>(f64::INFINITY, result, self);
+        self.choose::<LESS>(0.0, f64::NAN, self.choose::<EQUAL>(0.0, f64::NEG_INFINITY, result))
+    }
+
+    /// In pairs and fours, so that the steps do not all wait for each other.
+    #[inline(always)]
+    fn polynomial(self, terms: &[f64; 12]) -> Self {
+        let fourth = (self * self) * (self * self);
+        (self.cubic(&terms[8..]) * fourth + self.cubic(&terms[4..])) * fourth + self.cubic(terms)
+    }
+
+    #[inline(always)]
+    fn cubic(self, terms: &[f64]) -> Self {
+        (self * terms[1] + terms[0]) + (self * terms[3] + terms[2]) * (self * self)
+    }
+
+    /// A sum, and what rounding took from it.
+    #[inline(always)]
+    fn two_sum(a: Self, b: Self) -> (Self, Self) {
+        let sum = a + b;
+        let b_taken = sum - a;
+        (sum, (a - (sum - b_taken)) + (b - b_taken))
+    }
+
+    /// As [`Self::two_sum`], if `large` is zero or no smaller than `small`.
+    #[inline(always)]
+    fn ordered_sum(large: Self, small: Self) -> (Self, Self) {
+        let sum = large + small;
+        (sum, small - (sum - large))
+    }
+
+    /// The product of two numbers that are each held in two floats.
+    #[inline(always)]
+    fn product((a, a_low): (Self, Self), (b, b_low): (Self, Self)) -> (Self, Self) {
+        let (a_high, b_high) = (a.leading_bits(), b.leading_bits());
+        Self::ordered_sum(a_high * b_high, a_high * (b - b_high + b_low) + (a - a_high + a_low) * b)
+    }
+
+    /// The first 24 bits, so that the product of two is exact.
+    #[inline(always)]
+    fn leading_bits(self) -> Self {
+        self & Self::from_bits(!0x1fff_ffff)
+    }
+}
+
+/// 1/3!, 1/4!, ...
+const INVERSE_FACTORIALS: [f64; 12] = {
+    let (mut terms, mut factorial, mut at) = ([0.0; 12], 2.0, 0);
+    while at < terms.len() {
+        factorial *= (at + 3) as f64;
+        terms[at] = 1.0 / factorial;
+        at += 1;
+    }
+    terms
+};
+
+/// 2/3, 2/5, ...
+const TWICE_ODD_INVERSES: [f64; 12] = {
+    let (mut terms, mut at) = ([0.0; 12], 0);
+    while at < terms.len() {
+        terms[at] = 2.0 / (2 * at + 3) as f64;
+        at += 1;
+    }
+    terms
+};

@@ -1,0 +1,261 @@
+//! One register of floats, in each set of instructions. All give the same bits, but for those of a NaN.
+
+use std::hint::select_unpredictable;
+
+/// The comparisons, by the processor's numbers for them. Only the last is true of a NaN.
+pub(super) const EQUAL: i32 = 0;
+pub(super) const LESS: i32 = 17;
+pub(super) const NOT_AT_MOST: i32 = 22;
+
+/// Adding this rounds a small float to an integer, and leaves that in the low bits.
+pub(super) const ROUNDER: f64 = (3u64 << 51) as f64;
+
+/// A table of at most so many values is looked up in registers.
+pub(crate) const SMALL_TABLE_ROWS: usize = 16;
+
+/// A wide one may be named only by [`with_floats`](super::floats::with_floats), which has proof that the processor has it.
+pub(super) trait Register: Copy {
+    const LANES: usize;
+
+    fn splat(value: f64) -> Self;
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn mul(self, other: Self) -> Self;
+    fn div(self, other: Self) -> Self;
+    fn mul_add(self, factor: Self, term: Self) -> Self;
+    fn sqrt(self) -> Self;
+    /// `other`, unless this is less.
+    fn min(self, other: Self) -> Self;
+    /// `other`, unless this is greater.
+    fn max(self, other: Self) -> Self;
+
+    fn and(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
+    /// The sum of the bits, as integers.
+    fn add_bits(self, other: Self) -> Self;
+    /// Shifts the lowest bits to the place of the exponent.
+    fn shift_up(self) -> Self;
+    /// The opposite.
+    fn shift_down(self) -> Self;
+    /// Whether both have some bit set.
+    fn overlaps(self, other: Self) -> bool;
+
+    /// A number near to one, times 2 to a whole power below 2,000. That takes two steps, as the power may be out of range.
+    #[inline(always)]
+    fn scale(self, power: Self) -> Self {
+        let biased = Self::splat(ROUNDER + 1023.0);
+        let half = power.mul(Self::splat(0.5)).add(biased);
+        self.mul(half.shift_up()).mul(power.sub(half.sub(biased)).add(biased).shift_up())
+    }
+
+    /// A bit for each lane.
+    fn test<const COMPARISON: i32>(self, other: Self) -> u8;
+    fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self;
+    /// By the lowest bits, one for each lane.
+    fn blend(bits: u8, then: Self, otherwise: Self) -> Self;
+
+    /// # Safety
+    ///
+    /// There is an integer of so many `BYTES` for each lane.
+    unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self;
+
+    /// # Safety
+    ///
+    /// Each lane is a position in `table`. One that `IS_SMALL` is padded to [`SMALL_TABLE_ROWS`].
+    unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self;
+}
+
+/// Methods that must be inlined, or they would not be compiled for their caller's instructions.
+macro_rules! inlined {
+    ($($method:item)*) => { $(#[inline(always)] $method)* };
+}
+pub(super) use inlined;
+
+impl Register for f64 {
+    const LANES: usize = 1;
+
+    inlined! {
+        fn splat(value: f64) -> Self { value }
+        fn add(self, other: Self) -> Self { self + other }
+        fn sub(self, other: Self) -> Self { self - other }
+        fn mul(self, other: Self) -> Self { self * other }
+        fn div(self, other: Self) -> Self { self / other }
+        fn mul_add(self, factor: Self, term: Self) -> Self { f64::mul_add(self, factor, term) }
+        fn sqrt(self) -> Self { f64::sqrt(self) }
+        fn min(self, other: Self) -> Self { if self < other { self } else { other } }
+        fn max(self, other: Self) -> Self { if self > other { self } else { other } }
+        fn and(self, other: Self) -> Self { f64::from_bits(self.to_bits() & other.to_bits()) }
+        fn or(self, other: Self) -> Self { f64::from_bits(self.to_bits() | other.to_bits()) }
+        fn xor(self, other: Self) -> Self { f64::from_bits(self.to_bits() ^ other.to_bits()) }
+        fn add_bits(self, other: Self) -> Self { f64::from_bits(self.to_bits().wrapping_add(other.to_bits())) }
+        fn shift_up(self) -> Self { f64::from_bits(self.to_bits() << 52) }
+        fn shift_down(self) -> Self { f64::from_bits(self.to_bits() >> 52) }
+        fn overlaps(self, other: Self) -> bool { self.to_bits() & other.to_bits() != 0 }
+        fn test<const COMPARISON: i32>(self, other: Self) -> u8 {
+            match COMPARISON {
+                EQUAL => u8::from(self == other),
+                LESS => u8::from(self < other),
+                _ => 1 - u8::from(self <= other),
+            }
+        }
+        fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self {
+            Self::blend(self.test::<COMPARISON>(other), then, otherwise)
+        }
+        fn blend(bits: u8, then: Self, otherwise: Self) -> Self { select_unpredictable(bits & 1 == 1, then, otherwise) }
+        unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
+            // SAFETY: the caller's promise.
+            unsafe {
+                match BYTES {
+                    1 => at.cast::<i8>().read().into(),
+                    2 => at.cast::<i16>().read().into(),
+                    4 => at.cast::<i32>().read().into(),
+                    _ => at.cast::<i64>().read() as f64,
+                }
+            }
+        }
+        unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
+            // SAFETY: the caller's promise.
+            unsafe { table.add(self.to_int_unchecked::<i32>() as usize).read() }
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(super) use wide::{Avx2, Avx512};
+
+#[cfg(target_arch = "x86_64")]
+#[expect(clippy::undocumented_unsafe_blocks, reason = "the processor has these instructions: see `Register`")]
+mod wide {
+    use std::arch::x86_64::*;
+
+    use super::Register;
+
+    #[derive(Clone, Copy)]
+    #[repr(transparent)]
+    pub(in crate::simd) struct Avx2(__m256d);
+
+    #[derive(Clone, Copy)]
+    #[repr(transparent)]
+    pub(in crate::simd) struct Avx512(__m512d);
+
+    impl Register for Avx2 {
+        const LANES: usize = 4;
+
+        inlined! {
+            fn splat(value: f64) -> Self { Self(unsafe { _mm256_set1_pd(value) }) }
+            fn add(self, other: Self) -> Self { Self(unsafe { _mm256_add_pd(self.0, other.0) }) }
+            fn sub(self, other: Self) -> Self { Self(unsafe { _mm256_sub_pd(self.0, other.0) }) }
+            fn mul(self, other: Self) -> Self { Self(unsafe { _mm256_mul_pd(self.0, other.0) }) }
+            fn div(self, other: Self) -> Self { Self(unsafe { _mm256_div_pd(self.0, other.0) }) }
+            fn mul_add(self, by: Self, term: Self) -> Self { Self(unsafe { _mm256_fmadd_pd(self.0, by.0, term.0) }) }
+            fn sqrt(self) -> Self { Self(unsafe { _mm256_sqrt_pd(self.0) }) }
+            fn min(self, other: Self) -> Self { Self(unsafe { _mm256_min_pd(self.0, other.0) }) }
+            fn max(self, other: Self) -> Self { Self(unsafe { _mm256_max_pd(self.0, other.0) }) }
+            fn and(self, other: Self) -> Self { Self(unsafe { _mm256_and_pd(self.0, other.0) }) }
+            fn or(self, other: Self) -> Self { Self(unsafe { _mm256_or_pd(self.0, other.0) }) }
+            fn xor(self, other: Self) -> Self { Self(unsafe { _mm256_xor_pd(self.0, other.0) }) }
+            fn add_bits(self, other: Self) -> Self {
+                let sum = unsafe { _mm256_add_epi64(_mm256_castpd_si256(self.0), _mm256_castpd_si256(other.0)) };
+                Self(unsafe { _mm256_castsi256_pd(sum) })
+            }
+            fn shift_up(self) -> Self {
+                Self(unsafe { _mm256_castsi256_pd(_mm256_slli_epi64::<52>(_mm256_castpd_si256(self.0))) })
+            }
+            fn shift_down(self) -> Self {
+                Self(unsafe { _mm256_castsi256_pd(_mm256_srli_epi64::<52>(_mm256_castpd_si256(self.0))) })
+            }
+            fn overlaps(self, other: Self) -> bool {
+                unsafe { _mm256_testz_si256(_mm256_castpd_si256(self.0), _mm256_castpd_si256(other.0)) == 0 }
+            }
+            fn test<const COMPARISON: i32>(self, other: Self) -> u8 {
+                unsafe { _mm256_movemask_pd(_mm256_cmp_pd::<COMPARISON>(self.0, other.0)) as u8 }
+            }
+            fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self {
+                Self(unsafe { _mm256_blendv_pd(otherwise.0, then.0, _mm256_cmp_pd::<COMPARISON>(self.0, other.0)) })
+            }
+            fn blend(bits: u8, then: Self, otherwise: Self) -> Self {
+                let signs = unsafe { _mm256_sllv_epi64(_mm256_set1_epi8(bits as i8), _mm256_set_epi64x(60, 61, 62, 63)) };
+                Self(unsafe { _mm256_blendv_pd(otherwise.0, then.0, _mm256_castsi256_pd(signs)) })
+            }
+            unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
+                Self(unsafe {
+                    match BYTES {
+                        1 => _mm256_cvtepi32_pd(_mm_cvtepi8_epi32(_mm_loadu_si32(at))),
+                        2 => _mm256_cvtepi32_pd(_mm_cvtepi16_epi32(_mm_loadu_si64(at))),
+                        4 => _mm256_cvtepi32_pd(_mm_loadu_si128(at.cast())),
+                        _ => {
+                            let [a, b, c, d] = at.cast::<[i64; 4]>().read();
+                            _mm256_setr_pd(a as f64, b as f64, c as f64, d as f64)
+                        }
+                    }
+                })
+            }
+            unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
+                Self(unsafe { _mm256_i32gather_pd::<8>(table, _mm256_cvttpd_epi32(self.0)) })
+            }
+        }
+    }
+
+    impl Register for Avx512 {
+        const LANES: usize = 8;
+
+        inlined! {
+            fn splat(value: f64) -> Self { Self(unsafe { _mm512_set1_pd(value) }) }
+            fn add(self, other: Self) -> Self { Self(unsafe { _mm512_add_pd(self.0, other.0) }) }
+            fn sub(self, other: Self) -> Self { Self(unsafe { _mm512_sub_pd(self.0, other.0) }) }
+            fn mul(self, other: Self) -> Self { Self(unsafe { _mm512_mul_pd(self.0, other.0) }) }
+            fn div(self, other: Self) -> Self { Self(unsafe { _mm512_div_pd(self.0, other.0) }) }
+            fn mul_add(self, by: Self, term: Self) -> Self { Self(unsafe { _mm512_fmadd_pd(self.0, by.0, term.0) }) }
+            fn scale(self, power: Self) -> Self { Self(unsafe { _mm512_scalef_pd(self.0, power.0) }) }
+            fn sqrt(self) -> Self { Self(unsafe { _mm512_sqrt_pd(self.0) }) }
+            fn min(self, other: Self) -> Self { Self(unsafe { _mm512_min_pd(self.0, other.0) }) }
+            fn max(self, other: Self) -> Self { Self(unsafe { _mm512_max_pd(self.0, other.0) }) }
+            fn and(self, other: Self) -> Self { Self(unsafe { _mm512_and_pd(self.0, other.0) }) }
+            fn or(self, other: Self) -> Self { Self(unsafe { _mm512_or_pd(self.0, other.0) }) }
+            fn xor(self, other: Self) -> Self { Self(unsafe { _mm512_xor_pd(self.0, other.0) }) }
+            fn add_bits(self, other: Self) -> Self {
+                let sum = unsafe { _mm512_add_epi64(_mm512_castpd_si512(self.0), _mm512_castpd_si512(other.0)) };
+                Self(unsafe { _mm512_castsi512_pd(sum) })
+            }
+            fn shift_up(self) -> Self {
+                Self(unsafe { _mm512_castsi512_pd(_mm512_slli_epi64::<52>(_mm512_castpd_si512(self.0))) })
+            }
+            fn shift_down(self) -> Self {
+                Self(unsafe { _mm512_castsi512_pd(_mm512_srli_epi64::<52>(_mm512_castpd_si512(self.0))) })
+            }
+            fn overlaps(self, other: Self) -> bool {
+                unsafe { _mm512_test_epi64_mask(_mm512_castpd_si512(self.0), _mm512_castpd_si512(other.0)) != 0 }
+            }
+            fn test<const COMPARISON: i32>(self, other: Self) -> u8 {
+                unsafe { _mm512_cmp_pd_mask::<COMPARISON>(self.0, other.0) }
+            }
+            fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self {
+                Self::blend(self.test::<COMPARISON>(other), then, otherwise)
+            }
+            fn blend(bits: u8, then: Self, otherwise: Self) -> Self {
+                Self(unsafe { _mm512_mask_blend_pd(bits, otherwise.0, then.0) })
+            }
+            unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
+                Self(unsafe {
+                    match BYTES {
+                        1 => _mm512_cvtepi64_pd(_mm512_cvtepi8_epi64(_mm_loadu_si64(at))),
+                        2 => _mm512_cvtepi64_pd(_mm512_cvtepi16_epi64(_mm_loadu_si128(at.cast()))),
+                        4 => _mm512_cvtepi32_pd(_mm256_loadu_si256(at.cast())),
+                        _ => _mm512_cvtepi64_pd(_mm512_loadu_si512(at.cast())),
+                    }
+                })
+            }
+            unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
+                Self(unsafe {
+                    if IS_SMALL {
+                        let (low, high) = (_mm512_loadu_pd(table), _mm512_loadu_pd(table.add(8)));
+                        _mm512_permutex2var_pd(low, _mm512_cvttpd_epi64(self.0), high)
+                    } else {
+                        _mm512_i64gather_pd::<8>(_mm512_cvttpd_epi64(self.0), table)
+                    }
+                })
+            }
+        }
+    }
+}
