@@ -192,7 +192,12 @@ mod wide {
                 })
             }
             unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
-                Self(unsafe { _mm256_i32gather_pd::<8>(table, _mm256_cvttpd_epi32(self.0)) })
+                // Many of these processors take far longer for a gather.
+                unsafe {
+                    let [a, b, c, d] = std::mem::transmute::<__m128i, [u32; 4]>(_mm256_cvttpd_epi32(self.0));
+                    let at = |position: u32| table.add(position as usize).read();
+                    Self(_mm256_setr_pd(at(a), at(b), at(c), at(d)))
+                }
             }
         }
     }

@@ -4,14 +4,16 @@
 //! step or two in the processor's cache cost less than reading the difference from memory.
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind, Graph, Relation, columns_of};
+use baton_plan::{Expr, ExprKind, Graph, Node, NodeId, Relation, columns_of};
 use datafusion_expr::Operator::{Divide, Minus, Multiply, Plus};
 
 use super::{
+    descent::{append, descend},
     hoist::{Goal, move_parts},
+    rebuild,
     scopes::varying_nodes,
 };
-use crate::analysis::estimate_unscoped;
+use crate::analysis::{Estimate, estimate_unscoped};
 
 /// The most steps of arithmetic that the loop takes on for one use of a feature.
 const MOST_STEPS: usize = 2;
@@ -20,8 +22,7 @@ const LEAST_ROWS: f64 = 100_000.0;
 
 /// Does that for the expressions that meet each prepared row at most once.
 pub(crate) fn narrow_features(graph: Graph) -> Graph {
-    let varies = varying_nodes(&graph);
-    let (graph, estimates) = estimate_unscoped(graph, &varies);
+    let (graph, varies, estimates) = read_ahead_of_pairs(graph);
     // For each node, the rows of the largest prepared table that leads to it.
     let mut prepared_rows: Vec<f64> = Vec::new();
     for (id, node) in graph.nodes.iter().enumerate() {
@@ -37,6 +38,58 @@ pub(crate) fn narrow_features(graph: Graph) -> Graph {
         split: Some(|value| split(value, MOST_STEPS)),
     };
     move_parts(graph, goal)
+}
+
+fn sized(graph: Graph) -> (Graph, Vec<bool>, Vec<Estimate>) {
+    let varies = varying_nodes(&graph);
+    let (graph, estimates) = estimate_unscoped(graph, &varies);
+    (graph, varies, estimates)
+}
+
+/// Where a cross join pairs each prepared row with several of the state, puts a projection ahead of it that reads the
+/// features. They are then computed there, once for all pairs of their row.
+fn read_ahead_of_pairs(graph: Graph) -> (Graph, Vec<bool>, Vec<Estimate>) {
+    let (graph, varies, estimates) = sized(graph);
+    let features_of = |id: NodeId| {
+        let Relation::Join(left, right, join) = &graph.nodes[id].relation else { return None };
+        let is_paired =
+            |input: &NodeId| !varies[*input] && (LEAST_ROWS..estimates[id].rows).contains(&estimates[*input].rows);
+        let side = [*left, *right].iter().position(is_paired).filter(|_| varies[id] && join.keys.is_empty())?;
+        let input = [*left, *right][side];
+        let features = Vec::from_iter((0..graph.width(input)).filter(|&at| is_feature(&graph, input, at)));
+        (!features.is_empty()).then_some((side, features))
+    };
+    let found = Vec::from_iter((0..graph.nodes.len()).map(features_of));
+    if found.iter().all(Option::is_none) {
+        return (graph, varies, estimates);
+    }
+    sized(rebuild(graph, |graph, old, mut node| {
+        if let Some((side, features)) = &found[old] {
+            let input = node.relation.inputs()[*side];
+            let (like, mut values) =
+                (Node { schema: graph.nodes[input].schema.clone(), ..node.clone() }, graph.columns(input));
+            // Nobody reads this column. It keeps what follows in the loop.
+            let in_loop =
+                append(graph, &like, input, &[Expr { kind: ExprKind::Iteration, data_type: DataType::Int64 }]);
+            features.iter().for_each(|&at| values[at].kind = ExprKind::Cast(values[at].clone().into()));
+            *node.relation.inputs_mut()[*side] =
+                graph.add(Node { relation: Relation::Project(in_loop, values), ..like });
+        }
+        graph.add(node)
+    }))
+}
+
+/// Whether a column of a fixed node is a float that [`split`] takes apart.
+fn is_feature(graph: &Graph, mut node: NodeId, column: usize) -> bool {
+    let mut value = graph.column(node, column);
+    while value.data_type == DataType::Float64 && value.effort() < Expr::CALL_EFFORT {
+        if !matches!(graph.nodes[node].relation, Relation::Project(..)) {
+            return split(&value, MOST_STEPS).is_some_and(|(source, _)| !source.can_fail());
+        }
+        let Some(mut descent) = descend(graph, node, &[value], |_| true) else { break };
+        (node, value) = (descent.input, descent.exprs.remove(0));
+    }
+    false
 }
 
 /// The one integer or condition that `value` is computed from, and `value` with a column in its place.
