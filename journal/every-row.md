@@ -3,7 +3,7 @@
 `calibrate` is quick because it [skips](settled-rows.md) 98% of its rows. A regression, a mixture or a clustering can skip none.
 At fc3fce1 an iteration of `kmeans` took 373 ns for a claim, and one of `calibrate` about 3. This entry tells what was done about
 that. [journal/measurements.md](measurements.md#loops-in-which-every-row-matters) has the result: about half the time on unseen workflows,
-where the aim was 0.4.
+where the aim was 0.4. [A second pass](strips.md) followed.
 
 ## The floors
 

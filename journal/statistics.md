@@ -30,5 +30,5 @@ DataFusion refuses an `ORDER BY` inside a window's aggregate. So the keys become
 
 ## What it costs
 
-These take [2.4 to 3.7 times DuckDB's processor time](measurements.md#models-and-statistics), and none has been tuned. For the median the next step is to
-sort only the range that holds its place, as is [done for ranks](sorting-less.md).
+These take [2.4 to 3.7 times DuckDB's processor time](measurements.md#models-and-statistics), and none has been tuned. Since then a median
+[sorts only the range that holds its place](strips.md).
