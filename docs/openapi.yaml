@@ -756,6 +756,8 @@ components:
               dated_ahead: {type: integer, description: How many of those were dated over an hour ahead of the clock.}
               bytes: {type: integer}
               digest: {type: integer, description: "64 bits, of the records' offsets, timestamps and values."}
+              after: {type: [object, "null"], description: "The `offset` and `digest` of the last committed record before these."}
+              last: {type: [object, "null"], description: Those of the last before `end`.}
     FixedFile:
       type: object
       required: [input, path, bytes, digest, pruned, etag, version_id]

@@ -30,6 +30,10 @@ For records that have not been cut there is no digest, so there are three other 
 A cut with a gap in its offsets asks whether the topic is compacted. One history escapes: compaction is switched on, removes unread records, and is switched off again, all while the run is not reading.
 Those gaps look like aborted transactions.
 
+An independent check found a hole in the first design. A broker lost the end of a log while the run was paused, and producers wrote past the old end. The run went on at its offset, and never read three records.
+Digests covered each slice, but nothing tied a slice to the one before. Now each names the last record before it, and every reader and every new cutter begins there: it must find that record, unless it has expired, and no other.
+Leader epochs would not do, as a restored disk repeats them.
+
 A partition is never taken to be idle because nothing arrives. After the grace the brokers are asked for its last stable offset, and it is read up to there. So a broker that is down delays a cut, and does not move it.
 
 ## Recording it

@@ -154,6 +154,9 @@ class Kafka:
 
         wait_for("the transactions' markers", are_reached)
 
+    def log_file(self, topic, partition):
+        return self.folder / f"data/{topic}-{partition}/{0:020}.log"
+
     def expire(self, topic, partition, before):
         _done(self.admin.delete_records([TopicPartition(topic, partition, before)]))
 

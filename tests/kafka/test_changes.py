@@ -1,5 +1,8 @@
 """A topic that is no longer what a run has read, or was yet to read."""
 
+import os
+import signal
+
 from confluent_kafka import Consumer, TopicPartition
 
 from harness import wait_for
@@ -69,3 +72,41 @@ def test_a_compaction_is_found_out(cluster, broker, topic):
     assert "is compacted" in failure(cluster, topic, run)
     broker.configure(topic.name, cleanup_policy="delete")
     assert "has other records" in cluster.command("preview", run, "rows", "--at", 1, check=False).stderr
+
+
+def test_records_that_take_the_offsets_of_lost_ones_are_not_passed_over(cluster, broker, topic):
+    """One run is paused meanwhile. The other is frozen, and meets the new log in the midst of its reading."""
+    topic.start = now_ms()
+    topic.send((0, 0))
+    synced = broker.log_file(topic.name, 0).stat().st_size
+    topic.send((0, 1))
+    paused, frozen = topic.submit(cluster), topic.submit(cluster)
+    topic.await_all(cluster, paused)
+    topic.await_all(cluster, frozen)
+    cluster.command("pause", paused)
+    version = cluster.status(paused)["saved_version"]
+    for node in cluster.nodes():
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        broker.kill()
+        os.truncate(broker.log_file(topic.name, 0), synced)
+        broker.start()
+        topic.producer = broker.producer()
+        new = topic.send(*[(0, topic.now())] * 3)
+    finally:
+        for node in cluster.nodes():
+            os.kill(node["pid"], signal.SIGCONT)
+    assert new[0].offset == 1
+    assert "the brokers have lost" in cluster.wait_for_phase(frozen, "failed")["reason"]
+    assert [row["id"] for row in topic.output(cluster, frozen)] == [1, 2]
+    assert "the brokers have lost" in failure(cluster, topic, paused)
+    assert ids_of_refreshed_fork(cluster, topic, paused, version) == [record.id for record in new]
+
+
+def test_what_has_been_read_may_expire(cluster, broker, topic):
+    run, _, _ = paused_run(cluster, topic)
+    broker.expire(topic.name, 0, before=2)
+    cluster.command("resume", run)
+    topic.await_all(cluster, run)
+    cluster.command("cancel", run)
+    assert [row["id"] for row in topic.output(cluster, run)] == [1, 2, 3, 4, 5]

@@ -40,6 +40,31 @@ pub struct Slice {
     pub bytes: u64,
     /// Of their offsets, timestamps and values.
     pub digest: u64,
+    /// The last committed record before them, if one is known.
+    pub after: Option<Landmark>,
+    /// The last before `end`.
+    pub last: Option<Landmark>,
+}
+
+/// A record by which a partition's log is known again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Landmark {
+    /// Its offset.
+    pub offset: i64,
+    /// Of that, its timestamp and its value.
+    pub digest: u64,
+}
+
+impl Slice {
+    /// One that has no offset yet.
+    pub fn empty(start: i64, after: Option<Landmark>) -> Self {
+        Self { start, end: start, after, last: after, ..Self::default() }
+    }
+
+    /// The beginning of the one that follows it.
+    pub fn next(&self) -> Self {
+        Self::empty(self.end, self.last)
+    }
 }
 
 /// When a run's batches end, by the clock.

@@ -96,6 +96,7 @@ impl Worker {
         let mut head = Head { version: base, carried, snapshot: Some(base), new_tables, ..Head::default() };
         if parent.submission.has_topic() {
             head.cuts = self.cuts_at(parent, base).await?;
+            head.cuts.retain(|cut| !refresh.contains(&cut.input));
         }
         let (bytes, file_bytes) =
             (pending.iter().flatten().map(Bytes::len).sum(), self.parts.coordinator.tuning.file_bytes);

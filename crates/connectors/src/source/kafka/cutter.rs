@@ -12,11 +12,12 @@ use baton_protocol::{
 use baton_types::Topic;
 use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     PinnedTopic,
     connection::{Client, PATIENCE},
+    continuity::{Approach, landmark},
     native::{Cursor, GLANCE, Record},
     now_ms,
 };
@@ -24,6 +25,8 @@ use crate::{InputError, error::Result};
 
 /// A record that is dated further ahead of the clock ends no batch.
 const MOST_AHEAD_MS: i64 = 60 * 60 * 1000;
+/// So many offsets before the first batch are read, to find a landmark for it.
+const LEAD_OFFSETS: i64 = 64;
 const CUTS_AHEAD: usize = 4;
 /// For all partitions together. About twice as much can wait to be looked at.
 const FETCH_BYTES: usize = 16 << 20;
@@ -70,7 +73,8 @@ impl Cutter {
 struct Following<'a> {
     cutting: Cutting,
     cuts: &'a mpsc::Sender<Result<TopicCut>>,
-    cursors: Vec<Cursor>,
+    /// Each with the beginning of its next slice.
+    cursors: Vec<(Cursor, Slice)>,
     fetcher: Arc<Client>,
     /// A question on the fetcher's connection would wait behind a fetch.
     inquirer: Client,
@@ -81,10 +85,11 @@ struct Following<'a> {
 }
 
 impl<'a> Following<'a> {
-    fn begin(mut cutting: Cutting, cuts: &'a mpsc::Sender<Result<TopicCut>>) -> Result<Self> {
+    fn begin(cutting: Cutting, cuts: &'a mpsc::Sender<Result<TopicCut>>) -> Result<Self> {
         let (topic, pinned) = (&cutting.topic, &cutting.pinned);
         let inquirer = Client::new(topic, &[])?;
-        let bytes = (FETCH_BYTES / inquirer.partitions_of(&pinned.id)?.max(1)).clamp(32 << 10, 1 << 20);
+        let partitions = inquirer.partitions_of(&pinned.id)?;
+        let bytes = (FETCH_BYTES / partitions.max(1)).clamp(32 << 10, 1 << 20);
         // An idle partition's fetch holds up those of the busy ones for as long as it waits.
         let tuning = [
             ("check.crcs", "true"),
@@ -96,14 +101,14 @@ impl<'a> Following<'a> {
             ("queued.min.messages", &*(bytes >> 7).to_string()),
         ];
         let fetcher = Arc::new(Client::new(topic, &tuning)?);
-        // Only a fork that has fixed the input anew can have another topic than its parent, or a later beginning.
-        let previous = cutting.previous.take().filter(|cut| cut.topic_id == pinned.id);
-        let starts =
-            previous.as_ref().map_or(pinned.first.clone(), |cut| cut.partitions.iter().map(|it| it.end).collect());
+        let starts = match &cutting.previous {
+            Some(cut) => cut.partitions.iter().map(Slice::next).collect(),
+            None => first_slices(&inquirer, &cutting, partitions)?,
+        };
         let mut this =
             Self { cutting, cuts, cursors: Vec::new(), fetcher, inquirer, described_ms: -1, ends: (-1, Vec::new()) };
-        starts.into_iter().try_for_each(|start| this.follow_next_partition(start))?;
-        if previous.is_none() {
+        this.follow(starts)?;
+        if this.cutting.previous.is_none() {
             this.cut(this.cutting.version - 1)?;
         }
         Ok(this)
@@ -116,10 +121,13 @@ impl<'a> Following<'a> {
         Ok(())
     }
 
-    fn follow_next_partition(&mut self, start: i64) -> Result<()> {
-        let partition = self.cursors.len();
-        let start = self.cutting.pinned.oldest.get(partition).map_or(start, |&oldest| oldest.max(start));
-        self.cursors.push(Cursor::open(&self.fetcher, partition, start).map_err(|code| self.inquirer.explain(code))?);
+    /// Adds the next partitions, which go on with these slices.
+    fn follow(&mut self, slices: Vec<Slice>) -> Result<()> {
+        let approach = |(partition, slice)| Approach::new(&self.fetcher, partition, slice);
+        let approaches: Vec<_> = (self.cursors.len()..).zip(&slices).map(approach).collect::<Result<_>>()?;
+        for (approach, slice) in approaches.into_iter().zip(slices) {
+            self.cursors.push((approach.finish(&self.cutting.pinned.id)?, slice));
+        }
         Ok(())
     }
 
@@ -133,9 +141,8 @@ impl<'a> Following<'a> {
             // Asked afterwards, this vouches for all that has been fetched, and misses no partition that came in time.
             if self.described_ms < due_ms || partitions.iter().any(|slice| slice.end > slice.start) {
                 self.described_ms = now_ms();
-                for _ in self.cursors.len()..self.inquirer.partitions_of(&self.cutting.pinned.id)? {
-                    self.follow_next_partition(0)?;
-                }
+                let added = self.inquirer.partitions_of(&self.cutting.pinned.id)?.saturating_sub(self.cursors.len());
+                self.follow(vec![Slice::default(); added])?;
             }
         }
         // Transactions leave gaps too.
@@ -149,18 +156,22 @@ impl<'a> Following<'a> {
     /// Up to the first record of a later batch, or else up to where the partition ended once the batch was due. The brokers
     /// must say where that is: silence is not taken for an idle partition.
     fn slice(&mut self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
-        let mut slice = Slice { start: self.cursors[partition].position, ..Slice::default() };
+        let mut slice = self.cursors[partition].1;
         let mut moved_ms = now_ms();
         while !self.cuts.is_closed() {
             let now_ms = now_ms();
             let end = if now_ms < due_ms { i64::MAX } else { self.end_since(due_ms, partition)? };
             let wait =
                 if now_ms < due_ms { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) } else { GLANCE };
-            let cursor = &mut self.cursors[partition];
+            let (cursor, next) = &mut self.cursors[partition];
             let before = cursor.position;
             let ends_it = |record: &Record| (until_ms..=now_ms + MOST_AHEAD_MS).contains(&record.timestamp_ms);
             let code = match extend(&mut slice, cursor, (end, until_ms), wait, ends_it) {
-                Ok(true) => return Ok(Slice { end: cursor.position, ..slice }),
+                Ok(true) => {
+                    slice.end = cursor.position;
+                    *next = slice.next();
+                    return Ok(slice);
+                }
                 Ok(false) if cursor.position > before || now_ms < due_ms => {
                     moved_ms = now_ms;
                     continue;
@@ -180,6 +191,26 @@ impl<'a> Following<'a> {
         }
         Ok(self.ends.1[partition])
     }
+}
+
+/// Where to look for the end of the batch before the first, if no cut says where that is.
+fn first_slices(
+    client: &Client,
+    Cutting { topic, pinned, version, .. }: &Cutting,
+    partitions: usize,
+) -> Result<Vec<Slice>> {
+    let ends = client.edges(partitions, Offset::End)?;
+    let found = client.offsets(partitions, Offset::Offset(topic.until_ms(version - 1)))?;
+    let oldest = client.edges(partitions, Offset::Beginning)?;
+    let slice = |partition: usize| {
+        let mut first = found[partition].unwrap_or(ends[partition]);
+        if *version == 1 {
+            // What has expired since submission is missed.
+            first = first.min(pinned.first.get(partition).copied().unwrap_or(0));
+        }
+        Slice::empty(first.min(oldest[partition].max(first - LEAD_OFFSETS)), None)
+    };
+    Ok((0..partitions).map(slice).collect())
 }
 
 /// Adds some records to the slice, and gives whether it is complete.
@@ -205,11 +236,10 @@ fn extend(
 }
 
 /// Counts a record of a batch that ends at `until_ms`.
-pub(super) fn add(slice: &mut Slice, Record { offset, timestamp_ms, value }: &Record, until_ms: i64) {
-    let header = [*offset, *timestamp_ms, value.map_or(-1, |value| value.len() as i64)].map(i64::to_le_bytes);
-    let value = value.unwrap_or_default();
-    slice.digest = xxh3_64_with_seed(header.as_flattened(), slice.digest ^ xxh3_64(value));
+pub(super) fn add(slice: &mut Slice, record: &Record, until_ms: i64) {
+    let last = slice.last.insert(landmark(record));
+    slice.digest = xxh3_64([slice.digest, last.digest].map(u64::to_le_bytes).as_flattened());
     slice.records += 1;
-    slice.dated_ahead += u64::from(*timestamp_ms >= until_ms);
-    slice.bytes += value.len() as u64;
+    slice.dated_ahead += u64::from(record.timestamp_ms >= until_ms);
+    slice.bytes += record.value.unwrap_or_default().len() as u64;
 }

@@ -8,10 +8,12 @@
 //! | `connection`, `pool` | the operator's settings, and the clients that are kept between uses |
 //! | `native` | the calls into librdkafka that `rdkafka` does not wrap |
 //! | `survey` | what a submission fixes |
+//! | `continuity` | going on in a partition only if it still has the last record that was read |
 //! | `cutter` | finding the end of each batch |
 //! | `reader`, `json` | a slice's records, and the rows that they make |
 
 mod connection;
+mod continuity;
 mod cutter;
 mod json;
 mod native;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     connection::{Client, PATIENCE},
+    continuity::Approach,
     cutter,
     json::Rows,
     native::{Cursor, GLANCE},
@@ -63,9 +64,9 @@ pub(super) fn rejects_schema() -> Schema {
 
 pub(crate) fn decode(pinned: &PinnedSlice, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     let topic = wanted.spec.topic().ok_or_else(|| InputError::path(&wanted.spec.path, "is no topic"))?.clone();
-    let (client, Slice { start, end, .. }) = (pool::take(&topic, &pinned.topic_id)?, pinned.slice);
-    let cursor = Cursor::open(&client, pinned.partition, start).map_err(|code| client.explain(code))?;
-    let seen = Slice { start, end, ..Slice::default() };
+    let (client, slice) = (pool::take(&topic, &pinned.topic_id)?, pinned.slice);
+    let cursor = Approach::new(&client, pinned.partition, &slice)?.finish(&pinned.topic_id)?;
+    let seen = Slice { end: slice.end, ..Slice::empty(slice.start, slice.after) };
     Ok(Box::new(SliceReader { topic, pinned: pinned.clone(), wanted, fetching: Some((cursor, client)), seen }))
 }
 

@@ -22,9 +22,7 @@ const RECENT_MS: i64 = 10_000;
 pub struct PinnedTopic {
     /// See [`baton_protocol::cuts::TopicCut::topic_id`].
     pub(super) id: String,
-    /// For each partition, the oldest offset that it had.
-    pub(super) oldest: Vec<i64>,
-    /// And the first with a timestamp of at least `from`, or else its end.
+    /// For each partition, the first offset with a timestamp of at least `from`, or else its end.
     pub(super) first: Vec<i64>,
     /// When its batches end.
     pub timetable: Timetable,
@@ -67,10 +65,7 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
         .max(per_batch(&offsets_at(now_ms - recent_ms)?, &ends, recent_ms));
     let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: topic.from_ms as u64 };
     let fields = Vec::from_iter(spec.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone(), true)));
-    Ok((
-        Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)),
-        Some(PinnedTopic { id, oldest, first, timetable }),
-    ))
+    Ok((Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)), Some(PinnedTopic { id, first, timetable })))
 }
 
 /// Whether records that are gone may have been younger than this. If the topic drops them by their age alone, they were older
