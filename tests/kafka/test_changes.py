@@ -17,7 +17,7 @@ def paused_run(cluster, topic):
     topic.send((0, 0), (0, 1))
     topic.await_all(cluster, run := topic.submit(cluster))
     cluster.command("pause", run)
-    return run, cluster.status(run)["saved_version"], topic.send(*[(0, topic.now())] * 3)
+    return run, cluster.wait_for_phase(run, "paused")["saved_version"], topic.send(*[(0, topic.now())] * 3)
 
 
 def failure(cluster, topic, run):
@@ -84,7 +84,7 @@ def test_records_that_take_the_offsets_of_lost_ones_are_not_passed_over(cluster,
     topic.await_all(cluster, paused)
     topic.await_all(cluster, frozen)
     cluster.command("pause", paused)
-    version = cluster.status(paused)["saved_version"]
+    version = cluster.wait_for_phase(paused, "paused")["saved_version"]
     for node in cluster.nodes():
         os.kill(node["pid"], signal.SIGSTOP)
     try:
