@@ -16,6 +16,7 @@ version, and every later attempt at that version must read the same rows: after 
 The third is how an amendment works too. The new files reach the workers in the epoch's first `Open`, and tables that do not depend on
 them are found in the cache. The dry run checks the new rows' types, and the planner sees their number.
 The price is that a refresh waits for the catalog, and that a run's count of epochs grows.
+With a tiny, unchanged input it took about 35 ms: `bench/endless.py --refresh 2` gave 18 to 19 ms a version, on [this host](retention.md#a-million-versions).
 
 ## The record
 

@@ -33,7 +33,29 @@ because a follower must not skip one in silence. A version stays for at least 2 
 A deleted row is saved as a change like any other, and a restore drops a key whose newest change is that. Forcing a snapshot instead
 would have needed all workers to agree on it, and would have written the whole table in each version that deletes a row.
 
+## A million versions
+
+`bench/endless.py`, once: three one-thread workers on three cores of a busy host, with their folders in memory, built at `opt-level` 1.
+It retains 50,000 versions, deletes a carried row in each, and refreshes a changed input every 600. The rows that were left were right.
+
+| | first tenth | second | fifth | last |
+| --- | --- | --- | --- | --- |
+| an iteration, in ms of all nodes' processor time | 2.42, beside tests | 1.54 | 1.69 | 1.95 |
+| the same by the clock | 3.53 | 0.94 | 1.38 | 1.59 |
+| all disks, at most, in MiB | 26.2 | 26.9 | 26.1 | 26.9 |
+| the workers' memory, in MiB | 320 | 298 | 378 | 441 |
+| from the coordinator's death to a saved version, three times, in s | 0.08 to 0.23 | | | 0.09 to 0.31 |
+
+From the second tenth on, an iteration took 1.33 to 1.95 ms of processor time, and more whenever other work shared the cores, as it did in the last.
+Two things grow.
+
+- **Memory**, by 38%, until the seventh tenth. From then on it was 433 to 443 MiB. In a second run, without huge pages or refreshes and with 1,500 versions retained,
+  it was 91 MiB at version 42,000, 156 at 240,000, and 162 at 400,000. The heap is full of old segments' bytes. The likely cause is that each of
+  some 16 threads for the disk keeps up to 4 MiB of the blocks that it has freed. That was not proved, and is not mended.
+- **The cache** keeps the columns and tables of every refresh until its own limits push them out. All files together went from 2,210 to 3,179.
+
 ## Wrong guesses
 
 - A worker that takes a snapshot need not save what it has deleted. But workers decide alone, and a snapshot replaces earlier files
   only if all take it. Deleted rows came back after a restore, in all 8 seeds of the simulator's story.
+- A run's figures can be added up over epochs with the same sizing. A refresh can change the plan without changing that.
