@@ -46,3 +46,23 @@ A fork gets a copy of its parent's cuts, and cuts for itself beyond those. A rep
 the same batches; if not, the run waits for a copy.
 
 The table of rejects is a second stream over the same cuts. That takes no new operator, and costs another fetch and parse.
+
+## What it costs
+
+`bench/live.py` sends 200,000 claims a second, of about 200 bytes and with uneven providers and regions, to 8 partitions. Four workers of two threads score them against a carried history, with `every: 250ms`, and deliver 1% to PostgreSQL.
+The workers, three etcd members, the broker, the database and four producers all shared 8 cores of a 32-core host whose load was about 90. Each column is one run. Times end when a query sees the batch's rows.
+
+| | 60 s | 60 s, `--rejects` | 120 s, `--kill-every 60 --codec lz4` |
+| --- | --- | --- | --- |
+| from a batch's cut: median, 99th percentile, most | 112, 184, 202 ms | 89, 162, 248 ms | 93, 731, 1,754 ms |
+| from its end by the clock | 279, 544, 614 ms | 226, 385, 451 ms | 257, 911, 1,888 ms |
+| the most that a producer was behind | 922 ms | 58 ms | 280 ms |
+| a second run over the whole topic, from its submission | 819,000 claims/s | 1,089,000 | 991,000 |
+| its workers' processor time for a claim | 3.25 µs | 5.03 µs | 3.65 µs |
+
+In each, the count and two sums of the ids were those of the claims sent, and a fork over the same cuts gave the same rows. The loss of the coordinator delayed a batch to 0.5 s, and that of the sink writer to 1.9 s.
+
+Catching up missed its aim of a million in two runs of three, with only three to four cores busy. Whether the host's other work or the cutter's one thread held it back was not found out.
+
+Delivery had to change for this. It looked for new versions every 200 ms, and now waits for a run's next one: at 100,000 claims a second, in a less optimized build, the median from a cut fell from 214 to 81 ms (one run each).
+A standby also no longer waits out the 3 s lease of a process that is known to be dead. One kill before and one after that change both cost 1.9 s, so its gain is not shown; in those short runs the victim was back after 2 s.
