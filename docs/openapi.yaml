@@ -464,7 +464,7 @@ paths:
       summary: "Adds a run whose files have been restored. The body is its `record`."
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses:
-        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        "200": {description: "False if it was added before, and has been deleted.", content: {application/json: {schema: {type: boolean}}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/restore/allow-delivery:
     post:

@@ -26,6 +26,14 @@ has changed or an amendment is missing. To go on after them would leave a table 
 - The digest is a XOR over rows, so it does not depend on how they are cut into batches. At first two sinks with the same rows cancelled
   each other. Now each sink's share is hashed with its position and version.
 
+## Removing old backups
+
+`--keep N` removes the older backups' own files, and then every blob that no other names. By default nothing goes, as a backup may be the only copy of a deleted
+run. For the same reason nothing goes after a backup that has left a run out.
+
+Another backup may just have found a blob in the place, and so not copied it. To spare young blobs would not help that one, as it may be old. So each backup holds a lock in
+the place, and one with `--keep` must be alone. A lock is a file that is written every 5 s. After two minutes by the place's clock another may remove it, and its holder then fails.
+
 ## Left out
 
-Nothing removes old backups from a place. A backup that is killed leaves its pin, which keeps that run's replaced files until the next backup pins the run.
+A backup that is killed leaves its pin, which keeps that run's replaced files until the next backup pins the run.

@@ -54,6 +54,7 @@ def test_a_working_cluster_is_restored_from_s3_with_what_it_had_saved(tmp_path):
         failed = old.wait_for_phase("failing", "failed")
         before = old.wait_for_version("bulky", 3)["saved_version"]
         baton("backup", "--to", place, "--cluster", old.file, env=env)
+        baton("backup", "--to", place, "--keep", 1, "--cluster", old.file, env=env)
         baton("restore", "--from", place, "--cluster", new.file, env=env)
 
         restored = new.status("bulky")["saved_version"]
@@ -136,3 +137,33 @@ def test_a_restored_cluster_delivers_only_on_request_and_only_after_the_same_row
                 run.finish()
             new.command("status", run.id, "--follow")
             assert len(database.query(query)) == len(rows(new, run.id, "queue", run.last)) > len(before)
+
+
+def test_old_backups_are_removed_with_the_blobs_that_no_other_needs(tmp_path):
+    place = tmp_path / "backups"
+
+    def has(mark):
+        return any(mark.encode() in blob.read_bytes() for blob in place.glob("blobs/*/*"))
+
+    with Cluster(tmp_path / "old", 2) as old, Cluster(tmp_path / "new", 2) as new:
+        for run in "first", "second", "third":
+            submit(old, tmp_path, f"{FAILING}\n# mark of {run}", run)
+            old.wait_for_phase(run, "failed")
+        for run in "first", "second":
+            old.command("backup", "--to", place)
+            old.command("delete", run)
+
+        (other := place / "locks" / "0.shared").touch()
+        assert "another backup" in old.command("backup", "--to", place, "--keep", 2, check=False).stderr
+        assert has("mark of first")
+        os.utime(other, (0, 0))
+        assert answer(old, "backup", "--to", place, "--keep", 2)["removed_backups"] == [1]
+        assert not has("mark of first") and not list(place.glob("locks/*"))
+        assert "from 2 to 3" in new.command("restore", "--from", place, "--backup", 1, check=False).stderr
+        assert answer(new, "restore", "--from", place, "--backup", 2)["runs"] == 2
+        assert rows(new, "second", "out", 1) == rows(old, "third", "out", 1) != []
+
+        new.command("delete", "second")
+        again = answer(new, "restore", "--from", place, "--backup", 2)
+        assert (again["runs"], again["deleted_runs"]) == (1, ["second"])
+        assert "there is no run" in new.command("status", "second", check=False).stderr

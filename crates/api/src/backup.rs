@@ -117,7 +117,7 @@ async fn begin_restore(
 async fn restore_run(
     Extension(worker): Extension<Worker>,
     body: Result<Json<RunRecord>, JsonRejection>,
-) -> Answer<Json<()>> {
+) -> Answer<Json<bool>> {
     Ok(Json(worker.restore_run(body?.0).await?))
 }
 

@@ -8,7 +8,9 @@
 //! A blob is named by its digest, so a later backup copies only what is new, and a restore notices any damage. A backup's own
 //! file is written last, so one that is cut short does not count.
 
+mod lock;
 mod place;
+mod prune;
 mod restore;
 mod save;
 
@@ -31,4 +33,10 @@ pub struct Outcome {
     pub copied_bytes: u64,
     /// Why each of the others is not.
     pub failures: std::collections::BTreeMap<String, String>,
+    /// The older backups that were removed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removed_backups: Vec<u64>,
+    /// The runs that were restored earlier, and have been deleted since. They stay so.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub deleted_runs: Vec<String>,
 }

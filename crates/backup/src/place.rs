@@ -66,27 +66,31 @@ impl Place {
         Ok(Self { name: name.into(), store })
     }
 
-    /// The number of the newest backup.
-    pub(crate) async fn newest(&self) -> Result<Option<u64>> {
-        Ok(self.list(BACKUPS, |name| name.strip_suffix(".json")?.parse().ok()).await?.pop_last())
+    /// Their numbers.
+    pub(crate) async fn backups(&self) -> Result<BTreeSet<u64>> {
+        self.list(BACKUPS, |it| it.location.filename()?.strip_suffix(".json")?.parse().ok()).await
     }
 
     pub(crate) async fn blobs(&self) -> Result<BTreeSet<Digest>> {
-        self.list(BLOBS, |name| name.parse().ok()).await
+        self.list(BLOBS, |it| it.location.filename()?.parse().ok()).await
     }
 
-    async fn list<T: Ord>(&self, folder: &str, parse: fn(&str) -> Option<T>) -> Result<BTreeSet<T>> {
-        let parse = |object: ObjectMeta| ok(object.location.filename().and_then(parse));
-        let listed = self.store.list(Some(&folder.into())).try_filter_map(parse).try_collect().await;
+    pub(crate) async fn list<T: Ord>(&self, folder: &str, parse: fn(&ObjectMeta) -> Option<T>) -> Result<BTreeSet<T>> {
+        let listed = self.store.list(Some(&folder.into())).try_filter_map(|it| ok(parse(&it))).try_collect().await;
         listed.with_context(|| format!("cannot list {}", self.name))
     }
 
     pub(crate) async fn read_backup(&self, number: u64) -> Result<Contents> {
+        self.read_json(self.contents_of(number).await?).await
+    }
+
+    /// The blob of a backup's [`Contents`].
+    pub(crate) async fn contents_of(&self, number: u64) -> Result<Digest> {
         let (name, path) = (&self.name, backup_path(number));
         let root: Root =
             serde_json::from_slice(&self.get(&path).await?).with_context(|| format!("{name}/{path} is damaged"))?;
         ensure!(root.format <= FORMAT, "{name}/{path} was written by a later release of Baton; use that");
-        self.read_json(root.contents).await
+        Ok(root.contents)
     }
 
     pub(crate) async fn write_backup(&self, number: u64, contents: Digest) -> Result<()> {
@@ -112,12 +116,16 @@ impl Place {
         self.put(&blob_path(digest), contents).await
     }
 
-    async fn get(&self, path: &Path) -> Result<Bytes> {
+    pub(crate) async fn remove(&self, path: &Path) -> Result<()> {
+        self.store.delete(path).await.with_context(|| format!("cannot remove {}/{path}", self.name))
+    }
+
+    pub(crate) async fn get(&self, path: &Path) -> Result<Bytes> {
         let read = async { self.store.get(path).await?.bytes().await };
         read.await.with_context(|| format!("cannot read {}/{path}", self.name))
     }
 
-    async fn put(&self, path: &Path, contents: Vec<u8>) -> Result<()> {
+    pub(crate) async fn put(&self, path: &Path, contents: Vec<u8>) -> Result<()> {
         self.store
             .put(path, contents.into())
             .await
@@ -126,11 +134,11 @@ impl Place {
     }
 }
 
-fn backup_path(number: u64) -> Path {
+pub(crate) fn backup_path(number: u64) -> Path {
     format!("{BACKUPS}/{number:06}.json").into()
 }
 
-fn blob_path(digest: Digest) -> Path {
+pub(crate) fn blob_path(digest: Digest) -> Path {
     let name = digest.to_string();
     format!("{BLOBS}/{}/{name}", &name[..2]).into()
 }

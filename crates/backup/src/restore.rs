@@ -13,9 +13,11 @@ use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE};
 
 /// Restores the backup with this number, or the newest. A run whose blobs are damaged is among the failures, and keeps no other back.
 pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Result<Outcome> {
-    let newest = place.newest().await?.with_context(|| format!("there is no backup in {}", place.name))?;
+    let backups = place.backups().await?;
+    let (oldest, &newest) =
+        backups.first().zip(backups.last()).with_context(|| format!("there is no backup in {}", place.name))?;
     let mut outcome = Outcome { backup: number.unwrap_or(newest), ..Outcome::default() };
-    ensure!((1..=newest).contains(&outcome.backup), "{} has only the backups from 1 to {newest}", place.name);
+    ensure!(backups.contains(&outcome.backup), "{} has only the backups from {oldest} to {newest}", place.name);
     let contents = place.read_backup(outcome.backup).await?;
     client.begin_restore(&contents.facts).await?;
 
@@ -37,12 +39,14 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
     let mut runs = runs.buffer_unordered(RUNS_AT_ONCE);
     while let Some((id, restored)) = runs.next().await {
         match restored {
-            Ok(()) => outcome.runs += 1,
+            Ok(true) => outcome.runs += 1,
+            Ok(false) => outcome.deleted_runs.push(id),
             Err(error) if error.downcast_ref().is_some_and(Error::is_outage) => {
                 return Err(error.context("the restore was cut short; the same command goes on with it"));
             }
             Err(error) => drop(outcome.failures.insert(id, format!("{error:#}"))),
         }
     }
+    outcome.deleted_runs.sort();
     Ok(Outcome { copied_bytes: copied_bytes.load(Relaxed), ..outcome })
 }

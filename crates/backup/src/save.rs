@@ -2,10 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZero,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use baton_client::{Client, Error};
 use baton_protocol::{Digest, backup::RunBackup, checkpoint::FileName, view::Refusal};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,14 +15,28 @@ use serde::Serialize;
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, place::Contents};
+use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, lock::Lock, place::Contents, prune::prune};
 
 /// A pin comes too late if the run has saved again just before it.
 const PINS: usize = 3;
 
 /// Adds a backup of the cluster to the place. A run with a file that no worker can supply is left out, and is among the failures.
-pub async fn back_up(client: &Client, place: &Place) -> Result<Outcome> {
-    let (facts, newest) = (client.cluster_facts().await?, place.newest().await?);
+/// Unless there is one, of which an older backup may have the last copy, only the newest `kept` backups stay.
+pub async fn back_up(client: &Client, place: &Place, kept: Option<NonZero<usize>>) -> Result<Outcome> {
+    let lock = Lock::new(place, kept.is_some());
+    let work = async {
+        let mut outcome = add_backup(client, place, &lock).await?;
+        if let Some(kept) = kept.filter(|_| outcome.failures.is_empty()) {
+            let removed = prune(place, &lock, kept.get()).await;
+            outcome.removed_backups = removed.with_context(|| format!("after backup {} was made", outcome.backup))?;
+        }
+        Ok(outcome)
+    };
+    lock.hold_during(work).await
+}
+
+async fn add_backup(client: &Client, place: &Place, lock: &Lock<'_>) -> Result<Outcome> {
+    let (facts, newest) = (client.cluster_facts().await?, place.backups().await?.pop_last());
     if let Some(newest) = newest {
         let is_own = place.read_backup(newest).await?.facts.cluster == facts.cluster;
         ensure!(is_own, "{} has the backups of another cluster; give this one a place of its own", place.name);
@@ -45,8 +60,16 @@ pub async fn back_up(client: &Client, place: &Place) -> Result<Outcome> {
         next_after = page.next_after;
     }
     let backup = newest.unwrap_or(0) + 1;
-    place.write_backup(backup, copier.keep_json(&contents).await?).await?;
-    Ok(Outcome { backup, runs: contents.runs.len(), copied_bytes: copier.copied_bytes.load(Relaxed), failures })
+    let root = copier.keep_json(&contents).await?;
+    lock.check().await?;
+    place.write_backup(backup, root).await?;
+    Ok(Outcome {
+        backup,
+        runs: contents.runs.len(),
+        copied_bytes: copier.copied_bytes.load(Relaxed),
+        failures,
+        ..Outcome::default()
+    })
 }
 
 struct Copier<'a> {

@@ -63,8 +63,8 @@ impl Client {
         .await
     }
 
-    /// Adds a run whose files have been restored.
-    pub async fn restore_run(&self, record: Value) -> Result<(), Error> {
+    /// Adds a run whose files have been restored. Gives `false` if it was added before, and has been deleted.
+    pub async fn restore_run(&self, record: Value) -> Result<bool, Error> {
         self.call(Request { json: Some(record), ..Request::new(Method::POST, &["v1", "restore", "runs"]) }).await
     }
 

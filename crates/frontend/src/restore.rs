@@ -92,8 +92,8 @@ impl Worker {
         self.parts.store.put(&run, name, contents.into()).await.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
-    /// Adds a run whose files have been restored. One that was added before stays as it is.
-    pub async fn restore_run(&self, record: RunRecord) -> Result<(), Refusal> {
+    /// Adds a run whose files have been restored. One that was added before stays as it is, and this gives `false` if that is deleted.
+    pub async fn restore_run(&self, record: RunRecord) -> Result<bool, Refusal> {
         let (parts, record) = (&self.parts, record.restored());
         require_valid(&record.run)?;
         self.restoration().await?.ok_or_else(not_restored)?;
@@ -106,7 +106,7 @@ impl Worker {
                 } else if found.wants_coordinator() {
                     consider(&parts.coordinator, id);
                 }
-                return parts.registry.confirm(found).await.map_err(unavailable);
+                return parts.registry.confirm(found).await.map(|()| !found.is_deleted()).map_err(unavailable);
             }
             let lacking =
                 |missing| Refusal::Unavailable(format!("a file of run {id} has not been restored: {missing}"));

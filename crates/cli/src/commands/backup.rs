@@ -15,6 +15,9 @@ pub struct BackupArgs {
     /// A folder on this machine, or s3://bucket/prefix. What earlier backups have put there is not copied again
     #[arg(long, value_name = "PLACE")]
     to: String,
+    /// If every run was backed up, remove all but the newest N backups from PLACE [default: remove none]
+    #[arg(long, value_name = "N")]
+    keep: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -33,11 +36,18 @@ pub struct RestoreArgs {
 }
 
 pub async fn backup(args: BackupArgs, format: Format) -> Result<()> {
-    report(baton_backup::back_up(&args.cluster.client()?, &Place::create(&args.to)?).await?, "backed up", format)
+    let outcome = baton_backup::back_up(&args.cluster.client()?, &Place::create(&args.to)?, args.keep).await?;
+    if !outcome.removed_backups.is_empty() {
+        show::note(format_args!("{} removed", show::count(outcome.removed_backups.len(), "older backup")));
+    }
+    report(outcome, "backed up", format)
 }
 
 pub async fn restore(args: RestoreArgs, format: Format) -> Result<()> {
     let outcome = baton_backup::restore(&args.cluster.client()?, &Place::open(&args.from)?, args.backup).await?;
+    for id in &outcome.deleted_runs {
+        show::note(format_args!("{id} has been deleted since it was restored, and stays so"));
+    }
     show::note("this cluster delivers to no database until `baton allow-delivery`; stop the original before that");
     report(outcome, "restored", format)
 }
@@ -49,7 +59,7 @@ pub async fn allow_delivery(cluster: ClusterArgs, format: Format) -> Result<()> 
 }
 
 fn report(outcome: Outcome, done: &str, format: Format) -> Result<()> {
-    let Outcome { backup, runs, copied_bytes, failures } = &outcome;
+    let Outcome { backup, runs, copied_bytes, failures, .. } = &outcome;
     let (runs, copied) = (show::count(*runs, "run"), HumanBytes(*copied_bytes));
     format.answer(&outcome, format_args!("backup {backup}: {runs} {done}, {copied} copied"));
     failures.iter().for_each(|(id, reason)| show::note(format_args!("{id}: {reason}")));
