@@ -47,7 +47,7 @@ One more play of `brief` was cut off unjudged, as its analysts went on forking a
 
 `stragglers` cut the worker at the first address off from the catalog. That one takes 5 s to refuse a list of runs, and a list is not hedged, so the
 scene's `status --timeout 2` failed 25 times in a row, until the scene gave up. Runs were saved all along, and the record has no wrong row and no order that was undone.
-Its closing reads were never made. It was not played again, and the slow refusal is not mended.
+Its closing reads were never made. Lists of runs and of workers are now hedged like a status. The worker itself still waits its 5 s for the catalog.
 
 ## What staged histories found
 

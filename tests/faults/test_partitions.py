@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+from harness import wait_for
+
 from .network import LARGE
 from .test_processes import OUTAGE_S
 
@@ -51,6 +53,15 @@ def test_runs_go_on_across_a_partition(kinds, one_way, load, cuttable_fleet):
 def test_a_worker_is_heard_but_hears_nothing(load, cuttable_fleet):
     with load(cuttable_fleet) as trial:
         survive(trial, ["all from coordinator"] * 2, one_way=True)
+
+
+def test_a_list_does_not_wait_for_a_worker_that_is_cut_off_from_the_catalog(cuttable_fleet):
+    """It is always asked first, and no second attempt may begin. So only a hedge can ever succeed."""
+    with cuttable_fleet as fleet:
+        fleet.cut(fleet.workers[:1], fleet.members)
+        wait_for(
+            "a list", lambda: fleet.workers[-1].name in fleet.command("status", "--timeout", 0, check=False).stdout
+        )
 
 
 def test_each_catalog_member_is_cut_off_from_the_others(load, cuttable_fleet):

@@ -27,7 +27,7 @@ use crate::{
 /// How long to go on trying when no address has anything listening. That is seldom a passing state.
 const GIVE_UP_WHEN_DOWN: Duration = Duration::from_secs(3);
 
-/// How long a node has a question about a run for itself, before others are asked too.
+/// How long a node has a question for itself, before others are asked too.
 const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The same for a page. A node may hold a follower's request for a second, and a large page takes a while to make.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
@@ -143,12 +143,12 @@ impl Client {
 
     /// Every worker.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Error> {
-        self.call(Request::new(Method::GET, &["v1", "workers"])).await
+        self.call_hedged(Request::new(Method::GET, &["v1", "workers"])).await
     }
 
     /// Where every worker is. None of them is called.
     pub async fn worker_addresses(&self) -> Result<Vec<WorkerAddress>, Error> {
-        self.call(Request::new(Method::GET, &["v1", "addresses"])).await
+        self.call_hedged(Request::new(Method::GET, &["v1", "addresses"])).await
     }
 
     /// Pauses, resumes or cancels a run: the one with this `uid`, or else the one that has the id now.
@@ -187,7 +187,7 @@ impl Client {
 
     /// Who this client is to the cluster.
     pub async fn whoami(&self) -> Result<Whoami, Error> {
-        self.call(Request::new(Method::GET, &["v1", "whoami"])).await
+        self.call_hedged(Request::new(Method::GET, &["v1", "whoami"])).await
     }
 
     /// What a new token for `name` must say.
@@ -211,12 +211,28 @@ impl Client {
         request.query = vec![("sinks", read.sinks.to_string()), ("wait_ms", read.wait_ms.to_string())];
         request.query.extend(read.from.map(|from| ("from", from.to_string())));
         request.limit *= failures.min(10) + 1;
+        self.attempt_hedged((Some(id), &request), PAGE_HEDGE_DELAY, failures, |body| postcard::from_bytes(body).ok())
+            .await
+    }
+
+    /// Like [`Client::call`], for a read about the whole cluster that is cheap enough to be made twice.
+    pub(crate) async fn call_hedged<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        let decode: fn(&[u8]) -> Option<T> = |body| serde_json::from_slice(body).ok();
+        self.persist(|failures| self.attempt_hedged((None, &request), STATUS_HEDGE_DELAY, failures, decode)).await
+    }
+
+    async fn attempt_hedged<T>(
+        &self,
+        question: (Option<&str>, &Request),
+        delay: Duration,
+        failures: u32,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> Result<T, Error> {
         let addresses = self.back_off(failures).await;
-        let mut hedged =
-            Hedged::new(&self.transport, &addresses, (id, &request), PAGE_HEDGE_DELAY, time_limit(failures));
+        let mut hedged = Hedged::new(&self.transport, &addresses, question, delay, time_limit(failures));
         let mut outage = None;
         while let Some((address, body)) = hedged.next().await {
-            match self.settle(address, body, |body| postcard::from_bytes(body).ok()).await {
+            match self.settle(address, body, decode).await {
                 Err(error) if error.is_outage() => outage = Some(most_informative(outage, error)),
                 outcome => return outcome,
             }
@@ -234,7 +250,7 @@ impl Client {
         let others = self.back_off(failures).await.into_iter().filter(|address| Some(address.as_str()) != holder);
         let addresses = Vec::from_iter(holder.map(str::to_owned).into_iter().chain(others));
         let mut hedged =
-            Hedged::new(&self.transport, &addresses, (id, request), ROWS_HEDGE_DELAY, time_limit(failures));
+            Hedged::new(&self.transport, &addresses, (Some(id), request), ROWS_HEDGE_DELAY, time_limit(failures));
         let mut outage = None;
         while let Some((address, body)) = hedged.next().await {
             match doubt_clock(&self.transport, &self.nodes, address, body).await {
@@ -251,7 +267,7 @@ impl Client {
     async fn attempt_status(&self, id: &str, failures: u32) -> Result<RunStatus, Error> {
         let (request, addresses) = (Request::new(Method::GET, &["v1", "runs", id]), self.back_off(failures).await);
         let mut hedged =
-            Hedged::new(&self.transport, &addresses, (id, &request), STATUS_HEDGE_DELAY, time_limit(failures));
+            Hedged::new(&self.transport, &addresses, (Some(id), &request), STATUS_HEDGE_DELAY, time_limit(failures));
         let (mut unconfirmed, mut outage) = (None::<RunStatus>, None);
         while let Some((address, body)) = hedged.next().await {
             match self.settle(address, body, |body| serde_json::from_slice::<RunStatus>(body).ok()).await {

@@ -1,4 +1,4 @@
-//! Hedged reads: while one node is slow to answer a question about a run, others are asked too.
+//! Hedged reads: while one node is slow to answer a question, others are asked too.
 //!
 //! A node that is cut off from the catalog or from the run's replicas takes seconds to say so, and half of a fleet may
 //! be in that state. Trying them in turn would take minutes, and sending every one the whole request would swamp a
@@ -64,11 +64,11 @@ pub(crate) struct Hedged<'a> {
 }
 
 impl<'a> Hedged<'a> {
-    /// Asks the first of `addresses` about the run `id`, and others too if no answer has come after `delay`.
+    /// Asks the first of `addresses` about the run `id`, or the whole cluster, and others too if no answer has come after `delay`.
     pub fn new(
         transport: &'a Transport,
         addresses: &'a [String],
-        (id, request): (&'a str, &'a Request),
+        (id, request): (Option<&'a str>, &'a Request),
         delay: Duration,
         time_limit: Duration,
     ) -> Self {
@@ -150,7 +150,8 @@ impl<'a> Hedged<'a> {
 /// Finds out the nodes' roles in a run, and asks no more of them than it has to.
 struct RoleProbe<'a> {
     transport: &'a Transport,
-    id: &'a str,
+    /// Without a run, any node that answers is as well placed as can be.
+    id: Option<&'a str>,
     time_limit: Duration,
     unasked: &'a [String],
     asked: FuturesUnordered<BoxFuture<'a, Probed<'a>>>,
@@ -174,7 +175,7 @@ enum Turn {
 }
 
 impl<'a> RoleProbe<'a> {
-    fn new(transport: &'a Transport, id: &'a str, unasked: &'a [String], time_limit: Duration) -> Self {
+    fn new(transport: &'a Transport, id: Option<&'a str>, unasked: &'a [String], time_limit: Duration) -> Self {
         let (asked, unheard, answered) = Default::default();
         let (wave, wave_ends_at) = (FIRST_WAVE, Instant::now());
         Self { transport, id, time_limit, unasked, asked, unheard, answered, wave, wave_ends_at }
@@ -237,6 +238,9 @@ impl<'a> RoleProbe<'a> {
             if turn != Turn::First {
                 sleep(PROBE_GAP).await;
             }
+            let Some(id) = id else {
+                return (address, turn, transport.probe(address, time_limit).await.ok().map(|()| Role::Coordinator));
+            };
             let request = Request::new(Method::GET, &["v1", "runs", id, "role"]);
             let body = transport.send_briefly(address, &request, time_limit).await;
             (address, turn, body.ok().and_then(|body| serde_json::from_slice(&body).ok()))

@@ -15,7 +15,7 @@ impl Client {
         let next_page = move |query: RunQuery| async move {
             let left = query.limit.unwrap_or(usize::MAX);
             let count @ 1.. = left.min(MAX_PAGE_RUNS) else { return Ok::<_, Error>(None) };
-            let page: Vec<RunStatus> = self.call(request(query.clone(), count)).await?;
+            let page: Vec<RunStatus> = self.call_hedged(request(query.clone(), count)).await?;
             let (after, left) = (page.last().map(RunStatus::cursor), if page.len() < count { 0 } else { left - count });
             Ok(Some((stream::iter(page.into_iter().map(Ok)), RunQuery { after, limit: Some(left), ..query })))
         };

@@ -79,7 +79,7 @@ async fn ask(scripts: &[Script]) -> Option<usize> {
     let addresses = futures::future::join_all(scripts.iter().copied().map(start)).await;
     let (transport, request) = (Transport::new(Access::default()), Request::new(Method::GET, &["page"]));
     let request = Request { limit: NEVER, ..request };
-    let mut hedged = Hedged::new(&transport, &addresses, ("run", &request), Duration::ZERO, NEVER);
+    let mut hedged = Hedged::new(&transport, &addresses, (Some("run"), &request), Duration::ZERO, NEVER);
     let first_success = async {
         loop {
             if let (address, Ok(_)) = hedged.next().await? {
