@@ -21,3 +21,6 @@ The price is up to 2 bytes a deleted row.
 **A table's files are not hashed.** Delta never writes a name twice. A reader checks the size and the count of rows, and a vacuumed file is a clear stop.
 
 **Statistics are not in it.** They are values of rows, which the catalog must not hold, and about ten times the size of the rest.
+
+**A long log without a checkpoint.** Of a submission over 100 commits of 70 MB in all, 46% of the processor time was the replay, and a tenth was hashing the manifest a few bytes at a time. The kernel
+decodes each commit twice, and the first pass wants only `protocol` and `metaData`. That pass now skips a commit which has neither word, the log is fetched once, and the hash is fed 64 KiB at a time.

@@ -39,3 +39,7 @@ So the ways out are a table with a log, or a few named reference machines.
 
 Since that figure, the wait for a machine grows with the number of files. A listing that took 2 s had made all other machines list too. On 16 machines that share 4 crowded cores, 9 now list
 where all did. Together with one system call a file in place of several, a second run took 10 s of processor time where it had taken 24 to 27.
+
+On 64 machines and three cores, two turns then took 17 s against 0.11 and 0.13 s, which is 132 and 152 times. Each of 32 voters took 0.35 s, over half of it in the kernel, and the lister 1.5 s.
+So the system calls alone are twice the aim. Two ways round them were rejected. If each voter looked at only a share of the files, a few stale machines could decide a file.
+To believe machines that share a kernel would help only a benchmark.

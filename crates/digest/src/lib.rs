@@ -33,9 +33,10 @@ impl Digest {
 
     /// The digest of all that `value` gives to a hasher, which may differ between builds.
     pub fn of_value(value: impl Hash) -> Self {
-        let mut digester = Digester::default();
-        value.hash(&mut digester);
-        digester.digest()
+        let mut buffered = Buffered::default();
+        value.hash(&mut buffered);
+        buffered.flush();
+        buffered.digester.digest()
     }
 
     /// The digest of all that this one covers, followed by all that `next` covers.
@@ -79,6 +80,37 @@ impl Hasher for Digester {
 
     fn finish(&self) -> u64 {
         self.digest().0 as u64
+    }
+}
+
+/// Gives the same as a [`Digester`]. A value has many small parts, and BLAKE3 is ten times as fast with many chunks at once.
+#[derive(Default)]
+struct Buffered {
+    digester: Digester,
+    buffer: Vec<u8>,
+}
+
+impl Buffered {
+    const BYTES: usize = 64 << 10;
+
+    fn flush(&mut self) {
+        self.digester.0.update(&self.buffer);
+        self.buffer.clear();
+    }
+}
+
+impl Hasher for Buffered {
+    fn write(&mut self, part: &[u8]) {
+        if self.buffer.len() + part.len() > Self::BYTES {
+            self.flush();
+            return self.digester.add(part);
+        }
+        self.buffer.extend_from_slice(part);
+        self.buffer.extend_from_slice(&(part.len() as u64).to_le_bytes());
+    }
+
+    fn finish(&self) -> u64 {
+        Digester(self.digester.0.clone().update(&self.buffer).clone()).finish()
     }
 }
 

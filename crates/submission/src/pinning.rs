@@ -178,7 +178,7 @@ impl Room {
     }
 
     fn take(&mut self, InputPath { name, line, column, .. }: &InputPath, snapshot: &Snapshot) -> Result<(), Refusal> {
-        self.bytes += codec::encode(snapshot).len() as u64;
+        self.bytes += codec::size(snapshot) as u64;
         if self.bytes <= self.most_bytes {
             return Ok(());
         }

@@ -34,7 +34,7 @@ pub(super) const ROOT: &str = "baton:///table/";
 pub(super) const FILES_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: u64 = 32 << 20;
 /// The kernel goes through the log twice: for the columns, and for the files.
-const MOST_KEPT_BYTES: usize = 64 << 20;
+const MOST_KEPT_BYTES: usize = 128 << 20;
 
 #[derive(Clone)]
 pub(super) struct TableFiles(Arc<Shared>);
@@ -188,6 +188,9 @@ impl JsonHandler for TableFiles {
             if contents.is_empty() {
                 return Err(KernelError::generic(format!("`{}` is empty", url.trim_start_matches(ROOT))));
             }
+            if !may_have_any(&contents, stored.fields().iter().map(|action| action.name().as_str())) {
+                return Ok(Box::new(std::iter::empty()));
+            }
             let reader = ReaderBuilder::new(stored.clone()).with_coerce_primitive(true);
             let (batches, order) = (reader.build(Cursor::new(contents))?, order.clone());
             Ok(Box::new(
@@ -233,6 +236,14 @@ impl ParquetHandler for TableFiles {
     fn write_parquet_file(&self, _: Url, _: FileDataReadResultIterator) -> KernelResult<FileSize> {
         read_only()
     }
+}
+
+/// Few commits have the actions that the first pass wants. The second wants `add`, and decodes every commit, so it finds any damage.
+fn may_have_any<'a>(commit: &[u8], mut actions: impl Iterator<Item = &'a str>) -> bool {
+    let Ok(text) = str::from_utf8(commit) else { return true };
+    actions.any(|action| !["protocol", "metaData"].contains(&action) || text.contains(action))
+        // A letter may be escaped.
+        || (text.contains("\\u00") && ["\\u004", "\\u006", "\\u007"].iter().any(|escape| text.contains(escape)))
 }
 
 fn read_only<T>() -> KernelResult<T> {
