@@ -7,32 +7,51 @@ list took 7.7 s, and with 3,000 a restart took 16 times the processor time. 200 
 | --- | --- | --- |
 | How are the active runs found? | Index keys, which change in the transaction of their record (`cluster/src/index.rs`). | The plan moved an ended run's record to another prefix. Every reader would need two keys, and an ended run becomes active again when a lost file is recomputed. |
 | How is a list filtered? | The index by age holds the owner, the name and the ending, so only the records of a page are read. | An index for each filter triples the writes. |
-| When does repair look at an ended run? | In a slow sweep, which hurries once round when the members change or a copy is found lacking. | Only on a change of members: a file that rots in silence would never be copied again. |
-| How does a worker learn of a deletion? | It watches 256 slots, and asks about its runs in one that has changed. | A log of deletions must be trimmed, and a worker may be away for any time. |
+| When does repair look at an ended run? | In a sweep of one run a second, in random order. A change of members makes it hurry through three runs for each member, and so does each run that lacked a copy. | To hurry once round after each change, as at first, made any restart cost every worker all its runs. Only on such a change: a file that rots in silence would never be copied again. |
+| What does a start read of the disk? | The names of the runs' folders. Each is listed when it is first needed, or in its turn. | One listing of all files counts as one call to the disk, which is taken to have stalled after 5 s. |
+| How does a worker learn of a deletion? | It watches 256 slots, and reads the records of its runs in one that has changed. Its disk keeps what it has seen of them. | A log of deletions must be trimmed, and a worker may be away for any time. |
+| How fast does a launcher scrub etcd? | 200 records a second, so a pass over 100,000 runs takes an hour. Clients check each answer anyway. | For a tenth of the time, and at full speed from the start. |
+| What does a sink writer read in a round? | The index of the runs with sinks in a database, the records of those that have not ended, and 32 others. | It read all their records, five times a second. |
+| Who takes a snapshot of a large catalog? | The mirrors that were asked first. They report each page, and are not replaced while they get on. | Any mirror that had not synced in 0.5 s was replaced, so one after another would have begun to read 440 MB. |
 | What does an idle worker ask the catalog? | Nothing often: it watches the active runs, the members and the roll call. | |
 | How do two releases work together? | Neighbouring protocol versions talk, and the catalog holds a feature level, raised once every member runs the newer. | Named fields in messages would cost time on every batch. |
 
 ## Results
 
-One run of each, on four cores that also ran tests, with etcd 3.4.23, and with Baton's own crates at `opt-level = 1`. So times by the clock
-are too long, and processor times are the better guide. "Before" was measured on another day, with a fully optimized build.
+All are from three cores of a host that was busy building, with etcd 3.4.23, the nodes' folders in memory, and Baton's own crates at `opt-level = 1`. The same
+work varied by a factor of two from minute to minute. `bench/ageing.py` has three workers, so each holds every run. One turn of each:
 
-| work | target | before | now |
+| ended runs | none | 3,000 | 100,000 | against none (aim: 2) |
+| --- | --- | --- | --- | --- |
+| the idle workers, in cores | 0.018 | 0.024 | 0.022 | 1.2 |
+| the idle catalog | 0.11 | 0.12 | 0.24 | 2.1 |
+| a small run, from `submit` to its end | 87 ms | 87 ms | 75 ms | 0.9 |
+| a page of the list | 25 ms | 24 ms | 95 ms | **3.8** |
+| one worker's restart: its processor time | 0.07 s | 0.05 s | 0.11 s | 1.5 |
+| a restart of every node: the workers' processor time | 0.21 s | 0.22 s | 0.43 s | 2.1 |
+| the same: the catalog's | 1.3 s | 2.6 s | 25 s | **20** |
+| the same, by the clock, until a run has finished | 2.6 s | 2.9 s | 12 s | **4.8** |
+
+etcd walks all of a range to give one page of it. So a list now tries the last day's runs first, which was not measured again.
+With 100,000 runs, an emptied member of etcd voted again after 32 s, and a start in which all three mirrors needed a snapshot took 45 s.
+
+| other work | aim | fc3fce1 | now |
 | --- | --- | --- | --- |
-| `bench/upkeep.py idle`: 200 workers and their catalog | 0.5 cores | 2.6 | **0.77**, of which the workers take 0.51 |
-| `bench/upkeep.py start`: until a run has finished, with the workers on two cores and etcd on two | 30 s for 1,000 workers | 400 did not start | 9.5 s for 200. More were not tried. |
-| Ten workers, with 3,000 ended runs against none: a list | 2 times | | 1.0 (47 against 45 ms) |
-| the same: processor time of one worker's restart | 2 times | | 1.5 (0.09 against 0.06 s) |
-| the same: an idle worker | 2 times | | **2.3** (1.4% of a core against 0.6%) |
-| the same: a submission | 2 times | | **3.0** (232 against 77 ms), by the clock, and 1.1 once they are deleted |
-| the same: processor time of a restart of every node | 2 times | 16 | **5.7** (12.1 against 2.1 s) |
+| `bench/upkeep.py idle`: 200 workers and their catalog | 0.5 cores | 2.6 | 0.47 and **0.82**. A fully optimized build without the steady scrub took 0.58, and with 190 workers 0.36, 0.66 and 0.76. |
+| `bench/upkeep.py start`: until a run has finished, with the workers on one core and etcd on two | 30 s for 1,000 workers | 400 did not start | 11 and 14 s for 200. Before the members were read by revision: 5 to 13 s in three turns, and over a minute in two, which were not traced. |
 | `bench/upkeep.py upgrade`: 8 workers, to a build with the next protocol version, beside four analysts | no run fails | impossible | None of 40 failed or had other rows. The slowest took 8.7 s, and the level was raised. |
 
-100,000 ended runs were not tried. The two builds of the upgrade differed only in that number, as no message has changed between releases yet.
+The two builds of the upgrade differed only in that number, as no message has changed between releases yet.
 
-**What is left.** With 1,500 runs a restart of every node took 5.0 and 5.6 s of processor time, where the first start took 1.8 s. The workers had
-hardly any part in the difference: each etcd took 0.4 to 1.2 s more, and each launcher 0.2 s. Both read etcd's log, of up to 128 MB, and its
-whole database. To be rid of the latter, ended runs would have to leave etcd. An idle worker still wakes about 26 times a second, for its timers
-and its look at the disk.
+**What is left.**
 
-**A wrong guess.** The launcher's scrub was suspected of making etcd walk its keys again for every page. It already cuts its ranges.
+- An ended run is eight keys and 5.6 KB in etcd. Each member and its launcher read all of that at a start, so only an archive outside etcd can meet the aim. It was not built:
+  each submission would have to ask it whether its id is free, and lists, deletions, backups and the rescue would each need a second way.
+- If more of the mirrors that have the last batch die at once than can be spared, writes wait for another's snapshot.
+- A sink writer still asks its database about every run in each round, and `/v1/metrics` reads every run's label.
+- A single lost copy is found within as many seconds as its other holders have runs. That is four times as long as before.
+
+**Wrong guesses.**
+
+- A sample that found work was at first followed by just one more. But a file's two holders both repair it, so the work thins out, and the last copies were left to the slow sweep. The story `ended_runs` showed it.
+- The launcher's scrub was suspected of making etcd walk its keys again for every page. It already cut its ranges. The mirrors' snapshots did not, and now do.

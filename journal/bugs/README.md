@@ -547,7 +547,7 @@ Independent checks tried to break the fixes:
 | tests | [The story `frozen_voter` sometimes froze its worker between two epochs](N-tests-a-worker-was-frozen-between-two-epochs.md) | fixed |
 | tests | [Four faults of the harness made tests fail by chance](N-tests-four-races-in-the-harness.md) | fixed |
 | tests | [A test killed three machines of five before their cluster was founded](N-tests-machines-were-killed-before-the-founding.md) | fixed |
-| tests | [A test of a large fleet fails on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | **open** |
+| tests | [A test of a large fleet fails on a host that is far overloaded](N-tests-some-fail-on-an-overloaded-host.md) | fixed |
 | tests | [The simulator demanded that a cancelled run's next states be computed again](N-tests-the-checker-wanted-a-cancelled-runs-next-states.md) | fixed |
 | tests | [The test of 200 markers in flight could look too late on a loaded host](N-tests-the-count-of-markers-came-too-late.md) | fixed |
 | tests | [Two fleets of the tests could draw the same block of addresses](N-tests-two-fleets-drew-one-block-of-addresses.md) | fixed |

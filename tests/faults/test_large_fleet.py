@@ -7,8 +7,6 @@ import re
 import socket
 import urllib.request
 
-import pytest
-
 from harness import wait_for
 from harness.cases import load_case
 from harness.feed import FedRun
@@ -99,7 +97,6 @@ def bytes_sent_by_etcd(fleet):
         return float(re.search(r"\netcd_network_client_grpc_sent_bytes_total (\S+)", answer.read().decode())[1])
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-tests-some-fail-on-an-overloaded-host")
 def test_a_worker_that_starts_does_not_read_a_long_list_many_times(tmp_path):
     """The list has about 1 MB, and each of the two starts changes it."""
     with Fleet(tmp_path, 2, members=1) as fleet:

@@ -33,6 +33,7 @@ def add_newer_runs(fleet, database, run, count):
     for number in range(count):
         record["run"]["id"], record["facts"]["submission"] = f"newer-{number}", f"{number:032x}"
         entries[f"runs/newer-{number}"] = json.dumps(record, separators=",:")
+        entries[f"index/delivered/newer-{number}"] = "+"
     write_entries(fleet, entries)
     database.query(
         "INSERT INTO baton_progress SELECT lpad(to_hex(number), 32, '0'), 'claims', 'newer-' || number, 0 "

@@ -1,25 +1,21 @@
 //! Which runs a round of [repair](crate::repair) looks at.
 //!
 //! A run that gets files is looked at in every round, until it has ended and is in order. After that it costs nothing but its turn in
-//! a slow sweep, which finds the copies that were lost in silence. The sweep hurries once round if a member has come or gone.
+//! a slow sweep, which finds the copies that were lost in silence. The sweep goes in random order, so any stretch of it is a sample.
+//! It hurries through one sample when the members change, and through one more for each run that lacked a copy. So what a change costs goes
+//! by how much was lost, and not by how many runs there are.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use baton_catalog::{Range, Revision, Watch};
 use baton_protocol::checkpoint::RunKey;
 use baton_store::LocalStores;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use crate::{
-    cluster::Cluster,
-    index::{DELETED, deleted_key},
-};
+use crate::{cluster::Cluster, deletions::Deletions};
 
-const SWEPT_RUNS: usize = 4;
 const HURRIED_RUNS: usize = 100;
+/// Each of n members has a copy of 2/n of this worker's runs, so a sample has about six runs for each. A file has two holders that look.
+const SAMPLED_RUNS_PER_MEMBER: usize = 3;
 /// Each member lengthens the time between one worker's reads of its active runs' records by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 
@@ -32,29 +28,31 @@ pub(crate) struct Finding {
 
 pub(crate) struct Agenda {
     unsettled: BTreeSet<RunKey>,
-    /// The ids whose records must be read, as they may have been deleted.
-    doubted: BTreeSet<String>,
-    swept_to: Option<RunKey>,
-    /// How many runs the sweep has yet to hurry through.
+    /// The rest of the present sweep.
+    unswept: Vec<RunKey>,
+    /// How many it began with.
+    all_runs: usize,
+    /// How many runs it has yet to hurry through.
     hurried_runs: usize,
     /// Of each member: its life, and whether it takes files.
     members: Vec<(u64, bool)>,
-    deletions: Watch,
-    slots: BTreeMap<String, Revision>,
+    deletions: Deletions,
     inquired_at: Instant,
 }
 
 impl Agenda {
-    pub fn new(cluster: &Cluster) -> Self {
-        let deletions = Watch::new(cluster.registry.catalog.clone(), Range::prefix(DELETED).keys_only());
-        let (unsettled, doubted, swept_to, hurried_runs, members, slots) = Default::default();
-        Self { unsettled, doubted, swept_to, hurried_runs, members, deletions, slots, inquired_at: Instant::now() }
+    pub async fn new(cluster: &Cluster) -> Self {
+        let (unsettled, unswept, all_runs, hurried_runs, members) = Default::default();
+        let deletions = Deletions::new(cluster).await;
+        Self { unsettled, unswept, all_runs, hurried_runs, members, deletions, inquired_at: Instant::now() }
     }
 
     /// Waits for so long, and listens for deletions. A worker without files need not.
     pub async fn rest(&mut self, cluster: &Cluster, time: Duration) {
         let until = Instant::now() + time;
-        while cluster.local_store.run_count() > 0 && timeout_at(until, self.deletions.changed()).await.is_ok() {}
+        if cluster.local_store.has_runs() {
+            self.deletions.listen_until(until).await;
+        }
         tokio::time::sleep_until(until).await;
     }
 
@@ -62,63 +60,44 @@ impl Agenda {
     pub async fn next_round(&mut self, cluster: &Cluster) -> BTreeSet<RunKey> {
         let Cluster { fleet, registry, local_store, .. } = cluster;
         self.unsettled.extend(local_store.take_written_runs());
-        self.note_deletions(cluster);
-        let swept = self.sweep(cluster);
+        self.unsettled.extend(self.deletions.next(cluster).await);
+        let swept = if local_store.has_runs() { self.sweep(cluster) } else { BTreeSet::new() };
         let is_time = self.inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * fleet.size() as u32;
         if is_time {
             self.inquired_at = Instant::now();
         }
-        let asked =
-            swept.iter().filter(|run| !self.unsettled.contains(run)).chain(self.unsettled.iter().filter(|_| is_time));
-        self.doubted.extend(asked.filter(|run| !has_ended(cluster, run)).map(|run| run.id.clone()));
-        if registry.get_many(&Vec::from_iter(self.doubted.iter().cloned())).await.is_ok() {
-            self.doubted.clear();
-        }
-        swept.into_iter().chain(self.unsettled.iter().cloned()).collect()
+        let asked = swept.difference(&self.unsettled).chain(self.unsettled.iter().filter(|_| is_time));
+        let asked = Vec::from_iter(asked.filter(|run| !has_ended(cluster, run)).map(|run| run.id.clone()));
+        let _ = registry.get_many(&asked).await;
+        &swept | &self.unsettled
     }
 
     pub fn note(&mut self, cluster: &Cluster, run: RunKey, finding: Finding) {
         let was_settled = !self.unsettled.remove(&run);
-        if was_settled && finding.lacks_copies && self.hurried_runs == 0 {
-            self.hurried_runs = cluster.local_store.run_count();
+        if was_settled && finding.lacks_copies {
+            self.hurried_runs = self.all_runs.min(self.hurried_runs + SAMPLED_RUNS_PER_MEMBER * cluster.fleet.size());
         }
         if !finding.is_settled {
             self.unsettled.insert(run);
         }
     }
 
-    fn note_deletions(&mut self, cluster: &Cluster) {
-        let slots = self.deletions.entries().values().map(|slot| (slot.key.clone(), slot.revision));
-        let changed = BTreeMap::from_iter(slots.filter(|(key, revision)| self.slots.get(key) != Some(revision)));
-        if changed.is_empty() {
-            return;
-        }
-        // The sweep reads those that this process has not seen yet.
-        let is_affected = |run: &RunKey| {
-            cluster.registry.seen.confirmed(&run.id).is_some() && changed.contains_key(&deleted_key(&run.id))
-        };
-        for run in cluster.local_store.runs_after(None, usize::MAX).into_iter().filter(is_affected) {
-            self.doubted.insert(run.id.clone());
-            self.unsettled.insert(run);
-        }
-        self.slots.extend(changed);
-    }
-
-    fn sweep(&mut self, Cluster { fleet, local_store, .. }: &Cluster) -> Vec<RunKey> {
+    fn sweep(&mut self, Cluster { fleet, local_store, .. }: &Cluster) -> BTreeSet<RunKey> {
         let members = fleet.known();
         let members =
             Vec::from_iter(members.iter().map(|it| (it.life, !it.draining && !it.gone && !fleet.is_suspect(it))));
-        if std::mem::replace(&mut self.members, members) != self.members
-            || local_store.take_discovery()
-            || fleet.is_draining()
-        {
-            self.hurried_runs = local_store.run_count();
+        if std::mem::replace(&mut self.members, members) != self.members {
+            self.hurried_runs = self.hurried_runs.max(SAMPLED_RUNS_PER_MEMBER * fleet.size());
         }
-        let count = self.hurried_runs.clamp(SWEPT_RUNS, HURRIED_RUNS).min(local_store.run_count());
-        let mut runs = local_store.runs_after(self.swept_to.as_ref(), count);
-        runs.extend(local_store.runs_after(None, count - runs.len()));
-        (self.swept_to, self.hurried_runs) = (runs.last().cloned(), self.hurried_runs.saturating_sub(count));
-        runs
+        let count = if fleet.is_draining() { HURRIED_RUNS } else { self.hurried_runs.clamp(1, HURRIED_RUNS) };
+        self.hurried_runs = self.hurried_runs.saturating_sub(count);
+        if self.unswept.len() < count {
+            let mut next = Vec::from_iter(local_store.runs().into_iter().filter(|run| !self.unswept.contains(run)));
+            next.sort_by_cached_key(|_| fleet.host.runtime.random());
+            self.unswept.splice(..0, next);
+            self.all_runs = self.unswept.len();
+        }
+        self.unswept.drain(self.unswept.len().saturating_sub(count)..).collect()
     }
 }
 

@@ -24,13 +24,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     RollCall,
+    member_list::{MEMBERS, MemberList},
     message::{Reply, Request},
     partial_partitions::PartialPartitions,
     rpc::{self, Rpc},
     shared_reads::SharedReads,
 };
 
-pub(crate) const MEMBERS: &str = "members/";
 /// An empty entry that is written after each change of a member, so that an unchanged list need not be read again.
 pub(crate) const MEMBERS_CHANGED: &str = "roster";
 const SHORT_LIST: usize = 6;
@@ -59,7 +59,10 @@ pub struct Fleet {
     roster: Mutex<Option<Revision>>,
     /// Until then, the members that are known say nothing of the list's length.
     has_read_list: AtomicBool,
-    list_reads: SharedReads<List>,
+    list: Arc<MemberList>,
+    /// With what [`MEMBERS_CHANGED`] was at before.
+    first_read: SharedReads<(Option<Revision>, Arc<[Member]>)>,
+    list_reads: SharedReads<Arc<[Member]>>,
     /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
@@ -81,14 +84,6 @@ pub struct Fleet {
     pub(crate) must_enrol: Shared<bool>,
     /// Whether no roster has it any more.
     has_retired: AtomicBool,
-}
-
-/// What one read of the catalog's list has found.
-type List = Arc<[Member]>;
-
-async fn listed(catalog: &dyn Catalog) -> Result<Vec<Member>, Unavailable> {
-    let entries = catalog.list(MEMBERS).await?;
-    Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
 }
 
 /// On how many machines these workers are.
@@ -114,11 +109,13 @@ impl Fleet {
         Self {
             members: Mutex::new(Arc::new([me.clone()])),
             me,
+            list: MemberList::new(catalog.clone()),
             peers,
             catalog,
             last_roll_call: Mutex::default(),
             roster: Mutex::default(),
             has_read_list: false.into(),
+            first_read: SharedReads::new(),
             list_reads: SharedReads::new(),
             lives: Mutex::default(),
             suspects: Mutex::default(),
@@ -198,7 +195,18 @@ impl Fleet {
 
     /// The members as they are now. A list that has proved short is simply read, as that takes one call and not two.
     pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
-        let is_short = || self.has_read_list.load(Relaxed) && self.known().len() <= SHORT_LIST;
+        let is_short = || self.known().len() <= SHORT_LIST;
+        if !self.has_read_list.load(Relaxed) {
+            // Only this read is of the whole list, so all tasks share it, whenever it began.
+            let read = || {
+                let (catalog, list) = (self.catalog.clone(), self.list.clone());
+                async move { Ok((catalog.get(MEMBERS_CHANGED).await?.map(|entry| entry.revision), list.read().await?)) }
+            };
+            let (roster, list) = self.first_read.after(0, read).await?;
+            if !self.has_read_list.load(Relaxed) {
+                self.note_list(&list, roster);
+            }
+        }
         if is_short() {
             return self.read_all().await;
         }
@@ -206,7 +214,7 @@ impl Fleet {
             return self.read_all().await;
         };
         if *self.roster.lock() != Some(roster) {
-            let read = self.list_reads.after(roster, || self.read_list()).await?;
+            let read = self.list_reads.after(roster, || self.list.clone().read()).await?;
             if *self.roster.lock() != Some(roster) {
                 self.note_list(&read, Some(roster));
             }
@@ -226,12 +234,7 @@ impl Fleet {
 
     /// Reads every member's entry, whether or not the list has changed.
     pub async fn read_all(&self) -> Result<Arc<[Member]>, Unavailable> {
-        Ok(self.note_list(&self.read_list().await?, None))
-    }
-
-    fn read_list(&self) -> impl Future<Output = Result<List, Unavailable>> + use<> {
-        let catalog = self.catalog.clone();
-        async move { Ok(listed(&*catalog).await?.into()) }
+        Ok(self.note_list(&self.list.clone().read().await?, None))
     }
 
     /// `roster` is what that was at before the list was read, if it is known.
@@ -254,7 +257,7 @@ impl Fleet {
 
     /// Only those that the catalog has.
     pub(crate) async fn listed(&self) -> Result<Vec<Member>, Unavailable> {
-        listed(&*self.catalog).await
+        Ok(self.list.clone().read().await?.to_vec())
     }
 
     /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each

@@ -6,7 +6,7 @@
 //! | files | what they hold |
 //! | --- | --- |
 //! | `rpc`, `message`, `answer` | typed calls, which the crates above use too; this crate's own, and their answers |
-//! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
+//! | `fleet`, `member_list`, `partial_partitions` | the members, calls to them, and which of them do not answer |
 //! | `roll_call` | whether a worker that reaches no other machine is the last one, or only cut off |
 //! | `sound_disks` | whether enough machines have disks that answer |
 //! | `mirrors/` | when a write is confirmed, and when a catalog that has restarted is believed |
@@ -18,7 +18,7 @@
 //! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `pieces` | the large submissions of disk format 8 |
-//! | `repair`, `agenda`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
+//! | `repair`, `agenda`, `deletions`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
 //! | `rescue` | what is saved after more faults than the mirrors allow for |
 
 mod agenda;
@@ -26,6 +26,7 @@ mod answer;
 mod canvass;
 mod cluster;
 mod crash_log;
+mod deletions;
 mod drains;
 mod event_log;
 mod feature_level;
@@ -34,6 +35,7 @@ mod identity;
 mod index;
 mod leftovers;
 mod lists;
+mod member_list;
 mod membership;
 mod message;
 mod mirrors;

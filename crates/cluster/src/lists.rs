@@ -1,6 +1,8 @@
 //! Reading many records, by way of the [index](crate::index).
 
-use baton_catalog::{MAX_OPERATIONS, Range, Unavailable, Watch};
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_catalog::{MAX_OPERATIONS, Range, Revision, Unavailable, Watch};
 use baton_protocol::{checkpoint::FileName, listing::Label, record::RunRecord};
 
 use crate::{
@@ -11,6 +13,8 @@ use crate::{
 
 /// Each takes two ranges of a read.
 const READ_AT_ONCE: usize = MAX_OPERATIONS / 4;
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const ENDED_READ_AGAIN: usize = 32;
 
 /// A run's place in the list: when it was submitted, and its id.
 pub type Cursor = (u64, String);
@@ -18,7 +22,8 @@ pub type Cursor = (u64, String);
 impl Registry {
     /// The records of the runs that have not ended, or are being computed again.
     pub async fn active(&self) -> Result<Vec<RunRecord>, Unavailable> {
-        let mut records = self.indexed(ACTIVE).await?;
+        let (_, slots) = self.gate.read_slots(&[Range::prefix(ACTIVE)]).await?;
+        let mut records = self.get_many(&Vec::from_iter(slots.keys().map(|key| id_in(key).to_owned()))).await?;
         records.retain(|record| !record.is_deleted());
         Ok(records)
     }
@@ -46,14 +51,21 @@ impl Registry {
         self.get_many(&ids).await.map(drop)
     }
 
-    /// The records of the runs that have sinks in a database.
-    pub async fn delivered(&self) -> Result<Vec<RunRecord>, Unavailable> {
-        self.indexed(DELIVERED).await
-    }
-
-    async fn indexed(&self, prefix: &str) -> Result<Vec<RunRecord>, Unavailable> {
-        let (_, slots) = self.gate.read_slots(&[Range::prefix(prefix)]).await?;
-        self.get_many(&Vec::from_iter(slots.keys().map(|key| id_in(key).to_owned()))).await
+    /// The records of the runs that have sinks in a database. One that has ended is read again if its id has been taken anew, and
+    /// otherwise only now and then, as nothing but a [rescue](crate::rescue) can give it more versions.
+    pub async fn delivered(&self) -> Result<Vec<Arc<RunRecord>>, Unavailable> {
+        let (_, slots) = self.gate.read_slots(&[Range::prefix(DELIVERED).keys_only()]).await?;
+        let listed =
+            BTreeMap::from_iter(slots.iter().map(|(key, slot)| (id_in(key).to_owned(), slot.last_write.settled)));
+        let is_due = |(id, revision): &(&String, &Option<Revision>)| {
+            self.last_delivered.lock().get(*id) != Some(revision)
+                || self.seen.confirmed(id).is_none_or(|record| !record.phase.has_ended())
+                || (self.fleet.host.runtime.random() as usize % listed.len()) < ENDED_READ_AGAIN
+        };
+        self.get_many(&Vec::from_iter(listed.iter().filter(is_due).map(|(id, _)| id.clone()))).await?;
+        let records = listed.keys().filter_map(|id| self.seen.newest(id)).collect();
+        *self.last_delivered.lock() = listed;
+        Ok(records)
     }
 
     /// The records that these ids have, tombstones too. One of another release is left out.
@@ -68,8 +80,14 @@ impl Registry {
 
     /// So many of the listed runs, unless the list ends before.
     pub async fn labels(&self, after: Option<&Cursor>, count: usize) -> Result<Vec<(Cursor, Label)>, Unavailable> {
+        let from_ms = after.map_or_else(|| self.fleet.host.now_ms(), |(submitted_at_ms, _)| *submitted_at_ms);
         let after = after.map(|(submitted_at_ms, id)| listed_key(*submitted_at_ms, id)).unwrap_or_default();
-        let entries = self.catalog.read_one(Range::prefix(LISTED).after(&after).limit(count)).await?;
+        // etcd walks all of a range for each page. So a day's runs are tried first, which in a busy cluster are enough.
+        let (range, cut) = (Range::prefix(LISTED).after(&after), listed_key(from_ms.saturating_sub(DAY_MS), ""));
+        let mut entries = self.catalog.read_one(range.clone().before(&cut).limit(count)).await?;
+        if entries.len() < count {
+            entries.extend(self.catalog.read_one(range.after(&cut).limit(count - entries.len())).await?);
+        }
         let cursor = |key: &str| {
             let (time, id) = key[LISTED.len()..].split_once('/').unwrap_or_default();
             (!u64::from_str_radix(time, 16).unwrap_or_default(), id.to_owned())

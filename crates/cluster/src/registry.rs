@@ -84,13 +84,15 @@ pub struct Registry {
     pub(crate) confirmer: Arc<Confirmer>,
     /// For each run whose last write the catalog has refused, the write that it was to follow, and why.
     refusals: Mutex<BTreeMap<String, (LastWrite, Unavailable)>>,
+    /// By id, the revisions in the index at the last [`Registry::delivered`].
+    pub(crate) last_delivered: Mutex<BTreeMap<String, Option<baton_catalog::Revision>>>,
 }
 
 impl Registry {
     pub(crate) fn new(fleet: Arc<Fleet>, gate: Arc<Gate>, confirmer: Arc<Confirmer>) -> Arc<Self> {
-        let (event_log, seen, refusals) = Default::default();
+        let (event_log, seen, refusals, last_delivered) = Default::default();
         let catalog = Arc::new(Confirmed { gate: gate.clone(), confirmer: confirmer.clone() });
-        Arc::new(Self { event_log, seen, catalog, fleet, gate, confirmer, refusals })
+        Arc::new(Self { event_log, seen, catalog, fleet, gate, confirmer, refusals, last_delivered })
     }
 
     /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].

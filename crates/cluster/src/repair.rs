@@ -12,7 +12,7 @@ use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
     record::RunRecord,
 };
-use baton_store::{LocalStores, Purpose};
+use baton_store::{LocalStore, LocalStores, Purpose};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -25,8 +25,7 @@ use crate::{
 const PAUSE: Duration = Duration::from_secs(1);
 /// After each [`RUNS_AT_ONCE`].
 const PAUSE_WITHIN_ROUND: Duration = Duration::from_millis(80);
-/// A disk with many runs is listed more rarely, so that this stays cheap.
-const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(40);
+/// A disk with many runs is looked at more rarely, so that this stays cheap.
 const SCRUB_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
 const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(8);
 /// So that a run whose replicas are slow holds up no other.
@@ -36,6 +35,8 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// How much is read back in one round, to find damage before a reader does.
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_FILES: usize = 32;
+/// The folders of so many runs are listed before each scrub.
+const LISTED_RUNS: usize = 16;
 
 /// A run's newest head that this worker has read.
 struct KnownHead {
@@ -46,26 +47,30 @@ struct KnownHead {
 
 /// Looks at the disk. This has a task of its own, so that a failed disk is noticed however long a round of repair takes.
 pub(crate) async fn watch_disk(cluster: Arc<Cluster>) {
-    let mut scrubbed = 0;
+    let (store, mut scrub) = (&cluster.local_store, Scrub::default());
     loop {
-        if let Err(error) = cluster.local_store.discover().await {
+        let runs = store.discover().await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot list the checkpoint files");
-        }
-        let inventory = cluster.local_store.inventory();
-        let listed_at = Instant::now();
-        while listed_at.elapsed() < PAUSE.max(LISTING_PAUSE_PER_RUN * inventory.len() as u32) {
-            sleep(LONGEST_SCRUB_PAUSE.min(PAUSE + SCRUB_PAUSE_PER_RUN * inventory.len() as u32)).await;
-            scrub(&cluster, &inventory, &mut scrubbed).await;
+            Vec::new()
+        });
+        for some in runs.chunks(LISTED_RUNS).chain(runs.is_empty().then_some(&[][..])) {
+            for run in some {
+                if let Err(error) = store.take_stock(run).await {
+                    tracing::warn!(run = run.id, %error, "cannot list the checkpoint files");
+                }
+            }
+            sleep(LONGEST_SCRUB_PAUSE.min(PAUSE + SCRUB_PAUSE_PER_RUN * runs.len() as u32)).await;
+            scrub.go_on(store).await;
             cluster.membership.follower.local.maintain().await;
         }
     }
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
-    let (mut agenda, mut heads) = (Agenda::new(&cluster), BTreeMap::<RunKey, KnownHead>::new());
+    let (mut agenda, mut heads) = (Agenda::new(&cluster).await, BTreeMap::<RunKey, KnownHead>::new());
     loop {
         agenda.rest(&cluster, PAUSE).await;
-        if cluster.local_store.run_count() > 0 {
+        if cluster.local_store.has_runs() {
             recheck_suspects(&cluster).await;
         } else if cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
             cluster.fleet.leave();
@@ -89,7 +94,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
 
 /// One run's part of a round.
 async fn look_after(cluster: &Cluster, run: &RunKey, head: &mut Option<KnownHead>) -> Finding {
-    let files = cluster.local_store.files_of(run);
+    let files = cluster.local_store.files_of(run).await;
     if files.is_empty() || cluster.awaits_rescue() {
         return Finding { is_settled: files.is_empty(), lacks_copies: false };
     }
@@ -102,19 +107,26 @@ async fn look_after(cluster: &Cluster, run: &RunKey, head: &mut Option<KnownHead
     Finding { is_settled: had_ended && garbage.is_some(), lacks_copies: repair(cluster, run, &files).await }
 }
 
-async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], position: &mut usize) {
-    let files = inventory.iter().flat_map(|(run, files)| files.iter().map(move |file| (run, file)));
-    let next: Vec<_> = files.skip(*position).take(SCRUB_FILES).collect();
-    let mut bytes = 0;
-    for (run, file) in &next {
-        bytes += cluster.local_store.get(run, file).await.map_or(0, |contents| contents.len());
-        *position += 1;
-        if bytes >= SCRUB_BYTES {
-            return;
+#[derive(Default)]
+struct Scrub {
+    last: Option<(RunKey, FileName)>,
+    /// A large file uses up the bytes of several rounds.
+    read_bytes: usize,
+}
+
+impl Scrub {
+    async fn go_on(&mut self, store: &LocalStore) {
+        self.read_bytes = self.read_bytes.saturating_sub(SCRUB_BYTES);
+        let next = store.files_after(self.last.clone(), SCRUB_FILES);
+        let is_end = next.len() < SCRUB_FILES;
+        for (run, file) in next {
+            if self.read_bytes >= SCRUB_BYTES {
+                return;
+            }
+            self.read_bytes += store.get(&run, &file).await.map_or(0, |contents| contents.len());
+            self.last = Some((run, file));
         }
-    }
-    if next.len() < SCRUB_FILES {
-        *position = 0;
+        self.last.take_if(|_| is_end);
     }
 }
 

@@ -36,10 +36,12 @@ pub(crate) async fn run(membership: Arc<Membership>, store: Arc<LocalStore>) {
     let follower = &membership.follower;
     loop {
         let overlooked = follower.overlooked.wait(|it| *it).await;
-        while store.discover().await.is_err() {
-            sleep(RETRY).await;
-        }
-        let old = store.inventory();
+        let old = loop {
+            match store.inventory().await {
+                Ok(old) => break old,
+                Err(_) => sleep(RETRY).await,
+            }
+        };
         while follower.overlooked.peek(|it| *it == Some(overlooked)) {
             if rescue(&membership, &store, &old, overlooked).await.is_ok() && follower.local.wipe().await.is_ok() {
                 follower.overlooked.update(|it| *it = None);

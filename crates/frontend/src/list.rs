@@ -90,7 +90,7 @@ impl Worker {
     /// what can be read, and is not for clients.
     pub async fn runs_to_deliver(&self) -> Result<Vec<RunStatus>, Refusal> {
         let records = self.parts.registry.delivered().await.map_err(unavailable)?;
-        Ok(records.iter().filter(|record| !record.is_deleted()).map(RunRecord::status).collect())
+        Ok(records.iter().filter(|record| !record.is_deleted()).map(|record| record.status()).collect())
     }
 
     /// The phase of every run, whoever may read it, in no order that would tell which run has which.

@@ -76,7 +76,7 @@ impl Worker {
     pub async fn role(&self, id: &str) -> Result<Role, Refusal> {
         let parts = &self.parts;
         let has_head = |record: Arc<RunRecord>| {
-            record.saved.is_some_and(|saved| parts.local_store.lists(&record.run, &saved.head))
+            record.saved.is_some_and(|saved| parts.local_store.may_have(&record.run, &saved.head))
         };
         let record = parts.registry.seen.newest(id);
         match &record {

@@ -180,6 +180,20 @@ impl Disk for Folder {
         })
         .await
     }
+
+    async fn children(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.at(folder, |_, folder| {
+            let mut names = Vec::new();
+            for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
+                let entry = entry?;
+                if unless_absent(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+                    names.extend(entry.file_name().into_string().ok().filter(|name| !name.starts_with('.')));
+                }
+            }
+            Ok(names)
+        })
+        .await
+    }
 }
 
 impl Files {

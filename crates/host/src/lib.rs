@@ -249,6 +249,13 @@ pub trait Disk: Send + Sync {
     async fn sync_removals(&self) -> io::Result<()>;
     /// The paths of all files below `folder`, in order.
     async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// The names of the folders in `folder`. One without files may be left out.
+    async fn children(&self, folder: &str) -> io::Result<Vec<String>> {
+        let child = |path: &String| Some(path[folder.len() + 1..].split_once('/')?.0.to_owned());
+        let mut names = Vec::from_iter(self.list(folder).await?.iter().filter_map(child));
+        names.dedup();
+        Ok(names)
+    }
     /// Sets bytes aside until the result is dropped, or the node dies. This blocks, so it is for compute threads.
     fn spill(&self, contents: Bytes) -> io::Result<Box<dyn Spilled>>;
 }

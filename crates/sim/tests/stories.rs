@@ -472,6 +472,16 @@ fn a_run_goes_on_from_a_record_whose_writer_has_died() {
 }
 
 #[test]
+fn a_missed_deletion_and_a_lost_disk_are_found_among_many_ended_runs() {
+    check("ended_runs", 3, ("old clusters that were promptly put in order", 3));
+}
+
+#[test]
+fn a_large_catalog_is_copied_whole_and_by_few_mirrors() {
+    check("large_catalog", 4, ("large catalogs that few mirrors have kept", 4));
+}
+
+#[test]
 fn an_epoch_that_was_shown_outlives_the_catalog() {
     check("lost_epochs", 12, ("epochs without a version that outlived the catalog", 6));
 }

@@ -1,6 +1,6 @@
 //! Which files a worker has, and which of them it may vouch for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::checkpoint::{FileName, RunKey};
 
@@ -22,11 +22,21 @@ pub(crate) struct Inventory {
     /// Those that the stamp has taken account of. See [`Disk::unseen_errors`](baton_host::Disk::unseen_errors).
     pub unseen_errors: u64,
     pub files: BTreeMap<RunKey, BTreeMap<FileName, Standing>>,
+    /// The runs that had folders at the start, until those are listed. None before that is known.
+    pub unlisted: Option<BTreeSet<RunKey>>,
 }
 
 impl Inventory {
     pub fn standing(&self, run: &RunKey, name: &FileName) -> Option<Standing> {
         self.files.get(run)?.get(name).copied()
+    }
+
+    pub fn is_unlisted(&self, run: &RunKey) -> bool {
+        self.unlisted.as_ref().is_some_and(|runs| runs.contains(run))
+    }
+
+    pub fn names(&self, run: &RunKey) -> Vec<FileName> {
+        self.files.get(run).map(|files| files.keys().copied().collect()).unwrap_or_default()
     }
 
     pub fn vouches_for(&self, run: &RunKey, name: &FileName) -> bool {

@@ -8,7 +8,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     ops::Bound,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
 use baton_host::{Host, is_stall, stalled};
@@ -84,8 +83,6 @@ pub struct LocalStore {
     most_writing_bytes: usize,
     writing_bytes: Semaphore,
     turns: Turns,
-    has_discovered: AtomicBool,
-    has_found_files: AtomicBool,
     written_runs: Mutex<BTreeSet<RunKey>>,
 }
 
@@ -95,53 +92,76 @@ impl LocalStore {
         let most_writing_bytes =
             (memory_bytes / WRITING_DIVISOR).clamp(LEAST_WRITING_BYTES, MOST_WRITING_BYTES) as usize;
         Self {
-            known: Mutex::new(Inventory { stamp: host.runtime.random(), unseen_errors: 0, files: BTreeMap::new() }),
+            known: Mutex::new(Inventory {
+                stamp: host.runtime.random(),
+                unseen_errors: 0,
+                files: BTreeMap::new(),
+                unlisted: None,
+            }),
             host,
             machine,
             most_writing_bytes,
             writing_bytes: Semaphore::new(most_writing_bytes),
             turns: Turns::default(),
-            has_discovered: false.into(),
-            has_found_files: false.into(),
             written_runs: Mutex::default(),
         }
     }
 
-    /// Takes stock of the disk: what is no longer there is forgotten, and what is new has yet to be checked.
-    pub async fn discover(&self) -> io::Result<()> {
-        let _turn = self.turns.take(FOLDER.into()).await;
-        let before = self.inventory();
-        let paths = self.host.disk.list(FOLDER).await.inspect_err(|error| self.note_failure(error))?;
+    /// The runs that have folders on the disk. Others are forgotten. A folder is listed only when it is needed, as years of runs would
+    /// take minutes.
+    pub async fn discover(&self) -> io::Result<Vec<RunKey>> {
+        let folders = self.host.disk.children(FOLDER).await.inspect_err(|error| self.note_failure(error))?;
+        let runs = BTreeSet::from_iter(folders.iter().filter_map(|folder| parse_folder(folder)));
+        self.known.lock().unlisted.get_or_insert_with(|| runs.clone());
+        let vanished = Vec::from_iter(self.known.lock().files.keys().filter(|run| !runs.contains(run)).cloned());
+        for run in &vanished {
+            self.take_stock(run).await?;
+        }
+        Ok(Vec::from_iter(runs))
+    }
+
+    /// Lists a run's folder: what is no longer there is forgotten, and what is new has yet to be checked.
+    pub async fn take_stock(&self, run: &RunKey) -> io::Result<()> {
+        let _turn = self.turns.take(folder_of(run)).await;
+        let before = self.known.lock().names(run);
+        let paths = self.host.disk.list(&folder_of(run)).await.inspect_err(|error| self.note_failure(error))?;
         let mut known = self.known.lock();
-        for (run, name) in paths.iter().filter_map(|path| parse_path(path)) {
-            known.files.entry(run).or_default().entry(name).or_insert_with(|| {
-                self.has_found_files.store(true, SeqCst);
-                Standing::Unchecked
-            });
+        let is_first = known.unlisted.as_mut().is_some_and(|runs| runs.remove(run));
+        for (_, name) in paths.iter().filter_map(|path| parse_path(path)) {
+            if known.standing(run, &name).is_none() {
+                known.set(run, name, Standing::Unchecked);
+                self.written_runs.lock().extend((!is_first).then(|| run.clone()));
+            }
         }
-        drop(known);
-        self.has_discovered.store(true, SeqCst);
-        for (run, names) in before {
-            let gone = names.iter().filter(|name| paths.binary_search(&path_of(&run, name)).is_err());
-            gone.for_each(|name| self.known.lock().lose(&run, name));
-        }
+        let gone = before.iter().filter(|name| paths.binary_search(&path_of(run, name)).is_err());
+        gone.for_each(|name| known.lose(run, name));
         Ok(())
     }
 
-    /// The files that are here, by run.
-    pub fn inventory(&self) -> Vec<(RunKey, Vec<FileName>)> {
-        self.known.lock().files.iter().map(|(run, files)| (run.clone(), files.keys().copied().collect())).collect()
+    async fn list_once(&self, run: &RunKey) -> io::Result<()> {
+        if self.known.lock().is_unlisted(run) { self.take_stock(run).await } else { Ok(()) }
     }
 
-    /// Of how many runs.
-    pub fn run_count(&self) -> usize {
-        self.known.lock().files.len()
+    /// All files that are on the disk, by run.
+    pub async fn inventory(&self) -> io::Result<Vec<(RunKey, Vec<FileName>)>> {
+        let mut inventory = Vec::new();
+        for run in self.discover().await? {
+            self.take_stock(&run).await?;
+            inventory.push((run.clone(), self.known.lock().names(&run)));
+        }
+        Ok(inventory)
     }
 
-    /// So many of those runs, in order.
-    pub fn runs_after(&self, run: Option<&RunKey>, count: usize) -> Vec<RunKey> {
-        let onwards = (run.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.known.lock().files.range::<RunKey, _>(onwards).map(|(run, _)| run.clone()).take(count).collect()
+    /// The runs that may have files here.
+    pub fn runs(&self) -> BTreeSet<RunKey> {
+        let known = self.known.lock();
+        known.files.keys().chain(known.unlisted.iter().flatten()).cloned().collect()
+    }
+
+    /// Whether there are any.
+    pub fn has_runs(&self) -> bool {
+        let known = self.known.lock();
+        !known.files.is_empty() || known.unlisted.as_ref().is_some_and(|runs| !runs.is_empty())
     }
 
     /// The runs that have got files since this was last called.
@@ -149,20 +169,26 @@ impl LocalStore {
         std::mem::take(&mut self.written_runs.lock())
     }
 
-    /// Whether unknown files have been found on the disk since this was last called.
-    pub fn take_discovery(&self) -> bool {
-        self.has_found_files.swap(false, SeqCst)
+    /// The files of one run, as far as they can be listed.
+    pub async fn files_of(&self, run: &RunKey) -> Vec<FileName> {
+        let _ = self.list_once(run).await;
+        self.known.lock().names(run)
     }
 
-    /// The files of one run.
-    pub fn files_of(&self, run: &RunKey) -> Vec<FileName> {
-        self.known.lock().files.get(run).map(|files| files.keys().copied().collect()).unwrap_or_default()
+    /// So many of the files that have been listed, in order.
+    pub fn files_after(&self, last: Option<(RunKey, FileName)>, count: usize) -> Vec<(RunKey, FileName)> {
+        let (known, first) =
+            (self.known.lock(), last.as_ref().map_or(Bound::Unbounded, |(run, _)| Bound::Included(run)));
+        let runs = known.files.range::<RunKey, _>((first, Bound::Unbounded));
+        let files = runs.flat_map(|(run, files)| files.keys().map(|name| (run.clone(), *name)));
+        files.filter(|file| Some(file) > last.as_ref()).take(count).collect()
     }
 
     /// Whether there is certainly no file here, and none being written.
     pub fn is_empty(&self) -> bool {
         let is_writing = self.writing_bytes.available_permits() < self.most_writing_bytes;
-        self.has_discovered.load(SeqCst) && !is_writing && self.known.lock().files.is_empty()
+        let has_discovered = self.known.lock().unlisted.is_some();
+        has_discovered && !is_writing && !self.has_runs()
     }
 
     /// Answers a peer.
@@ -172,7 +198,7 @@ impl LocalStore {
                 self.put(&run, name, contents).await.map(|()| Reply::Fsynced(self.machine.clone()))
             }
             Request::Get(run, name) => match self.try_get(&run, &name).await {
-                Err(error) if is_stall(&error) && self.lists(&run, &name) => Ok(Reply::Stalled),
+                Err(error) if is_stall(&error) && self.may_have(&run, &name) => Ok(Reply::Stalled),
                 outcome => outcome.map(|it| it.map_or(Reply::Lacking, Reply::Contents)),
             },
             Request::Lacks(run, names) => self.holding(&run, names, false).await.map(Reply::Holding),
@@ -189,6 +215,12 @@ impl LocalStore {
     /// Whether the file is believed to be here. The disk is not asked.
     pub fn lists(&self, run: &RunKey, name: &FileName) -> bool {
         self.known.lock().standing(run, name).is_some()
+    }
+
+    /// The same, or its run has a folder that has yet to be listed.
+    pub fn may_have(&self, run: &RunKey, name: &FileName) -> bool {
+        let known = self.known.lock();
+        known.standing(run, name).is_some() || known.is_unlisted(run)
     }
 
     async fn try_get(&self, run: &RunKey, name: &FileName) -> io::Result<Option<Bytes>> {
@@ -249,6 +281,7 @@ impl LocalStore {
 
     async fn holding(&self, run: &RunKey, names: Vec<FileName>, reads_all: bool) -> io::Result<Holding> {
         self.require_answers()?;
+        self.list_once(run).await?;
         let is_unchecked = |name: &FileName| reads_all || !self.known.lock().vouches_for(run, name);
         for name in names.iter().filter(|name| self.lists(run, name) && is_unchecked(name)) {
             let _turn = self.turns.take(path_of(run, name)).await;
@@ -324,14 +357,22 @@ impl LocalStore {
 
 /// Where a file is on a worker's disk.
 pub fn path_of(run: &RunKey, name: &FileName) -> String {
-    format!("{FOLDER}/{}@{}/{name}", run.id, run.generation)
+    format!("{}/{name}", folder_of(run))
+}
+
+fn folder_of(run: &RunKey) -> String {
+    format!("{FOLDER}/{}@{}", run.id, run.generation)
 }
 
 /// The reverse of [`path_of`].
 pub fn parse_path(path: &str) -> Option<(RunKey, FileName)> {
     let [FOLDER, run, name] = path.split('/').collect::<Vec<_>>()[..] else { return None };
-    let (id, generation) = run.split_once('@')?;
-    Some((RunKey { id: id.into(), generation: generation.parse().ok()? }, name.parse().ok()?))
+    Some((parse_folder(run)?, name.parse().ok()?))
+}
+
+fn parse_folder(name: &str) -> Option<RunKey> {
+    let (id, generation) = name.split_once('@')?;
+    Some(RunKey { id: id.into(), generation: generation.parse().ok()? })
 }
 
 pub(crate) fn matches_name(contents: &[u8], name: &FileName) -> bool {

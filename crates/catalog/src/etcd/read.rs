@@ -4,10 +4,14 @@
 //! one answer can tell. But etcd numbers its writes and keeps some seconds of history. So the second member is asked what it
 //! had when it had carried out as many writes as the first. Other writes that are under way cannot disturb that.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use etcd_client::{KeyValue, TxnOp};
-use tokio::time::{Instant, sleep};
+use futures::future::BoxFuture;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 
 use super::{
     CONFIRMING_MEMBERS, Client, Seen, dissent,
@@ -34,12 +38,14 @@ impl Client {
         let present = &[read_revisions(ranges, NOW), read_values(ranges)].concat();
         let entries = |found: &[Vec<KeyValue>]| with_values(revisions(found.get(..count)?)?, ranges, &found[count..]);
         if self.members.len() < CONFIRMING_MEMBERS {
-            let answer = self.members.ask(deadline, |member| read_checked(member, present, entries)).await?;
+            let answer =
+                self.members.ask(deadline, self.in_turn(|member| read_checked(member, present, entries))).await?;
             let (entries, seen) = answer.value.ok_or_else(full)?;
             return Ok(self.believe(entries, seen, answer.from));
         }
         loop {
-            let first = self.members.ask(deadline, |member| read_checked(member, &present[..count], revisions));
+            let first =
+                self.members.ask(deadline, self.in_turn(|member| read_checked(member, &present[..count], revisions)));
             let (from, claim) = first.await.map(|answer| (answer.from, answer.value))?;
             let (claimed, then) = claim.ok_or_else(full)?;
             // After a large answer etcd may have forgotten that moment. The second member's present must then be the same.
@@ -48,7 +54,7 @@ impl Client {
 
             let operations = &[&read_revisions(ranges, moment), &present[..]].concat();
             let check = |found: &[Vec<KeyValue>]| revisions(found.get(..count)?).zip(entries(&found[count..]));
-            let ask = |member| unless_out_of_step(read_checked(member, operations, check));
+            let ask = self.in_turn(|member| unless_out_of_step(read_checked(member, operations, check)));
             let (second, answer) = self.members.ask_another(from, until, ask).await.map(|it| (it.from, it.value))?;
             let mut obstacle = match is_late {
                 true => Unavailable("the catalog changed while it gave a large answer".into()),
@@ -74,6 +80,22 @@ impl Client {
                 return Err(obstacle);
             }
             sleep(PAUSE_AFTER_DISSENT).await;
+        }
+    }
+
+    /// Holds a copy of a read back while its member works on another. etcd may drop a write without a word, but answers every read.
+    fn in_turn<'a, F: Future + Send + 'a>(
+        &'a self,
+        read: impl Fn(&'a Endpoint) -> F,
+    ) -> impl Fn(&'a Endpoint) -> BoxFuture<'a, F::Output> {
+        let turns = Vec::from_iter(self.members.all().iter().map(|_| Arc::new(Mutex::new(()))));
+        move |member| {
+            let (turn, read) =
+                (turns[self.members.index_of(member).expect("it is one of these")].clone(), read(member));
+            Box::pin(async move {
+                let _turn = turn.lock().await;
+                read.await
+            })
         }
     }
 

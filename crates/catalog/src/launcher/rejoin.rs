@@ -78,7 +78,7 @@ impl Launcher {
 
     async fn vote(&mut self, learner: &Learner, incarnation: Option<u64>) -> anyhow::Result<()> {
         // What it has learnt is a copy of the leader's file, with any damage that the leader has not yet found.
-        if let Some(damage) = scrub::pass(&self.peers.endpoint(self.peers.me), Vec::new()).await? {
+        if let Some(damage) = scrub::pass(&self.peers.endpoint(self.peers.me), &[], Duration::ZERO).await? {
             return Err(damage.into());
         }
         // Before it has a vote, or an election just afterwards would look like a restart of the cluster.

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use etcd_client::{GetOptions, GetResponse, KeyValue};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{PROBE_WITHIN, disk::Damage, peers::Peers, report::Stage};
 use crate::Range;
@@ -20,32 +20,37 @@ use crate::etcd::{
 const VALUES_AT_ONCE: usize = 64;
 /// The records before the values are small. etcd walks the whole rest of a range for every page, so pages must be few.
 const REVISIONS_AT_ONCE: usize = 2048;
-/// The rest between two passes is at least this long, and at least so many times as long as the last pass took.
-const SHORTEST_REST: Duration = Duration::from_secs(2);
-const REST_FACTOR: u32 = 10;
-/// A pass may also have taken long because the machine was paused.
-const LONGEST_REST: Duration = Duration::from_secs(300);
+/// Between two passes, and between two comparisons of the numbers of writes.
+const REST: Duration = Duration::from_secs(2);
+/// A running member reads at a steady pace, so a larger catalog makes a pass longer, and not the load higher.
+const REST_PER_RECORD: Duration = Duration::from_millis(5);
 
 /// Returns once this member is damaged, and the others can do without it. Until they can, it is still of use to them:
 /// its log is sound, and clients check its answers.
 pub(super) async fn until_damaged(peers: &Peers) -> Damage {
     let (own, others) = (peers.endpoint(peers.me), Vec::from_iter(peers.others().map(|other| peers.endpoint(other))));
     // Twice, lest one wrong answer cost a sound disk. A member that is out of step stays so.
-    let stays_out_of_step = async || Ok(is_out_of_step(&own, &others).await? && is_out_of_step(&own, &others).await?);
+    let compare = || async {
+        let is_outvoted = is_out_of_step(&own, &others).await? && is_out_of_step(&own, &others).await?;
+        Ok(is_outvoted.then_some(Damage::Diverged))
+    };
+    tokio::select! {
+        damage = until_found(peers, || pass(&own, &others, REST_PER_RECORD)) => damage,
+        damage = until_found(peers, compare) => damage,
+    }
+}
+
+async fn until_found<F: Future<Output = Result<Option<Damage>, Failure>>>(
+    peers: &Peers,
+    check: impl Fn() -> F,
+) -> Damage {
     loop {
-        let began = Instant::now();
-        let mut outcome = pass(&own, others.clone()).await;
-        let mut rest = Duration::ZERO;
-        if let Ok(None) = outcome {
-            rest = began.elapsed() * REST_FACTOR;
-            outcome = stays_out_of_step().await.map(|is_outvoted| is_outvoted.then_some(Damage::Diverged));
-        }
-        match outcome {
+        match check().await {
             Ok(Some(damage)) if can_be_spared(peers).await => return damage,
             Ok(Some(damage)) => tracing::warn!("{damage}, but there would be no quorum without this member"),
             _ => {}
         }
-        sleep(rest.clamp(SHORTEST_REST, LONGEST_REST)).await;
+        sleep(REST).await;
     }
 }
 
@@ -68,8 +73,12 @@ async fn is_out_of_step(own: &Endpoint, others: &[Arc<Endpoint>]) -> Result<bool
 }
 
 /// Reads all our records from `own`, which may be a learner, and compares them with those of the `others`.
-pub(super) async fn pass(own: &Endpoint, mut others: Vec<Arc<Endpoint>>) -> Result<Option<Damage>, Failure> {
-    let (members, mut is_outvoted) = (others.len() + 1, false);
+pub(super) async fn pass(
+    own: &Endpoint,
+    others: &[Arc<Endpoint>],
+    rest_per_record: Duration,
+) -> Result<Option<Damage>, Failure> {
+    let (members, mut is_outvoted, mut rest) = (others.len() + 1, false, Duration::ZERO);
     let read_page = async |start: &[u8], end: &[u8], limit: usize| {
         let read = async |member: &Endpoint, options| {
             member
@@ -78,19 +87,20 @@ pub(super) async fn pass(own: &Endpoint, mut others: Vec<Arc<Endpoint>>) -> Resu
                 })
                 .await
         };
+        if is_outvoted {
+            return Ok(Page::default());
+        }
+        sleep(rest).await;
         let options = GetOptions::new().with_range(end).with_limit(limit as i64);
         let mut page = read(own, options.clone().with_serializable()).await?;
 
-        // The same keys at the same revision. A member that does not answer is left out of the rest of the pass.
+        // The same keys at the same revision.
         let options = options.with_revision(page.header().map_or(0, |header| header.revision())).with_keys_only();
-        let ask = async |other: Arc<Endpoint>| {
-            let answer = timeout(PROBE_WITHIN, read(&other, options.clone())).await.ok()?.ok()?;
-            Some((other, answer))
-        };
-        let answers: Vec<GetResponse>;
-        (others, answers) = join_all(others.drain(..).map(ask)).await.into_iter().flatten().unzip();
+        let answers = join_all(others.iter().map(|other| timeout(PROBE_WITHIN, read(other, options.clone())))).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten().flatten());
         let dissent: Vec<_> = answers.iter().map(last_writes).filter(|theirs| *theirs != last_writes(&page)).collect();
         is_outvoted |= dissent.iter().any(|one| dissent.iter().filter(|&other| other == one).count() > members / 2);
+        rest = rest_per_record * page.kvs().len() as u32;
         Ok((page.take_kvs().into_iter().map(KeyValue::into_key_value).collect(), page.more()))
     };
     let has_damaged_record = has_damaged_record(read_page).await?;

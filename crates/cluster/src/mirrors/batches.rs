@@ -9,16 +9,13 @@ use baton_catalog::{Entry, Unavailable, Write};
 use baton_mirror::{Position, Report, Roster};
 
 use super::{
-    layout::{Changes, ENROLLED, STAGED, bytes_of, overlay, unstage},
+    history::{self, History, Span},
+    layout::{Changes, ENROLLED, STAGED, overlay, unstage},
     roster,
-    spread::{History, Spread, Spreader},
+    spread::{Spread, Spreader},
     state::{Look, State, Swaps},
 };
 use crate::fleet::Fleet;
-
-/// A mirror that has missed more takes a new snapshot.
-const HISTORY_BYTES: usize = 8 << 20;
-const HISTORY_BATCHES: usize = 1024;
 
 pub(crate) struct Batches {
     fleet: Arc<Fleet>,
@@ -78,7 +75,7 @@ impl Batches {
             swaps.commit(state.clone()).await?;
         }
 
-        self.history.push_back((base.position, Arc::new(changes)));
+        self.history.push_back(Span::new(base.position, changes));
         let spread = self.spreader.spread(&state.control, &self.history, &state.holders).await;
         let sent = self.history.pop_back();
         let state = confirmed(state, spread?);
@@ -86,12 +83,7 @@ impl Batches {
         self.last = state.control.confirmed();
         self.unsent = state.control.pending.as_ref().map(|next| next.position);
         self.history.extend(sent);
-        let mut bytes = 0;
-        let kept = self.history.iter().rev().take(HISTORY_BATCHES).take_while(|(_, changes)| {
-            bytes += bytes_of(changes);
-            bytes <= HISTORY_BYTES
-        });
-        self.history.drain(..self.history.len() - kept.count());
+        history::trim(&mut self.history);
         Ok(state.control.needs_batch())
     }
 }

@@ -43,6 +43,16 @@ pub(crate) struct LocalMirror {
     is_unreadable: AtomicBool,
     revoked: Mutex<Option<Bytes>>,
     files: tokio::sync::Mutex<(Files, Option<Snapshot>)>,
+    copying: Shared<Copying>,
+}
+
+/// A snapshot of several pages that a batch waits for.
+#[derive(Default)]
+struct Copying {
+    /// How many it has beyond the first, until it has ended.
+    pages: u64,
+    /// Why the last has failed, until a caller is told.
+    failure: Option<MirrorReply>,
 }
 
 /// The catalog's pages, as they were at various times. The changes of all that time make a copy of them.
@@ -55,7 +65,7 @@ struct Snapshot {
 
 impl LocalMirror {
     pub fn new(host: Host, machine: String, gate: Arc<Gate>) -> Self {
-        let (rule, others, is_unreadable, revoked) = Default::default();
+        let (rule, others, is_unreadable, revoked, copying) = Default::default();
         Self {
             files: (Files::new(host.disk.clone()), None).into(),
             host,
@@ -65,6 +75,7 @@ impl LocalMirror {
             others,
             is_unreadable,
             revoked,
+            copying,
         }
     }
 
@@ -167,6 +178,12 @@ impl LocalMirror {
 
     /// Answers [`MirrorRequest::Sync`](super::MirrorRequest::Sync). The work goes on if the caller hangs up.
     pub async fn take(self: &Arc<Self>, batch: Batch) -> MirrorReply {
+        if let pages @ 1.. = self.copying.peek(|it| it.pages) {
+            self.copying.until(|it| it.pages != pages).await;
+            return MirrorReply::Copying;
+        } else if let Some(failure) = self.copying.update(|it| it.failure.take()) {
+            return failure;
+        }
         let (this, (sender, reply)) = (self.clone(), futures::channel::oneshot::channel());
         self.host.spawn(async move {
             let _ = sender.send(this.sync(batch).await.unwrap_or_else(|reply| reply));
@@ -174,7 +191,11 @@ impl LocalMirror {
             let Files { head, disk, .. } = &mut this.files.lock().await.0;
             let _ = head.contents.append(&**disk, Changes::new()).await;
         });
-        reply.await.unwrap_or(MirrorReply::Unsynced)
+        tokio::select! {
+            biased;
+            reply = reply => reply.unwrap_or(MirrorReply::Unsynced),
+            () = self.copying.until(|it| it.pages > 0) => MirrorReply::Copying,
+        }
     }
 
     async fn sync(&self, Batch { header, since, changes, is_all_known }: Batch) -> Result<MirrorReply, MirrorReply> {
@@ -189,14 +210,21 @@ impl LocalMirror {
         let copy = files.head.report.position();
         let has = snapshot.as_ref().map(|snapshot| snapshot.from).or(copy);
         if has >= Some(header.position) {
-            return Err(failed(restarted()));
+            return Err(if snapshot.is_some() { MirrorReply::Behind(has) } else { failed(restarted()) });
         } else if !has.is_some_and(|has| bridges(since, term, has)) {
             if !is_all_known {
                 return Err(MirrorReply::Behind(has));
             }
             *snapshot = None;
             files.remove_others().await;
-            *snapshot = Some(self.take_snapshot().await?);
+            let taken = self.take_snapshot(|pages| self.copying.update(|it| it.pages = pages)).await;
+            let is_long = self.copying.peek(|it| it.pages > 0);
+            let taken = taken.map(|taken| *snapshot = Some(taken));
+            if is_long {
+                self.copying.update(|it| *it = Copying { pages: 0, failure: taken.err() });
+                return Ok(MirrorReply::Copying);
+            }
+            taken?;
         }
         let mut contents = match snapshot {
             Some(it) if it.until.term != term || it.until > header.position => {
@@ -208,20 +236,26 @@ impl LocalMirror {
         let report = self.with_rule(|rule| rule.handle_batch(&header).map(|()| rule.report().clone()));
         let report = report.map_err(|_| failed(restarted()))?;
         contents.append(&*files.disk, changes).await.map_err(unsynced)?;
-        let confirmed = Some(since).filter(|since| since.term == term).or(files.head.confirmed);
+        let confirmed = Some(since)
+            .filter(|since| since.term == term)
+            .max(files.head.confirmed.filter(|it| it.term == term))
+            .or(files.head.confirmed);
         let others = self.others.lock().clone();
         files.write(Head { report, confirmed, contents, others }).await.map_err(unsynced)?;
         (*snapshot, *self.revoked.lock()) = (None, files.head.contents.tail.get(REVOKED).cloned().flatten());
         Ok(MirrorReply::Synced(self.machine.clone()))
     }
 
-    async fn take_snapshot(&self) -> Result<Snapshot, MirrorReply> {
+    /// `on_page` is given the number of each, from 0.
+    async fn take_snapshot(&self, on_page: impl Fn(u64)) -> Result<Snapshot, MirrorReply> {
         let (catalog, mut contents) = (&*self.gate.raw, Contents::new(self.host.runtime.random()));
         let before = Look::at(catalog).await.map_err(failed)?;
-        let mut pages = Pages::of(catalog, &MIRRORED);
+        let (mut pages, mut number) = (Pages::of(catalog, &MIRRORED), 0);
         while let Some(page) = pages.next().await.map_err(failed)? {
             let changes = page.into_iter().map(|entry| (entry.key, Some(entry.value))).collect();
             contents.append(&*self.host.disk, changes).await.map_err(unsynced)?;
+            on_page(number);
+            number += 1;
         }
         contents.end_snapshot();
         let after = Look::at(catalog).await.map_err(failed)?;
@@ -287,7 +321,7 @@ impl LocalMirror {
             let sweep = files.remove_others().await;
             // Batches go on meanwhile. The next one after this brings the changes that the snapshot lacks.
             drop(held);
-            let taken = self.take_snapshot().await.ok();
+            let taken = self.take_snapshot(drop).await.ok();
             let (files, snapshot) = &mut *self.files.lock().await;
             if files.sweeps == sweep {
                 *snapshot = taken;

@@ -56,6 +56,8 @@ pub enum MirrorReply {
     Unsynced,
     /// Why there is no other answer.
     Failed(String),
+    /// It has got further with a large snapshot. The batch is to be sent again.
+    Copying,
 }
 
 impl Rpc for MirrorRequest {

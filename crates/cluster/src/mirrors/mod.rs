@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `layout`, `state`, `reports`, `lineage` | what is in the catalog |
 //! | `gate`, `confirmed` | reading it, and staging writes; the same as a [`Catalog`](baton_catalog::Catalog) |
-//! | `confirm`, `batches`, `spread`, `message` | who confirms; a batch's way through the catalog, and to the mirrors |
+//! | `confirm`, `batches`, `history`, `spread`, `message` | who confirms; a batch's way through the catalog, and to the mirrors |
 //! | `local`, `copy` | this worker's mirror, and its files |
 //! | `roster`, `enrolment`, `join`, `silence` | who the mirrors are |
 //! | `follow`, `opener`, `open`, `load` | what happens when the catalog has started from its disks |
@@ -17,6 +17,7 @@ mod copy;
 pub(crate) mod enrolment;
 pub(crate) mod follow;
 pub(crate) mod gate;
+mod history;
 pub(crate) mod join;
 pub(crate) mod layout;
 pub(crate) mod lineage;

@@ -18,8 +18,9 @@ use super::{
     state::{Look, Pages, State, Swaps, pack, unpack},
 };
 use crate::{
-    fleet::{Fleet, MEMBERS, MEMBERS_CHANGED, machines, member_key, name_some},
+    fleet::{Fleet, MEMBERS_CHANGED, machines, member_key, name_some},
     index,
+    member_list::MEMBERS,
 };
 
 /// What has come of it.

@@ -1,7 +1,9 @@
 //! Sends a batch to as many mirrors as it needs and one more, and to others in place of those that fail or are slow.
+//!
+//! One that gets on with a snapshot is not slow. Any other would need one too, and together they would swamp the catalog.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
@@ -18,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
+    history::History,
     layout::Changes,
     message::{Batch, MirrorReply, MirrorRequest, bridges},
 };
@@ -25,9 +28,6 @@ use crate::fleet::{Fleet, name_some};
 
 /// Another mirror is asked in place of one that takes longer.
 const PATIENCE: Duration = Duration::from_millis(500);
-
-/// The changes of batches that follow each other, each with the batch before it.
-pub(crate) type History = VecDeque<(Position, Arc<Changes>)>;
 
 pub(crate) struct Spreader {
     fleet: Arc<Fleet>,
@@ -40,7 +40,7 @@ struct Calls {
     turn: tokio::sync::Mutex<()>,
     /// The newest batch that is meant for it. An earlier one that has had to wait is not sent.
     newest: Mutex<Option<Position>>,
-    /// When it was sent the first batch that it has not synced since.
+    /// When it was sent the first batch that it has neither synced since, nor got closer to.
     owing_since: Mutex<Option<Instant>>,
 }
 
@@ -91,7 +91,7 @@ impl Spreader {
         });
         let (sender, mut replies) = mpsc::unbounded();
         // By name, whether each that has yet to answer is still counted on.
-        let (mut asked, mut synced) = (BTreeMap::<String, bool>::new(), BTreeSet::new());
+        let (mut asked, mut synced, mut copying) = (BTreeMap::<String, bool>::new(), BTreeSet::new(), BTreeSet::new());
         let (mut unsynced, history, mut widen_at) =
             (BTreeSet::new(), Arc::new(history.clone()), Instant::now() + PATIENCE);
         while !control.is_enough(|name| synced.contains(name)) {
@@ -126,7 +126,7 @@ impl Spreader {
                 });
             }
             let Ok(Some((name, reply))) = timeout_at(widen_at, replies.next()).await else {
-                asked.values_mut().for_each(|is_counted| *is_counted = false);
+                asked.iter_mut().for_each(|(name, is_counted)| *is_counted = copying.remove(name));
                 widen_at = Instant::now() + PATIENCE;
                 continue;
             };
@@ -135,6 +135,10 @@ impl Spreader {
                 // Under another label it may share a machine with one that has been counted.
                 MirrorReply::Synced(label) if header.roster.machine_of(&name).is_none_or(|it| *it == label) => {
                     synced.insert(name)
+                }
+                MirrorReply::Copying => {
+                    asked.insert(name.clone(), true);
+                    copying.insert(name)
                 }
                 MirrorReply::Unsynced => unsynced.insert(name),
                 _ => false,
@@ -161,10 +165,15 @@ impl Spreader {
         let (fleet, name, header, history) = (self.fleet.clone(), name.to_owned(), header.clone(), history.clone());
         self.fleet.host.spawn(async move {
             let _turn = calls.turn.lock().await;
-            if *calls.newest.lock() == Some(header.position) {
+            let mut is_copying = true;
+            while is_copying && *calls.newest.lock() == Some(header.position) {
                 let reply = bring_up(&fleet, &name, &header, &history).await;
-                calls.owing_since.lock().take_if(|_| matches!(reply, MirrorReply::Synced(_)));
-                let _ = replies.unbounded_send((name, reply));
+                is_copying = matches!(reply, MirrorReply::Copying);
+                // One that is still behind has a snapshot by now, and can take the next batch.
+                if is_copying || matches!(reply, MirrorReply::Synced(_) | MirrorReply::Behind(_)) {
+                    *calls.owing_since.lock() = is_copying.then(Instant::now);
+                }
+                let _ = replies.unbounded_send((name.clone(), reply));
             }
         });
     }
@@ -180,8 +189,8 @@ impl Calls {
 async fn bring_up(fleet: &Fleet, name: &str, header: &Header<String>, history: &History) -> MirrorReply {
     let Some(member) = fleet.named(name) else { return MirrorReply::Failed("it is not listed".into()) };
     let send = async |first: usize, is_all_known| {
-        let changes = history.range(first..).flat_map(|(_, changes)| Changes::clone(changes)).collect();
-        let batch = Batch { header: header.clone(), since: history[first].0, changes, is_all_known };
+        let changes = history.range(first..).flat_map(|span| Changes::clone(&span.changes)).collect();
+        let batch = Batch { header: header.clone(), since: history[first].since, changes, is_all_known };
         let reply = fleet.call(&member, &MirrorRequest::Sync(Box::new(batch))).await;
         reply.unwrap_or_else(|error| MirrorReply::Failed(error.to_string()))
     };
@@ -189,7 +198,7 @@ async fn bring_up(fleet: &Fleet, name: &str, header: &Header<String>, history: &
     match send(last, last == 0).await {
         MirrorReply::Behind(has) if last > 0 => {
             let first =
-                has.and_then(|has| history.iter().rposition(|(since, _)| bridges(*since, header.position.term, has)));
+                has.and_then(|has| history.iter().rposition(|span| bridges(span.since, header.position.term, has)));
             send(first.unwrap_or(last), true).await
         }
         reply => reply,

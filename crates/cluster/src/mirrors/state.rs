@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const GATE: &str = "mirrors/gate";
 /// A page of the largest submissions then has 16 MiB.
 const PAGE_ENTRIES: usize = 256;
+/// etcd walks the whole rest of a range for each page. So a long one is first cut into so many short ones, by its keys alone.
+const PAGES_CUT_AHEAD: usize = 16;
 
 /// The rule's [`Control`], with what only its users need.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -168,22 +170,35 @@ pub(crate) fn restarted() -> Unavailable {
     Unavailable("the catalog has just restarted; ask again".into())
 }
 
-/// Reads all that is under some prefixes, a page of each at a time. The pages are as of different moments.
-pub(crate) struct Pages<'a>(&'a dyn Catalog, Vec<Range>);
+/// Reads all that is under some prefixes, in pages that are as of different moments. The first has the start of every prefix.
+pub(crate) struct Pages<'a> {
+    catalog: &'a dyn Catalog,
+    /// The ranges of each read that is left.
+    reads: Vec<Vec<Range>>,
+    uncut: Vec<Range>,
+}
 
 impl<'a> Pages<'a> {
     pub fn of(catalog: &'a dyn Catalog, prefixes: &[&str]) -> Self {
-        Self(catalog, prefixes.iter().map(|prefix| Range::prefix(prefix).limit(PAGE_ENTRIES)).collect())
+        let first = prefixes.iter().map(|prefix| Range::prefix(prefix).limit(PAGE_ENTRIES)).collect();
+        Self { catalog, reads: vec![first], uncut: Vec::new() }
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>, Unavailable> {
-        let Self(catalog, ranges) = self;
-        if ranges.is_empty() {
-            return Ok(None);
+        if let Some(mut rest) = self.uncut.pop_if(|_| self.reads.is_empty()) {
+            // With room to spare, so that a page which is not full shows the end of its range.
+            let step = PAGE_ENTRIES - 8;
+            let keys = self.catalog.read_one(rest.clone().keys_only().limit(step * PAGES_CUT_AHEAD + 1)).await?;
+            for Entry { key, .. } in keys.iter().step_by(step).skip(1) {
+                self.reads.push(vec![rest.clone().before(key)]);
+                rest.start.clone_from(key);
+            }
+            if self.reads.len() < PAGES_CUT_AHEAD { self.reads.push(vec![rest]) } else { self.uncut.push(rest) }
         }
-        let pages = catalog.read(ranges).await?;
+        let Some(ranges) = self.reads.pop() else { return Ok(None) };
+        let pages = self.catalog.read(&ranges).await?;
         let rest = |(range, page): (Range, &Vec<Entry>)| Some(range.after(&page.get(PAGE_ENTRIES - 1)?.key));
-        *ranges = ranges.drain(..).zip(&pages).filter_map(rest).collect();
+        self.uncut.extend(ranges.into_iter().zip(&pages).filter_map(rest));
         Ok(Some(pages.concat()))
     }
 }

@@ -206,6 +206,10 @@ impl Disk for Watched {
         self.0.call((Kind::Look, folder, 0), async |disk, folder| disk.list(&folder).await).await
     }
 
+    async fn children(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.call((Kind::Look, folder, 0), async |disk, folder| disk.children(&folder).await).await
+    }
+
     fn spill(&self, contents: Bytes) -> io::Result<Box<dyn Spilled>> {
         let (disk, lent) = (self.0.disk.clone(), contents.clone());
         let spilled = self.0.call_blocking((Kind::Spill, contents.len()), move || disk.spill(lent))?;

@@ -63,6 +63,7 @@ mod unjoined_worker;
 mod unknown_witness;
 mod unreached_copies;
 mod wrong_mtu;
+mod years;
 
 use std::{sync::Arc, time::Duration};
 
@@ -180,6 +181,8 @@ const STORIES: &[(&str, Story)] = &[
     ("experiments", |cluster, seed| experiments::story(cluster, seed).boxed()),
     ("two_new_disks", |cluster, seed| last_witness::and_two_new_disks(cluster, seed).boxed()),
     ("endless", |cluster, seed| endless::story(cluster, seed).boxed()),
+    ("ended_runs", |cluster, seed| years::of_ended_runs(cluster, seed).boxed()),
+    ("large_catalog", |cluster, seed| years::of_a_large_catalog(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.
