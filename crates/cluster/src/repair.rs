@@ -152,6 +152,8 @@ async fn find_garbage(
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
         if newest.as_ref().is_none_or(|known| known.name != saved.head) {
             let Ok(Ok(head)) = timeout(LOAD_TIMEOUT, cluster.store.load::<Head>(run, &[saved.head])).await else {
+                // A run that had ended may have been computed again, as its head was lost.
+                let _ = timeout(PAUSE, cluster.registry.get(&run.id)).await;
                 return (files, None);
             };
             *newest = Some(KnownHead { name: saved.head, files: head.files(), head });
