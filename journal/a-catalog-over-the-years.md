@@ -37,7 +37,7 @@ With 100,000 runs, an emptied member of etcd voted again after 32 s, and a start
 
 | other work | aim | fc3fce1 | now |
 | --- | --- | --- | --- |
-| `bench/upkeep.py idle`: 200 workers and their catalog | 0.5 cores | 2.6 | 0.47 and **0.82**. A fully optimized build without the steady scrub took 0.58, and with 190 workers 0.36, 0.66 and 0.76. |
+| `bench/upkeep.py idle`: 200 workers and their catalog | 0.5 cores | 2.6 | **0.70** (0.66 to 0.73), against 1.01 (0.77 to 1.01) before the steady scrub and the sample. These are three turns each, fully optimized, on 8 cores of another host, beside other benchmarks. |
 | `bench/upkeep.py start`: until a run has finished, with the workers on one core and etcd on two | 30 s for 1,000 workers | 400 did not start | 11 and 14 s for 200. Before the members were read by revision: 5 to 13 s in three turns, and over a minute in two, which were not traced. |
 | `bench/upkeep.py upgrade`: 8 workers, to a build with the next protocol version, beside four analysts | no run fails | impossible | None of 40 failed or had other rows. The slowest took 8.7 s, and the level was raised. |
 
@@ -54,4 +54,5 @@ The two builds of the upgrade differed only in that number, as no message has ch
 **Wrong guesses.**
 
 - A sample that found work was at first followed by just one more. But a file's two holders both repair it, so the work thins out, and the last copies were left to the slow sweep. The story `ended_runs` showed it.
+- An ended run's record was never read again. But a run whose head is lost is computed again, and its other holders then kept their garbage for good. Seed 76 showed it.
 - The launcher's scrub was suspected of making etcd walk its keys again for every page. It already cut its ranges. The mirrors' snapshots did not, and now do.
