@@ -3,8 +3,10 @@
 //! Each set of data puts the workers in an order of its own, which is cut into placements. So runs over the same data
 //! meet their prepared tables again, runs over other data land elsewhere, and data that many want at once gets more
 //! placements.
+//!
+//! A placement has as few machines as it can, but at least two. So a death, or a machine that is slow, touches few runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Digest, copies::Member};
 
@@ -13,6 +15,9 @@ pub struct WorkerRing<'a> {
     /// By name.
     members: &'a [Member],
     places: Vec<u64>,
+    /// For each, the least place on its machine.
+    machine_places: Vec<u64>,
+    most_on_a_machine: usize,
 }
 
 impl<'a> WorkerRing<'a> {
@@ -23,7 +28,14 @@ impl<'a> WorkerRing<'a> {
             let product = u128::from(data.0 as u64 ^ name) * 0x9E37_79B9_7F4A_7C15;
             (product >> 64) as u64 ^ product as u64
         };
-        Self { members, places: members.iter().map(place).collect() }
+        let (places, mut machines) = (Vec::from_iter(members.iter().map(place)), BTreeMap::new());
+        for (member, &place) in members.iter().zip(&places) {
+            let (least, count) = machines.entry(&member.machine).or_insert((place, 0));
+            (*least, *count) = (place.min(*least), *count + 1);
+        }
+        let machine_places = members.iter().map(|member| machines[&member.machine].0).collect();
+        let most_on_a_machine = machines.values().map(|&(_, count)| count).max().unwrap_or(0);
+        Self { members, places, machine_places, most_on_a_machine }
     }
 
     /// All members: those with these names, and then the others, in the order in which they fill that placement's gaps.
@@ -42,7 +54,7 @@ impl<'a> WorkerRing<'a> {
         width: usize,
         is_available: impl Fn(usize) -> bool,
     ) -> Vec<Vec<usize>> {
-        order.sort_unstable_by_key(|&worker| self.places[worker]);
+        order.sort_unstable_by_key(|&worker| self.place(worker, width));
         let width = width.min((0..self.members.len()).filter(|&worker| is_available(worker)).count());
         let machine = |worker: usize| &self.members[worker].machine;
         let is_on_one_machine =
@@ -66,10 +78,19 @@ impl<'a> WorkerRing<'a> {
         if has_enough { (0..order.len()).step_by(width).map(placement).collect() } else { Vec::new() }
     }
 
+    /// Workers go machine by machine, unless a placement so wide could then be on one alone.
+    fn place(&self, worker: usize, width: usize) -> (u64, u64) {
+        (
+            if width > self.most_on_a_machine { self.machine_places[worker] } else { self.places[worker] },
+            self.places[worker],
+        )
+    }
+
     fn with_stand_ins(&self, placement: &BTreeSet<usize>) -> Vec<usize> {
-        let first = placement.iter().map(|&worker| self.places[worker]).min().unwrap_or(0);
+        let place = |worker: usize| self.place(worker, placement.len());
+        let first = placement.iter().map(|&worker| place(worker).0).min().unwrap_or(0);
         let mut order = Vec::from_iter(0..self.members.len());
-        order.sort_by_cached_key(|&worker| (!placement.contains(&worker), self.places[worker].wrapping_sub(first)));
+        order.sort_by_cached_key(|&it| (!placement.contains(&it), place(it).0.wrapping_sub(first), place(it).1));
         order
     }
 }

@@ -452,3 +452,21 @@ fn a_placement_is_foreseen_from_the_data_alone() {
         hall.end("a");
     }
 }
+
+#[test]
+fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements() {
+    let mut members = Hall::new(400).members;
+    members.iter_mut().enumerate().for_each(|(at, member)| member.machine = format!("m{}", at / 8));
+    let ring = WorkerRing::new(&members, Digest(7));
+    for (width, most_machines) in [(2, 2), (14, 4), (110, 16)] {
+        let cut = |dead: usize| ring.placements(Vec::from_iter(0..400), width, |worker| worker / 8 != dead);
+        let (calm, after_a_death) = (cut(usize::MAX), cut(20));
+        assert!(width <= 8 || BTreeSet::from_iter(calm.concat()).len() == 400);
+        for placement in calm.iter().chain(&after_a_death) {
+            let machines = BTreeSet::from_iter(placement.iter().map(|worker| worker / 8)).len();
+            assert!(placement.len() == width && (2..=most_machines).contains(&machines), "{placement:?}");
+        }
+        let changed = calm.iter().zip(&after_a_death).filter(|(before, after)| before != after).count();
+        assert!(changed <= if width > 8 { 3 } else { 8 });
+    }
+}
