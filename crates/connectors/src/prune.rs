@@ -10,7 +10,7 @@ use baton_types::{Bounds, ColumnBounds, Filter, Pruned};
 use crate::{
     File, InputError, InputSpec, Snapshot,
     error::Result,
-    file::{KeptGroups, Layout, Selection, fingerprint},
+    file::{KeptGroups, Layout, Revision, Selection, fingerprint},
     format::{Opener, parquet, parquet::Footer},
     source::{self, Source},
     split::scale,
@@ -39,9 +39,12 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
         }
     }
     let all_rows = snapshot.rows.saturating_add(snapshot.pruned.rows);
-    snapshot.pruned = count(&files, all_rows, &spec.filter);
-    snapshot.partition_bounds = if snapshot.pruned.files > 0 { bounds } else { ColumnBounds::new() };
+    let before = std::mem::replace(&mut snapshot.pruned, count(&files, all_rows, &spec.filter));
+    snapshot.partition_bounds = bounds;
     snapshot.rows = all_rows - snapshot.pruned.rows;
+    if snapshot.pruned != before && snapshot.pruned.files + before.files > 0 {
+        guess_again(root, spec, snapshot, &files);
+    }
     if snapshot.pruned.rows > 0 {
         parquet::guess_from_bounds(snapshot, &kept);
     }
@@ -53,6 +56,22 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
     }
     snapshot.files = files;
     Ok(())
+}
+
+/// Keys grow with time, so a few days have few of them. By the whole input's, a join of two subsets would seem to drop most rows.
+fn guess_again(root: &str, spec: &InputSpec, snapshot: &mut Snapshot, files: &[File]) -> Option<()> {
+    let place = |file: &&File| {
+        // So that day 999 comes before day 1000.
+        let values = file.part.partition.iter().map(|(_, value)| (value.as_ref().map(String::len), value.clone()));
+        let age = if let Revision::Logged { modified_ms, .. } = file.revision { modified_ms } else { 0 };
+        (Vec::from_iter(values), age)
+    };
+    let left = files.iter().filter(|file| !file.is_pruned() && matches!(file.layout, Layout::RowGroups { .. }));
+    let mut ends = vec![left.clone().min_by_key(place)?.clone(), left.max_by_key(place)?.clone()];
+    ends.dedup();
+    let source = source::open(ends[0].root_or(root)).ok()?;
+    parquet::guess_from_ends(snapshot, spec, &Opener::Store(source.store()?), &ends);
+    Some(())
 }
 
 struct Pruning<'a> {

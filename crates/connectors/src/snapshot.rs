@@ -36,7 +36,7 @@ pub struct Snapshot {
     /// What is not read.
     #[serde(default)]
     pub pruned: Pruned,
-    /// Of the partitions that are left, in the columns by which they were pruned. Their paths tell as much.
+    /// Of the partitions that are left, in the columns that its filter tests. Their paths tell as much.
     #[serde(default)]
     pub partition_bounds: ColumnBounds,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.

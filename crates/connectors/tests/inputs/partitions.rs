@@ -3,6 +3,8 @@
 use std::os::unix::fs::symlink;
 
 use arrow::array::{Int32Array, StringArray};
+use baton_connectors::{InputSpec, prune};
+use baton_types::{Filter, Test, Value};
 
 use crate::*;
 
@@ -158,4 +160,22 @@ fn a_later_batch_may_have_more_columns_but_its_partitions_must_fit() {
     let batch = |iteration| rows(root, &pin_batch(root, path, iteration).unwrap().unwrap(), &schema, 1 << 20);
     assert_eq!(batch(2).unwrap(), ["9|2"]);
     assert_fails(batch(3), &["s/3/y=x/a.parquet", "`y` is Int64"]);
+}
+
+#[test]
+fn what_is_known_of_a_range_of_days_comes_from_its_own_files() {
+    let data = Data::new();
+    for day in 0..12 {
+        data.write(
+            &format!("t/day={day}/a.parquet"),
+            encode(&[("id", longs((0..64).map(|row| day * 8 + row % 8)))], None),
+        );
+    }
+    for (first, keys) in [(8, Some(32)), (0, data.pin("t").unwrap().variety[0])] {
+        let filter = Filter::Leaf(Test::Within(1, Some(Value::Number(first)), None));
+        let mut snapshot = data.pin("t").unwrap();
+        prune(data.root(), &InputSpec { filter, .."t".into() }, &mut snapshot).unwrap();
+        assert_eq!(snapshot.variety[0], keys);
+        assert_eq!(snapshot.partition_bounds[&1].least, Some(Value::Number(first)));
+    }
 }

@@ -25,7 +25,7 @@ use std::sync::Arc;
 pub(crate) use self::{
     footer::Footer,
     rows::Rows,
-    variety::{guess_from_bounds, with_guesses},
+    variety::{guess_from_bounds, guess_from_ends, with_guesses},
 };
 use super::{Format, Opener, declared::as_declared, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{

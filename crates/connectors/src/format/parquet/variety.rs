@@ -13,7 +13,7 @@ use parquet::file::{
 };
 
 use super::footer::Footer;
-use crate::{File, Snapshot, format::Opener, source::Survey};
+use crate::{File, InputSpec, Snapshot, format::Opener, source::Survey};
 
 /// So many leading bits of a column's span are told.
 const SPAN_BITS: u32 = 4;
@@ -28,26 +28,45 @@ const MOST_DICTIONARY_BYTES: i64 = 128 << 10;
 
 /// Adds those guesses to a survey. The first and the last file are enough to span a column that the files are sorted by.
 pub(crate) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> Survey {
-    let ends = files.iter().take(1).chain(files.iter().skip(1).next_back());
-    let read = |file| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
-    let footers: Vec<Footer> = ends.filter_map(|file| read(file).ok()).collect();
-    let chunks_of = |name: &String| {
-        let groups = footers.iter().flat_map(|footer| footer.metadata.row_groups());
-        let named = |chunk: &&ColumnChunkMetaData| chunk.column_path().parts() == std::slice::from_ref(name);
-        groups.flat_map(|group| group.columns()).filter(named).collect::<Vec<_>>()
-    };
+    let footers = footers_of_ends(opener, files);
     let variety = |chunks: &Vec<&ColumnChunkMetaData>| {
         whole_range(chunks)
             .map(|range| span(range, survey.rows))
             .or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
     };
-    let columns: Vec<_> = survey.schema.fields().iter().map(|field| chunks_of(field.name())).collect();
+    let columns: Vec<_> = survey.schema.fields().iter().map(|field| chunks_of(&footers, field.name())).collect();
     Survey {
         variety: columns.iter().map(variety).collect(),
         ranges: columns.iter().map(|chunks| whole_range(chunks).map(rounded_outwards)).collect(),
         sorted_columns: (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect(),
         ..survey
     }
+}
+
+/// Guesses anew where the integers lie, from the first and the last file that pruning has left.
+pub(crate) fn guess_from_ends(snapshot: &mut Snapshot, spec: &InputSpec, opener: &Opener, files: &[File]) {
+    let (schema, footers) = (snapshot.schema(), footers_of_ends(opener, files));
+    snapshot.variety.resize(schema.fields().len(), None);
+    snapshot.ranges.resize(schema.fields().len(), None);
+    for (column, field) in schema.fields().iter().enumerate().filter(|(_, it)| spec.declared(it.name()).is_none()) {
+        let stored = snapshot.mapping.stored.as_ref().and_then(|stored| stored.get(column));
+        if let Some(range) = whole_range(&chunks_of(&footers, stored.map_or(field.name(), |it| &it.name))) {
+            snapshot.variety[column] = Some(span(range, snapshot.rows));
+            snapshot.ranges[column] = Some(rounded_outwards(range));
+        }
+    }
+}
+
+fn footers_of_ends(opener: &Opener, files: &[File]) -> Vec<Footer> {
+    let ends = Vec::from_iter(files.iter().take(1).chain(files.iter().skip(1).next_back()));
+    let read = |file: &&File| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
+    opener.map(&ends, ends.len().max(1), read).into_iter().flatten().collect()
+}
+
+fn chunks_of<'a>(footers: &'a [Footer], name: &String) -> Vec<&'a ColumnChunkMetaData> {
+    let groups = footers.iter().flat_map(|footer| footer.metadata.row_groups());
+    let named = |chunk: &&ColumnChunkMetaData| chunk.column_path().parts() == std::slice::from_ref(name);
+    groups.flat_map(|group| group.columns()).filter(named).collect()
 }
 
 /// Guesses anew for the columns by which an input has been pruned, from their bounds in the parts that are `kept`. Or the
