@@ -6,7 +6,8 @@ use std::{
     mem::MaybeUninit,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, LazyLock, mpsc},
+    thread,
 };
 
 use bytes::Bytes;
@@ -110,11 +111,22 @@ impl Spilled for Extent {
 
 #[cfg(target_os = "linux")]
 impl Drop for Extent {
+    /// Freeing waits for the disk, and a table has thousands of extents. So a thread that answers peers leaves it to another.
     fn drop(&mut self) {
+        type Job = Box<dyn FnOnce() + Send>;
+        static SWEEPER: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
+            let (sender, jobs) = mpsc::channel::<Job>();
+            let sweep = move || jobs.into_iter().for_each(|job| job());
+            thread::Builder::new().name("spill-sweeper".into()).spawn(sweep).expect("the system has a thread to spare");
+            sender
+        });
         let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
-        let bytes = (self.bytes as u64).next_multiple_of(BLOCK_BYTES);
-        // SAFETY: the descriptor is open, and no memory is passed. If this fails, the space is freed with the file.
-        unsafe { libc::fallocate(self.file.as_raw_fd(), mode, self.offset as libc::off_t, bytes as libc::off_t) };
+        let (file, offset, bytes) = (self.file.clone(), self.offset, (self.bytes as u64).next_multiple_of(BLOCK_BYTES));
+        let free = move || {
+            // SAFETY: the descriptor is open, and no memory is passed. If this fails, the space is freed with the file.
+            unsafe { libc::fallocate(file.as_raw_fd(), mode, offset as libc::off_t, bytes as libc::off_t) };
+        };
+        if tokio::task::try_id().is_some() { _ = SWEEPER.send(Box::new(free)) } else { free() }
     }
 }
 

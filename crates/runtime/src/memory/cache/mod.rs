@@ -255,8 +255,15 @@ impl Entries {
             Extent::Column(..) => 2,
             _ => 3,
         };
-        let idle = self.by_key.iter().filter(|(key, entry)| may_go(key, entry) && !entry.is_in_use(key));
-        let key = *idle.min_by_key(|(key, entry)| (entry.last_use, worth(key)))?.0;
+        // The lock is held meanwhile, and to see whether an entry is in use costs several cache misses.
+        let mut oldest = None;
+        for (key, entry) in &self.by_key {
+            let rank = (entry.last_use, worth(key));
+            if oldest.is_none_or(|(least, _)| rank < least) && may_go(key, entry) && !entry.is_in_use(key) {
+                oldest = Some((rank, *key));
+            }
+        }
+        let (_, key) = oldest?;
         self.has_lost_unwritten |= self.unwritten.remove(&key).is_some();
         self.by_key.remove(&key)
     }
