@@ -230,7 +230,7 @@ def test_a_worker_that_the_store_does_not_answer_is_named_and_left_out(s3, tmp_p
 
 
 @pytest.mark.parametrize("iterations", [3, 1_000_000])
-def test_a_run_gets_past_the_silent_requests_that_hold_a_workers_threads_or_says_why(iterations, s3, tmp_path):
+def test_a_run_gets_past_the_silent_requests_of_another_on_its_workers_only_thread(iterations, s3, tmp_path):
     bucket, case = s3.new_bucket(), load_case("loop/carry_in_flight")
     workflow, data = case.write(tmp_path)
     for path in ("sales", "days/1"):
@@ -250,14 +250,8 @@ def test_a_run_gets_past_the_silent_requests_that_hold_a_workers_threads_or_says
         proxies[cut_off].fault = lambda *_: is_held.set() or (healed.wait() and None)
         assert is_held.wait(60)
         run = fleet.submit(counter, f"s3://{bucket}/data")
-        if iterations == 3:
-            status = fleet.wait_for_phase(run, "finished")
-            assert status["epoch"] == 1 and cut_off in status["workers"]
-        else:
-            reason = f"{cut_off} gets no answer from the object store"
-            fleet.wait_for_status(run, "the reason", lambda status: status["reason"] == reason)
-            healed.set()
-            fleet.wait_for_version(run, 3)
+        status = fleet.wait_for_phase(run, "finished") if iterations == 3 else fleet.wait_for_version(run, 3)
+        assert status["epoch"] == 1 and cut_off in status["workers"]
 
 
 def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp_path):

@@ -11,7 +11,7 @@ use std::{
 };
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use baton_host::crash;
+use baton_host::{crash, while_others_compute};
 
 use crate::{
     BATCH_ROWS, ColumnMapping, InputError, InputSpec, Split,
@@ -141,7 +141,7 @@ impl Reader {
             if let Some((piece, opening)) = self.opening.pop_front() {
                 self.begun = Some((piece, 0));
                 self.open_ahead();
-                let opened = opening.recv().expect("the thread answers even after a panic");
+                let opened = while_others_compute(|| opening.recv()).expect("the thread answers even after a panic");
                 self.current = Some(opened.unwrap_or_else(|panic| resume_unwind(panic))?);
             } else if let Some(piece) = self.pieces.pop_front() {
                 let ((piece, _), wanted) = (self.begun.insert((piece, 0)), self.wanted.clone());

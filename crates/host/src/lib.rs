@@ -38,6 +38,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use crate::{
     blocking::{MANY_BYTES, in_place},
     disk::claim_folder,
+    pool::while_others_compute,
     port::{PortLimits, Slot, accept_all},
     resident::resident_bytes,
     shared::Shared,

@@ -7,7 +7,7 @@ mod queue;
 
 use std::{
     cell::{Cell, RefCell},
-    panic::{AssertUnwindSafe, catch_unwind},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -31,10 +31,12 @@ const REVIEW_GAP: Duration = Duration::from_millis(2);
 const NEVER: u64 = u64::MAX;
 
 type Job = Box<dyn FnOnce() + Send>;
+/// A job, its thread and its pool.
+type Running = (Turn, Arc<Mailbox>, Arc<Shared>);
 
 thread_local! {
     /// The job that this thread is running.
-    static CURRENT: RefCell<Option<(Turn, Arc<Mailbox>)>> = const { RefCell::new(None) };
+    static CURRENT: RefCell<Option<Running>> = const { RefCell::new(None) };
     /// When that job would have begun, had it never given way.
     static BEGAN: Cell<Instant> = Cell::new(Instant::now());
 }
@@ -89,10 +91,7 @@ impl Pool {
     }
 
     pub fn push(&self, turn: Turn, job: Job) {
-        let mut state = self.shared.state.lock();
-        state.queue.advance(self.shared.started.elapsed());
-        state.queue.push(turn, Waiting::New(job));
-        self.shared.dispatch(state);
+        self.shared.update(|queue| queue.push(turn, Waiting::New(job)));
     }
 
     /// See [`Runtime::give_way`](crate::Runtime::give_way).
@@ -101,7 +100,7 @@ impl Pool {
         if !self.has_waiting_jobs() || (started.elapsed().as_micros() as u64) < review_at_us.load(Relaxed) {
             return;
         }
-        let Some((turn, mailbox)) = CURRENT.with_borrow(Clone::clone) else { return };
+        let Some((turn, mailbox, _)) = CURRENT.with_borrow(Clone::clone) else { return };
         // It will ask again soon.
         let Some(mut state) = state.try_lock() else { return };
         state.queue.advance(started.elapsed());
@@ -128,6 +127,19 @@ impl Pool {
     }
 }
 
+/// Does `wait`, which blocks without using the processor. If this thread is running a job, another may run meanwhile.
+///
+/// The job goes on as soon as the wait is over, since it may hold a lock that the other wants. One of them then gives way.
+pub fn while_others_compute<T>(wait: impl FnOnce() -> T) -> T {
+    let Some((turn, _, shared)) = CURRENT.with_borrow(Clone::clone) else { return wait() };
+    let had = Pool::job_time();
+    shared.update(|queue| queue.end(turn));
+    let outcome = catch_unwind(AssertUnwindSafe(wait));
+    shared.update(|queue| queue.resume(turn));
+    BEGAN.set(Instant::now() - had);
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
+}
+
 impl Drop for Pool {
     fn drop(&mut self) {
         let state = &mut *self.shared.state.lock();
@@ -148,6 +160,13 @@ impl State {
 }
 
 impl Shared {
+    fn update(self: &Arc<Self>, change: impl FnOnce(&mut JobQueue<Waiting>)) {
+        let mut state = self.state.lock();
+        state.queue.advance(self.started.elapsed());
+        change(&mut state.queue);
+        self.dispatch(state);
+    }
+
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
         let commands = state.begin_jobs();
         self.wake(state, commands);
@@ -189,7 +208,7 @@ impl Shared {
     fn work(self: Arc<Self>, mailbox: &Arc<Mailbox>) {
         lower_priority();
         while let Command::Run(turn, job) = self.sleep(mailbox) {
-            CURRENT.set(Some((turn, mailbox.clone())));
+            CURRENT.set(Some((turn, mailbox.clone(), self.clone())));
             BEGAN.set(Instant::now());
             // Whoever waits for a job that has panicked would wait for ever.
             if catch_unwind(AssertUnwindSafe(job)).is_err() {
@@ -263,6 +282,16 @@ mod tests {
         let turn = |analyst, backlog| Turn { analyst, run: 1, workers: 1, backlog, rank: 0 };
         pool.push(turn(1, Some(Duration::from_secs(1))), Box::new(move || done.send(stopped.recv()).unwrap()));
         pool.push(turn(2, None), Box::new(move || stop.send(()).unwrap()));
+        finished.recv().unwrap().unwrap();
+    }
+
+    #[test]
+    fn a_job_that_waits_leaves_its_thread_to_its_own_runs_next() {
+        let pool = Pool::start(1);
+        let ((answer, answered), (done, finished)) = (mpsc::channel(), mpsc::channel());
+        let turn = Turn { analyst: 1, run: 1, workers: 1, backlog: Some(Duration::from_secs(1)), rank: 0 };
+        pool.push(turn, Box::new(move || done.send(while_others_compute(|| answered.recv())).unwrap()));
+        pool.push(turn, Box::new(move || answer.send(()).unwrap()));
         finished.recv().unwrap().unwrap();
     }
 

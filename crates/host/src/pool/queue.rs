@@ -105,9 +105,14 @@ impl<Job> JobQueue<Job> {
     }
 
     pub fn push(&mut self, turn: Turn, job: Job) {
-        let new = || Line { turn, waiting: BTreeMap::new(), running: 0, standing: 0.0 };
-        self.lines.entry(line_of(turn)).or_insert_with(new).turn = turn;
+        self.open_line(turn).turn = turn;
         self.enqueue(turn, job);
+        self.advance(self.now);
+    }
+
+    /// Counts a job as running again after its `end`, whether or not a thread is free.
+    pub fn resume(&mut self, turn: Turn) {
+        self.open_line(turn).running += 1;
         self.advance(self.now);
     }
 
@@ -163,6 +168,11 @@ impl<Job> JobQueue<Job> {
         self.arrivals += 1;
         let place = (turn.rank, self.arrivals);
         self.line(turn).waiting.insert(place, (turn, job));
+    }
+
+    fn open_line(&mut self, turn: Turn) -> &mut Line<Job> {
+        let new = || Line { turn, waiting: BTreeMap::new(), running: 0, standing: 0.0 };
+        self.lines.entry(line_of(turn)).or_insert_with(new)
     }
 
     fn line(&mut self, turn: Turn) -> &mut Line<Job> {

@@ -72,7 +72,9 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     };
     let edges = opened.live_edges(id);
     let directories = executor.directories(id, lanes_at_once(executor, id)).await;
-    let threads = Arc::new(Semaphore::new(executor.host.runtime.threads()));
+    // A lane that waits for a bucket keeps its permit, but not its thread.
+    let permits_each = 1 + usize::from(awaits_bucket(executor, id));
+    let threads = Arc::new(Semaphore::new(permits_each * executor.host.runtime.threads()));
     let slot = Slot {
         opened: opened.clone(),
         stage: id,

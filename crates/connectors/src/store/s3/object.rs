@@ -28,6 +28,8 @@ pub(crate) struct Object {
 struct Pin {
     store: Arc<AmazonS3>,
     window: Arc<Window>,
+    /// Stands for the run that has opened it.
+    reader: u64,
     key: Path,
     path: String,
     bytes: u64,
@@ -43,7 +45,16 @@ impl Object {
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
-        let pin = Pin { store, window, key, path: file.path.clone(), bytes: file.bytes, tag, version };
+        let pin = Pin {
+            store,
+            window,
+            reader: baton_host::crash::current_tag(),
+            key,
+            path: file.path.clone(),
+            bytes: file.bytes,
+            tag,
+            version,
+        };
         Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
     }
 }
@@ -86,7 +97,7 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let _permit = self.window.admit(range.end - range.start).await;
+        let _permit = self.window.admit(self.reader, range.end - range.start).await;
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
             Error::NotFound { .. } if is_absent(&error) => {

@@ -2,6 +2,7 @@
 
 use std::sync::{LazyLock, mpsc};
 
+use baton_host::while_others_compute;
 use bytes::Bytes;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -30,7 +31,8 @@ impl<T: Send + 'static> Pending<T> {
 
     /// Blocks this thread until the answer is there.
     pub fn wait(self) -> T {
-        self.answer.recv().expect("a request does not panic")
+        let answer = self.answer.try_recv().or_else(|_| while_others_compute(|| self.answer.recv()));
+        answer.expect("a request does not panic")
     }
 }
 
