@@ -161,6 +161,20 @@ def test_workers_join_and_are_drained(load, tmp_path):
             leaver.wipe()
 
 
+def test_a_run_of_over_thirty_workers_leaves_the_last_when_it_drains(tmp_path):
+    counter = tmp_path / "counter.yaml"
+    counter.write_text(
+        "loop: {iterations: 1000000}\nsteps: {rows: SELECT $iteration AS id}\nsinks: {ids: {from: rows}}"
+    )
+    with Fleet(tmp_path, 33, machines=4, members=1, threads=1) as fleet:
+        run = fleet.submit(counter, tmp_path)
+        status = fleet.wait_for_version(run, 1)
+        leaver = [name for name in status["workers"] if name != status["coordinator"]][-1]
+        fleet.command("drain", leaver, "--no-wait")
+        status = fleet.wait_for_status(run, "an epoch without it", lambda it: leaver not in it["workers"])
+        fleet.wait_for_version(run, status["saved_version"] + 1)
+
+
 def test_random_bytes_arrive_on_every_port(load, fleet):
     # Some bytes get past the first check of a port: they begin like HTTP, or like another worker.
     beginnings = [

@@ -6,7 +6,11 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
 use baton_submission::{Definition, Submission};
-use futures::future::{join, try_join_all};
+use futures::{
+    TryStreamExt,
+    future::{join, try_join_all},
+    stream::FuturesUnordered,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -83,8 +87,9 @@ pub(crate) async fn run(
     let coordinating = Coordinating { lease, submission, worker_group, rank, loop_end, crash_scope };
     *coordinating.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
     *coordinating.loop_end.stalled_disks.lock() = lack_of_disks;
-    let heartbeats =
-        try_join_all(coordinating.called().into_iter().map(|other| coordinating.heartbeat(other)).collect::<Vec<_>>());
+    // Of more than 30, `try_join_all` gives no error before the earlier ones have ended, and these never do.
+    let heartbeats = coordinating.called().into_iter().map(|other| coordinating.heartbeat(other));
+    let heartbeats = FuturesUnordered::from_iter(heartbeats).try_collect::<Vec<_>>();
     let outcome = tokio::select! {
         biased;
         Err(outcome) = coordinating.work(gathered, blocklist, preparation) => outcome,
@@ -282,7 +287,7 @@ impl Coordinating<'_> {
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
-            if has_left || service.fleet.is_draining() {
+            if has_left || fan_out::must_leave(&service.fleet, self.worker_group.len(), began) {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
             if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)

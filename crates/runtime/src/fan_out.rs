@@ -8,8 +8,22 @@ use baton_plan::Count;
 use baton_protocol::{Fence, Rank, copies::Member};
 use baton_submission::Tuning;
 use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::message::{Effort, Joined, Reply, Request, RetryableFailure, Start};
+
+/// A worker that drains stays in an epoch until that is so old. Most runs have ended by then, and a long one loses the
+/// machines of a rolling upgrade several at a time.
+const DRAIN_GRACE: Duration = Duration::from_secs(4);
+/// A wider run takes longer, and has more to prepare again.
+const DRAIN_GRACE_PER_WORKER: Duration = Duration::from_millis(200);
+const MOST_DRAIN_GRACE: Duration = Duration::from_secs(25);
+
+/// Whether this worker's drain ends an epoch of so many workers, which it has been in since then.
+pub fn must_leave(fleet: &Fleet, workers: usize, joined_at: Instant) -> bool {
+    fleet.is_draining()
+        && joined_at.elapsed() >= MOST_DRAIN_GRACE.min(DRAIN_GRACE + DRAIN_GRACE_PER_WORKER * workers as u32)
+}
 
 /// Those whom the coordinator calls itself.
 pub fn called_by_coordinator(tuning: &Tuning, workers: usize, coordinator: Rank) -> Vec<Rank> {

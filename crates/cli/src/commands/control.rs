@@ -69,7 +69,8 @@ pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
         if said.replace(obstacle.clone()).as_ref() != Some(&obstacle) {
             show::note(format_args!("waiting for {name} to hand over{obstacle}"));
         }
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        // Each look calls every worker.
+        tokio::time::sleep(Duration::from_millis(200 + 2 * workers.len() as u64)).await;
     }
 }
 

@@ -158,6 +158,7 @@ pub struct Executor {
     waiting_jobs: urgency::WaitingJobs,
     statistics: Statistics,
     silent_checks: Mutex<u32>,
+    pub(crate) joined_at: tokio::time::Instant,
     allowance: Allowance,
     /// Pays for all that the epoch's tasks and jobs allocate on this worker.
     pub(crate) account: Arc<Account>,
@@ -241,6 +242,7 @@ impl Executor {
             statistics: Statistics::default(),
             backlog: Arc::new(Mutex::new(start.backlog)),
             silent_checks: Mutex::new(0),
+            joined_at: tokio::time::Instant::now(),
             allowance: Allowance::default(),
             account,
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
