@@ -120,6 +120,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [fixed-costs](fixed-costs.md): A tiny run waits for the catalog and for planning, and a small iteration has a flat profile. Both miss their aims.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.
 - [the-days-benchmark](the-days-benchmark.md): How `bench/day` finds the time alone, the right answer and the offered load, and where it is kind.
+- [a-day-on-a-fleet](a-day-on-a-fleet.md): The day and the wide runs on 400 workers: what was measured, what was mended, and what still misses.
 - [starting-a-run](starting-a-run.md): The worker group plans while the submission is still being checked and saved.
 - [limits-on-compiling](limits-on-compiling.md): A workflow is compiled and planned in a child process before any worker sees it.
 - [the-cost-of-a-start](the-cost-of-a-start.md): What the checks before a run cost, and which of them now overlap.

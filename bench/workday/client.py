@@ -23,7 +23,9 @@ RETRY_S = 120
 @dataclass
 class Outcome:
     job: Job
+    id: str
     began: float
+    submitting: float | None = None
     seconds: float = math.inf
     """Infinite if the run failed, or did not end."""
     digest: str | None = None
@@ -58,12 +60,13 @@ class Client:
         with tempfile.TemporaryDirectory(dir=self._options.dir) as folder:
             file, out, run = Path(folder, "workflow.yaml"), Path(folder, "out"), f"{job}-{uuid.uuid4().hex[:8]}"
             file.write_text(job.text())
-            outcome = Outcome(job, time.time())
+            outcome = Outcome(job, run, time.time())
             try:
                 try:
                     self._ask("submit", file, "--data", self._options.data, "--id", run)
                 finally:
                     on_submitted()
+                outcome.submitting = round(time.time() - outcome.began, 3)
                 self._ask("results", run, "--follow", "--out", out)
                 outcome.seconds = time.time() - outcome.began
                 outcome.digest = self._command("digest", out)

@@ -13,7 +13,8 @@ _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def members(options: Options) -> list[str]:
-    return [f"{host}:{CATALOG_PORT}" for host in options.hosts[:3]]
+    """They are far apart in the upgrade's order, as no operator would restart one while another is still down."""
+    return [f"{options.hosts[third * len(options.hosts) // 3]}:{CATALOG_PORT}" for third in range(3)]
 
 
 def workers_of(options: Options, host: str) -> dict[str, str]:

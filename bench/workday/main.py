@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from faults.network import Loopback
 from harness.seaweed import Seaweed
 
-from . import alone
+from . import alone, download
 from .analysts import Day
 from .fleet import addresses
 from .lake import Lake
@@ -30,6 +30,12 @@ def main() -> None:
     match options.part:
         case "table":
             Lake(options).upload()
+        case "commit":
+            Lake(options).open_for_the_day()
+        case "append":
+            Lake(options).append()
+        case "download" if options.start:
+            download.measure(options, options.start)
         case "machine":
             Machine(options, options.host).serve(options.start, threading.Event())
         case "alone":

@@ -41,7 +41,7 @@ def _words(text: str) -> list[str]:
 def parse(description: str | None) -> Options:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("part", choices=["here", "table", "machine", "alone", "analysts"])
+    add("part", choices=["here", "table", "machine", "alone", "analysts", "commit", "append", "download"])
     add("--dir", type=Path, default=Path("/var/tmp/baton-day"), help="for nodes, logs, and a line for each run")
     add("--baton", type=Path, default=ROOT / "target/release/baton")
     add("--seed", type=int, default=1)
@@ -68,7 +68,7 @@ def parse(description: str | None) -> Options:
 
     add = parser.add_argument_group("the fleet").add_argument
     add("--machines", type=int, default=50, help="for `here` [%(default)s]")
-    add("--hosts", type=_words, help="the machines; the first three also have the catalog")
+    add("--hosts", type=_words, help="the machines; three of them also have the catalog")
     add("--host", help="this one")
     add("--workers", type=int, default=8, help="of one thread, on each machine [%(default)s]")
     add("--memory", default="3GiB", help="for each worker [%(default)s]")
@@ -79,7 +79,7 @@ def parse(description: str | None) -> Options:
     add("--upgrade-to", type=Path, metavar="BINARY", help="[the same]")
 
     options = parser.parse_args(namespace=Options())
-    needs = {"machine": ["hosts", "host"], "alone": ["hosts"], "analysts": ["hosts", "start"]}
+    needs = {"machine": ["hosts", "host"], "alone": ["hosts"], "analysts": ["hosts", "start"], "download": ["start"]}
     if missing := [name for name in needs.get(options.part, []) if getattr(options, name) is None]:
         parser.error(f"`{options.part}` needs --{missing[0]}")
     return options
