@@ -22,6 +22,45 @@ Nanoseconds for a value, in the first-level cache of a Xeon at 2.6 GHz, the best
 | `exp`; `ln`; `power` | 1.4; 2.1; 3.7 | 2.5; 3.2; 5.7 | 8.0; 5.9; 11 |
 | a term of an exact sum | 0.23 | 0.39 | 1.5 |
 
+## The result
+
+Processor seconds of a whole run on 10 million claims, with 4 workers on 4 cores of a busy Xeon with AVX-512. A figure is the median of three turns,
+with its range. Both builds gave the same digests. The first six were written without sight of the changes, and were not read before they were timed.
+
+| workflow | fc3fce1 | now | ratio |
+| --- | --- | --- | --- |
+| `choice` | 73.1 (63.8 to 80.8) | 16.8 (16.4 to 17.1) | 0.23 |
+| `clipping` | 23.1 (22.1 to 33.9) | 15.7 (15.6 to 16.5) | 0.68 |
+| `counts` | 10.8 (9.4 to 11.7) | 4.4 (3.1 to 4.7) | 0.41 |
+| `echoes` | 8.8 (8.0 to 11.7) | 7.2 (6.4 to 8.4) | 0.82 |
+| `retention` | 2.9 (2.3 to 3.6) | 3.1 (2.4 to 3.2) | **1.07** |
+| `scorecard` | 4.1 (3.1 to 4.1) | 3.8 (3.8 to 4.3) | 0.93 |
+| **these six**, as a geometric mean; the aim of 0.4 is **not met** | | | **0.61** |
+| the six that had given 0.53, and have now been tuned on; one turn | | | 0.33 (0.18 to 0.56) |
+| `logistic` | 11.4 (8.6 to 13.7) | 4.8 (4.6 to 7.8) | 0.42 |
+| `bayes` | 14.5 (14.3 to 18.9) | 6.1 (5.3 to 8.6) | 0.42 |
+| `kmeans` | 32.0 (24.7 to 35.4) | 5.5 (4.0 to 6.3) | 0.17 |
+| `mean_score` | 9.8 (6.6 to 11.5) | 6.8 (6.1 to 8.9) | 0.69 |
+| `rings` | 3.3 (2.9 to 4.9) | 3.6 (3.0 to 4.8) | **1.09** |
+| `calibrate` | 3.2 (2.5 to 4.0) | 3.0 (2.5 to 3.6) | 0.94 |
+
+The wrong guess was that unseen loops would again be mostly arithmetic on floats. `retention` and `scorecard` are in integers, `echoes` has a window
+for each policy, and the largest item in `clipping` is sums for thousands of groups.
+
+The floors, in nanoseconds for a claim and an iteration, [measured as before](every-row.md#the-floors):
+
+| | C | Baton | times | aim |
+| --- | --- | --- | --- | --- |
+| `logistic` | 2.9 | 5.8 | 2.0 | 2 |
+| `bayes` | 6.1 | 12.8 | **2.1** | 2 |
+| `kmeans` | 6.6 | 44 | **6.6** | 3 |
+| `mean_score` | 1.2 | 6.5 | **5.5** | 1.5 |
+| `rings` | 2.5 | 5.7 | **2.3** | 1.5 |
+
+From 10 to 40 million claims, in one turn, the sum of the workers' peak sizes grows by 38 bytes a claim for `logistic`, and by 30 for `kmeans` (108 before).
+At 40 million it is 52 and 44 bytes a claim in all. There `calibrate` takes 9.5 processor seconds (9.3 to 10.2), and the Numba program 10.1 (10.1 to 16.8).
+That is **0.94**, and 0.65 by wall time, where the aim is half.
+
 ## What each change gains
 
 There are no switches, so these are the parts of profiles that a change removed: processor seconds of single runs on 10 million claims.
