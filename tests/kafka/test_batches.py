@@ -11,7 +11,7 @@ from .topics import cuts_of, lags_of, now_ms, rows_of
 def test_the_timestamps_decide_the_batches_in_every_compression(cluster, broker, topic):
     chance = random.Random(1)
     topic.send((0, -500), (0, 10), (0, -400), (1, 99), (1, 100), (1, 0))
-    for turn, codec in enumerate(["none", "gzip", "snappy", "lz4"]):
+    for turn, codec in enumerate(["none", "gzip", "snappy", "lz4", "zstd"]):
         topic.producer = broker.producer(compression_type=codec, linger_ms=100)
         topic.send(*[(chance.choice([0, 0, 0, 1]), 600 * turn + at + chance.randrange(-150, 50)) for at in range(400)])
     cluster.wait_for_phase(run := topic.submit(cluster, 30), "finished")
