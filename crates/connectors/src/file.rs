@@ -214,7 +214,7 @@ pub fn identity(files: &[File]) -> u128 {
     let mut digester = Digester::default();
     for file in files {
         let contents: &[u8] = match &file.revision {
-            Revision::Slice(pinned) => &pinned.slice.digest.to_le_bytes(),
+            Revision::Slice(pinned) => &pinned.slice.digest.0.to_le_bytes(),
             Revision::Contents(digests) => digests.as_bytes(),
             Revision::Object { tag, .. } => tag.as_bytes(),
             Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } | Revision::Captured(_) => &[],

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Version,
+    Digest, Version,
     record::RunRecord,
     stored::{Never, Stored},
 };
@@ -39,7 +39,7 @@ pub struct Slice {
     /// The size of the records' values.
     pub bytes: u64,
     /// Of their offsets, timestamps and values.
-    pub digest: u64,
+    pub digest: Digest,
     /// The last committed record before them, if one is known.
     pub after: Option<Landmark>,
     /// The last before `end`.
@@ -52,7 +52,7 @@ pub struct Landmark {
     /// Its offset.
     pub offset: i64,
     /// Of that, its timestamp and its value.
-    pub digest: u64,
+    pub digest: Digest,
 }
 
 impl Slice {

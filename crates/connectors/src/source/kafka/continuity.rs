@@ -5,10 +5,12 @@
 
 use std::{sync::Arc, time::Instant};
 
-use baton_protocol::cuts::{Landmark, Slice};
+use baton_protocol::{
+    Digest,
+    cuts::{Landmark, Slice},
+};
 use baton_sandbox::Supervisor;
 use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     connection::{Client, PATIENCE},
@@ -18,7 +20,7 @@ use crate::{InputError, error::Result};
 
 pub(super) fn landmark(&Record { offset, timestamp_ms, value }: &Record) -> Landmark {
     let header = [offset, timestamp_ms, value.map_or(-1, |value| value.len() as i64)].map(i64::to_le_bytes);
-    Landmark { offset, digest: xxh3_64_with_seed(header.as_flattened(), xxh3_64(value.unwrap_or_default())) }
+    Landmark { offset, digest: Digest::of_parts([value.unwrap_or_default(), header.as_flattened()]) }
 }
 
 /// A cursor on its way to the start of a slice. Several can fetch at once.

@@ -12,7 +12,6 @@ use baton_protocol::{
 use baton_types::Topic;
 use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     PinnedTopic,
@@ -238,7 +237,7 @@ fn extend(
 /// Counts a record of a batch that ends at `until_ms`.
 pub(super) fn add(slice: &mut Slice, record: &Record, until_ms: i64) {
     let last = slice.last.insert(landmark(record));
-    slice.digest = xxh3_64([slice.digest, last.digest].map(u64::to_le_bytes).as_flattened());
+    slice.digest = slice.digest.then(last.digest);
     slice.records += 1;
     slice.dated_ahead += u64::from(record.timestamp_ms >= until_ms);
     slice.bytes += record.value.unwrap_or_default().len() as u64;
