@@ -38,7 +38,7 @@ impl Replay {
         let same = made.filter(|made| outcome(made) == outcome(&self.saved));
         let error = match ending {
             Some(Ending::Failed(failure)) => failure.summary(),
-            _ => "they came out differently, so an input has changed",
+            _ => "they came out differently, so an input has changed, or a topic was cut otherwise",
         };
         match (same, unconfirmed) {
             (Some(saved), _) => {
