@@ -43,6 +43,8 @@ def test_metrics_and_logs_follow_a_run_through_a_pause(tmp_path):
         assert fleet["baton_run_saved_version", "ann", "paused", run.id] == 3
         table = (ROOT / "docs/operations.md").read_text().split("| metric |")[1].split("\n\n")[0]
         documented = set(re.findall(r"`((?:baton|process)_\w+)", table))
+        # Only a run that reads a topic has this one, so tests/kafka demands it.
+        documented.remove("baton_run_lag_seconds")
         assert {name for name, *_ in own[0] | fleet} == documented
 
         cluster.up()
