@@ -182,10 +182,22 @@ The evidence here is from [the scenes of `faults.ordeal`, and from staged histor
 | --- | --- | --- | --- | --- | --- |
 | P100 | An acknowledged amendment is in the output at its version, once, through any fault, and `show` lists it. | experiments, Amendments | held | | `experiments.py` plays the sequential program beside every scene that has it. |
 | P101 | A fork has its parent's inputs as they were fixed, and its parent's rows but for its changes. It outlives its parent. | experiments, Forks | held | | The same, and `inputs.py` for forks that prune less or more. |
-| P102 | A preview shows what that iteration read, and each run of a sweep has the output that it would have alone. | experiments | held | | Previews in the scenes; sweeps only without faults. |
+| P102 | A preview shows what that iteration read, and each run of a sweep has the output that it would have alone. | experiments | held | | Previews in the scenes; one sweep through two kills. |
 | P103 | A state table that `table` has written is unchanged when it is given to `--state`. | experiments, Amendments | held | | It was breached by texts that begin with `-` or `=`, and by empty ones. `tests/test_amendments.py` now has those. |
 | P104 | A run reads a Delta, Iceberg or PostgreSQL table, and another run's, as it was at submission, whatever becomes of it. | workflows | held | | `inputs.py`, while the tables grow and are compacted, and the other run is deleted. |
 | P105 | Pruning, and caches by file, change no row. | workflows, Pruning; operations, The cache | held | | 93 conditions with and without pruning; 60 runs over the same files in other partitions. |
 | P106 | Short runs go first, and a run that gives way has the same rows. | operations, Sharing it between analysts | held | | It was breached where memory was short: runs took their turns in the order of their arrival. |
 | P107 | After a power cut runs go on while the spare machines stay dead, and nothing acknowledged is lost with the catalog's disks and one old disk of a worker. | guarantees, A catalog that loses writes | held | | The scenes `power` and `stragglers`. |
 | P108 | A backup has every run, version and amendment that was acknowledged before it began, and a restored run goes on to the right rows. | operations, Backups | held | | `backups.py`, for backups that were made amid faults. |
+
+## Runs without an end
+
+The evidence here is from [the scene `endless`, and from staged histories](checking-endless-runs.md).
+
+| # | promise | source | state | open bugs | evidence |
+| --- | --- | --- | --- | --- | --- |
+| P109 | Each committed record of a topic is read once, and no aborted one, or the run fails and says why. | inputs, Kafka | held | | `endless.py`. It was breached when a broker lost the end of its log. |
+| P110 | An input changes only at the versions that `refresh` names, and is then fixed anew. | workflows, Runs without an end | held | | `endless.py`, for a file and a table of PostgreSQL. |
+| P111 | `retain` lets old versions go, but neither the newest nor any that a database has yet to get. | workflows, Runs without an end | held | | `endless.py`. |
+| P112 | A fork has its parent's cuts and refreshed inputs, and a carried table loses just the keys of `delete`. | inputs, Kafka; workflows | held | | `endless.py`. |
+| P113 | What cannot be computed again is on `f + 2` machines before it is acknowledged. | guarantees, The fault model | held | | It was breached by cuts. `tests/kafka/test_retention.py` now counts their copies. |

@@ -310,7 +310,7 @@ Independent checks tried to break the fixes:
 | catalog | [The etcd of a local cluster never gave up a disk that it could not start from](N-catalog-the-trial-fails-if-browsers-are-refused.md) | fixed |
 | catalog | [A web page could write to an etcd member that was started by hand](N-catalog-web-pages-write-to-a-plain-etcd.md) | fixed |
 | catalog | [Workers wrote into another cluster's catalog](N-catalog-workers-wrote-into-another-clusters-catalog.md) | fixed |
-| cli | [A line break in a column's or a file's name makes a line of its own in what a command prints](N-cli-a-name-makes-a-line-of-its-own.md) | **open** |
+| cli | [A line break in a column's or a file's name makes a line of its own in what a command prints](N-cli-a-name-makes-a-line-of-its-own.md) | fixed |
 | cli | [A line break in a row made a line of its own in a failed run's error](N-cli-a-row-forged-a-line-of-an-error.md) | fixed |
 | client | [One bad bit in the name of an output file dropped versions, or wrote them twice](N-client-a-bad-bit-in-a-files-name.md) | fixed |
 | client | [A command that failed exited with 0 if its stdout was closed](N-client-a-closed-stdout-hides-a-failure.md) | fixed |

@@ -1,0 +1,57 @@
+# Checking endless runs, and the old bugs again
+
+An independent check of Kafka, `refresh`, `retain` and deletes, whose promises are P109 to P113 in [the list](promises.md).
+
+## The problem
+
+[The other judges](checking-experiments-and-mirrors.md) play a run from version 1. Here the clock decides the cuts and the refreshes, and `retain` may
+drop a version before any client has read it.
+
+| how to know the right rows | verdict |
+| --- | --- |
+| Play the cuts and refreshes that `show` lists | It believes the engine, and old ones go with their versions. |
+| Deliver everything to PostgreSQL | Then `retain` always waits for the database. One of the two runs does so. |
+| **Each version's row has its batch, its state and its carried table** | A version is judged by the two before it, and a running sum covers those that nobody read. |
+
+The scene `endless` has a real broker, with a quarter of the transactions aborted. Its broker never fails: `tests/kafka` and the histories below do that.
+`test_endless_checker.py` tampers with a right record in twelve ways.
+
+## What was found
+
+| history | finding |
+| --- | --- |
+| A broker loses the end of its log while the run is paused, and producers write past the old end | **Three committed records were passed over in silence.** The run now fails, and says why. |
+| A record comes late, and then the holders of its version are lost | **The run could not go on**, as the cut was treated like what can be computed again. It is now on `f + 2` machines. The judges had passed this record: it showed only in one status's reason, which they now check. |
+| An `XGBClassifier` that stopped early | `predict` used all trees, as the manual said, and was up to 0.26 from `predict_proba`. Mended. |
+| 119 reads of Delta and Iceberg with odd partitions, filters and changes of schema; 20 other kinds of model | none |
+| 22 loops over NULLs, outliers and dangling keys, on 3 and 5 workers | none: the same digests before and after the work on tiles. DuckDB could run 20, and agrees. |
+| Forks, previews and backups at the edge of `retain`; seven spoilt refreshes; a sweep through two kills | none |
+| An open transaction; partitions added in a pause; 18 odd records; read records that expire before each disk is emptied in turn | none |
+
+## A scene that was wrong
+
+`power` with seed 2 never came back. After a power cut with one empty disk, etcd took most of the scene's 10 s of rest to start, and the next cut left a machine dead.
+An empty disk and a dead machine are more than one spare machine covers, so the catalog rightly waited, and said for whom. `brief`, which the gate plays, had the same race
+with 3 s, and failed when that worker was delayed by 5 s. A power cut now waits until every worker has noted a batch. Faults, limits and seeds are the same, and someone else has checked the change.
+The scene has to read the workers' disks for that: no status tells an operator that an emptied machine counts again.
+
+## The bugs of ae3bbdf
+
+Their 161 scripts were run on ddb02e3, for the first time since the catalog and the inputs were redesigned. **None of the bugs was seen to be back.** 148 held at once. Five more held on a
+quieter host: four had run out of time in their control, and that of H31 had lost its catalog at a load of 250. Eight no longer reach their situation:
+
+| bug | why | the test in its place |
+| --- | --- | --- |
+| H8 | It spoils a witness's file. | `test_the_first_worker_cannot_read_its_disk_and_the_others_name_it_until_it_is_forgotten` |
+| H5 | the same | `test_a_sink_writer_that_reaches_no_saved_rows_is_replaced` |
+| L13 | its fix | `the_incarnation_outlasts_an_error_only_if_every_write_does` |
+| H23 | its fix | `test_a_run_waits_and_says_why_while_no_machine_has_its_mount` |
+| W36 | its fix | `test_no_switch_decides_whether_damage_is_noticed` |
+| W53 | It finds no id in the console's first column. | `test_paging_skips_no_row_where_a_worker_cuts_pages_short` |
+| O1 | Its eight runs no longer queue. | `test_runs_that_have_not_begun_name_an_outage_and_not_the_queue` |
+| H1, for `why` | Its row is before the 1,000 versions that `why` searches. | `test_the_next_epoch_and_readers_do_without_a_stalled_disk` |
+
+## The scenes
+
+Each ran on three cores of one host, with the nodes' folders in memory, so no write was dropped and no sync took time. While the parts were being finished, `endless` with seed 2, `power` with seed 2 after its
+repair, `stragglers`, `spilling`, `replanning` and `s3` showed no breach.
