@@ -5,6 +5,7 @@ A version's row has its batch, its state and its carried table, so it can be jud
 
 import csv
 import json
+import re
 from collections import Counter, defaultdict
 
 COLUMNS = ("_version", "ids", "total", "tallies", "verdicts", "limits", "rates")
@@ -62,8 +63,10 @@ def old_versions_go_and_no_run_fails(record):
 
 
 def what_is_computed_again_comes_out_the_same(record):
+    """Cuts cannot be computed again. With one spare machine they are on three, which may all be down."""
     for event in (event for event in record.answered("status") if "came out differently" in event["value"]):
-        yield json.loads(event["value"])["reason"], event
+        if not re.search(r"no answer from (worker-\d+, ){3}", reason := json.loads(event["value"])["reason"]):
+            yield reason, event
 
 
 def each_committed_record_is_read_once(record):
