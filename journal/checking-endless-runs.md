@@ -55,3 +55,18 @@ quieter host: four had run out of time in their control, and that of H31 had los
 
 Each ran on three cores of one host, with the nodes' folders in memory, so no write was dropped and no sync took time. While the parts were being finished, `endless` with seed 2, `power` with seed 2 after its
 repair, `stragglers`, `spilling`, `replanning` and `s3` showed no breach.
+
+Then each of these ran once on 07ae748, with seed 3, the first four beside the whole gate. **None showed a breach.** `wide` and `slow` were not played.
+A change to one comparison in the logarithm is later.
+
+| scene | faults | operations recorded | next saved version: median, worst |
+| --- | --- | --- | --- |
+| `endless` | 13 | 11,033 | 1.2 s, 3.7 s |
+| `power` | 10 | 5,693 | 1.9 s, 16.1 s |
+| `stragglers` | 9 | 7,189 | 2.3 s, 21.7 s, in a storm of faults |
+| `experiments` | 10 | 7,820 | 3.2 s, 11.4 s |
+| `s3` | 12 | 35,670 | 0.2 s, 3.6 s |
+| `secured` | 17 | 17,515 | 3.6 s, 11.0 s |
+
+The times are those of the usual load, and not of the endless runs. After these plays, one demand of `endless.py` was narrowed, which someone else has checked:
+a run may say that its versions came out differently while all three machines with a cut are down.
