@@ -32,6 +32,9 @@ and named the callers in `gather`.
 
 **What it cannot find.**
 
+- Valgrind 3.19 and 3.27 compute two things wrongly: an ordered "not equal" is true of a NaN, and a fused multiply can give a zero the wrong sign. Two tests of the kernels
+  failed under it alone, and six lines of C showed why. The logarithm now uses another comparison. Another form of the multiply only moved the wrong sign, so the test of division
+  compares the signs of zeros only on the real processor.
 - Valgrind has no AVX-512 and hides it from the program. So the baseline and AVX2 kernels are checked, and the AVX-512 ones in
   `columns/src/simd` are not. Those are only compared with the plain kernels' answers.
 - It sees the bounds of heap blocks. A read past the end of a slice that stays within its buffer, or within the stack, passes.

@@ -5,7 +5,7 @@
 
 use super::{
     floats::Floats,
-    register::{EQUAL, LESS, ROUNDER, Register},
+    register::{EQUAL, LESS, NOT_AT_MOST, ROUNDER, Register},
 };
 
 /// ln 2 in two parts. The first has 32 bits, so its product with an exponent is exact.
@@ -119,7 +119,8 @@ impl<R: Register, const N: usize> Floats<R, N> {
     /// `result`, or the logarithm of what is not a positive number.
     #[inline(always)]
     fn logarithm(self, result: Self) -> Self {
-        let result = self.choose::<LESS>(f64::INFINITY, result, self);
+        // "Less than infinity" is compiled to a comparison that Valgrind gets wrong for a NaN.
+        let result = self.choose::<NOT_AT_MOST>(f64::MAX, self, result);
         self.choose::<LESS>(0.0, f64::NAN, self.choose::<EQUAL>(0.0, f64::NEG_INFINITY, result))
     }
 

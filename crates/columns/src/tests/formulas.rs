@@ -116,6 +116,9 @@ fn every_way_to_read_formulas_gives_their_bits() {
 #[test]
 fn quotients_have_the_bits_of_a_division() {
     let mut random = StdRng::seed_from_u64(1);
+    // Valgrind's fused multiply gives zeros the wrong sign. Adding 0.0 takes that sign away, and adding -0.0 changes nothing.
+    let zero = if std::env::var_os("BATON_TEST_VALGRIND").is_some() { 0.0 } else { -0.0 };
+    let bits = |values: &[f64]| bits(&Vec::from_iter(values.iter().map(|value| value + zero)));
     for round in super::seeds(3000).map(|round| round as usize) {
         // Long stretches of ones or of zeros are the hard cases for a reciprocal.
         let fraction = random.random::<u64>() >> random.random_range(12..64) ^ [0, (1 << 52) - 1][round % 2];
