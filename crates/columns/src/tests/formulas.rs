@@ -119,19 +119,20 @@ fn quotients_have_the_bits_of_a_division() {
     // Valgrind's fused multiply gives zeros the wrong sign. Adding 0.0 takes that sign away, and adding -0.0 changes nothing.
     let zero = if std::env::var_os("BATON_TEST_VALGRIND").is_some() { 0.0 } else { -0.0 };
     let bits = |values: &[f64]| bits(&Vec::from_iter(values.iter().map(|value| value + zero)));
+    let odd = [&ODD[..], &[1e-149, 1e149]].concat();
     for round in super::seeds(3000).map(|round| round as usize) {
         // Long stretches of ones or of zeros are the hard cases for a reciprocal.
         let fraction = random.random::<u64>() >> random.random_range(12..64) ^ [0, (1 << 52) - 1][round % 2];
         let divisor =
             f64::from_bits(random.random::<u64>() & 1 << 63 | random.random_range(680..1370) << 52 | fraction);
-        let mut dividends = vec![ODD[round % ODD.len()]];
+        let mut dividends = vec![odd[round % odd.len()]];
         for _ in 0..100 {
             // The quotient is very near to the middle between two floats.
             let x = random.random_range(1.0..2.0f64).mul_add(divisor, divisor * f64::EPSILON / 2.0);
             dividends.extend([x, -x.next_up(), x.next_down(), f64::from(random.random::<i32>())]);
         }
         let ints = Vec::from_iter(dividends.iter().map(|&x| x as i64));
-        for divisor in [divisor, ODD[round / ODD.len() % ODD.len()], round as f64] {
+        for divisor in [divisor, odd[round / odd.len() % odd.len()], round as f64] {
             let check = |column: Column, dividend: &dyn Fn(usize) -> f64| {
                 let by = Column::constant(divisor.into(), ints.len());
                 let got = Column::formula(Step::Apply(Op::Divide), &[&column, &by], None);
