@@ -25,4 +25,4 @@ We also priced an exchange's wait, at 15 ms. The search then ended in plans that
 One host can count messages and processor time. It cannot show how long an exchange waits for the slowest of hundreds of busy cores,
 because its workers share a few, and its kernel cannot delay packets. So: with a core for each worker and 25 million claims on each, how much
 of the idle time does each change below remove, from how many rows on does ranking first pay, and is one worker for each machine better than eight?
-25 machines of 8 cores answer that. Only the comparison of 100, 200 and 400 workers needs 50. It is still open.
+25 machines of 8 cores answer that. Only the comparison of 100, 200 and 400 workers needs 50. [A fleet has since run](a-day-on-a-fleet.md) all changes together, but none alone.

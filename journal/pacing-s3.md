@@ -14,4 +14,4 @@ A window paces itself: when the store slows down, so do the requests. The defaul
 A worker may always have one request, and an idle worker's share goes unused. Listings and `HEAD`s are outside the window; one worker makes those, 128 at a time.
 
 TCP halves its window at a loss. Stores also answer 503 at random, and at 5% that would leave a window of a few requests. So a refusal takes one request away, and 16 answers give it back.
-`test_s3.py` has a store that serves three requests at once. This has not been run on a fleet.
+`test_s3.py` has a store that serves three requests at once. [On a fleet](a-day-on-a-fleet.md), small readers had to be let past large ones.
