@@ -64,5 +64,8 @@ In each, the count and two sums of the ids were those of the claims sent, and a 
 
 Catching up missed its aim of a million in two runs of three, with only three to four cores busy. Whether the host's other work or the cutter's one thread held it back was not found out.
 
+Those runs pinned records by xxh3, which the test of weak hashes rightly refused: files are pinned by BLAKE3, and now records are too. One run of 60 s with that, on 8 cores of an idle host, took 68, 108 and 328 ms from a cut.
+It caught up at 792,000 claims a second, and 5.19 µs a claim. Hashing a whole slice at once, in place of each record, has not been tried.
+
 Delivery had to change for this. It looked for new versions every 200 ms, and now waits for a run's next one: at 100,000 claims a second, in a less optimized build, the median from a cut fell from 214 to 81 ms (one run each).
 A standby also no longer waits out the 3 s lease of a process that is known to be dead. One kill before and one after that change both cost 1.9 s, so its gain is not shown; in those short runs the victim was back after 2 s.

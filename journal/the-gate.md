@@ -71,6 +71,8 @@ identities and the stored formats. Slow and stalled disks are injected on purpos
 
 ## Result
 
-At 2dbd1a2 it took 1,031 s, with set-up done and the dependencies built: the build ended after 139 s, the busy stages after 378 s, and the timed ones after 1,002 s.
-A fresh clone takes some minutes more, so the aim is not shown to be met. One test failed: `proof_of_a_guarded_function`, which takes 8 s alone, missed its minute
-while the host took 88% of the processor time. No schedule helps against that. There have not been three green runs in a row.
+From a fresh clone, 07ae7480 took 1,053 s: the build ended after 360 s, the busy stages after 591 s, and the timed ones after 1,040 s. On the disk the timed stage had taken 679 s, and now it takes 449.
+Only two tests under Valgrind failed, [and not by chance](checking-unsafe-code.md). With those mended it passed, in 710 s with the dependencies built.
+The timed tests also passed beside other work that brought the load to 380.
+
+No schedule helps if the host takes nearly all processor time. At 88%, `proof_of_a_guarded_function`, which takes 8 s alone, once missed its minute.
