@@ -97,3 +97,23 @@ only for the best layer. None of it changes a bit: `columns/src/tests/formulas.r
 - Layers still need the claims shuffled and sorted by their id, and sums of fixed terms in few groups are added again in each version.
 - `tanh`, and `power` of a negative number, go one value at a time, as their bits are the library's. They were 40 to 50% of two trial workflows.
 - The portable path has not been timed on a processor that needs it. On this one its `exp` takes up to three times as long as with AVX2.
+
+## On an idle machine without AVX-512
+
+07ae7480 and fc3fce1 took three turns on 8 cores of an AMD EPYC, with 4 workers and 10 million claims of a new seed. Their digests were equal. These are whole, cold runs.
+
+| workflow | processor seconds, old and new | ratio (range) | ratio of wall time |
+| --- | --- | --- | --- |
+| calibrate | 4.91, 5.12 | 1.04 (0.98 to 1.09) | 1.05 |
+| logistic | 13.35, 10.87 | 0.81 (0.81 to 0.83) | 0.86 |
+| kmeans | 32.00, 8.55 | 0.27 (0.26 to 0.27) | 0.30 |
+| rings | 4.12, 4.68 | 1.14 (1.08 to 1.20) | 1.16 |
+| choice | 72.97, 22.43 | 0.31 (0.28 to 0.33) | 0.33 |
+| clipping | 27.36, 19.56 | 0.71 (0.70 to 0.74) | 0.75 |
+| counts | 11.11, 5.83 | 0.52 (0.48 to 0.53) | 0.60 |
+| echoes | 10.42, 8.81 | 0.85 (0.85 to 0.87) | 0.89 |
+| retention | 3.69, 3.42 | 0.93 (0.92 to 0.94) | 0.90 |
+| scorecard | 4.89, 4.40 | 0.90 (0.87 to 0.95) | 0.91 |
+| the last six, as a geometric mean | | 0.66 (0.65 to 0.67) | 0.69 |
+
+`rings` is slower beyond the noise. `logistic` gains far less than on the Xeon, on which it was tuned. The narrower vectors are the likely cause, but that was not tested.
