@@ -33,7 +33,7 @@ class Node:
         self.dir = fleet.folder / name
         self.dir.mkdir()
         self.arguments, self.variables, self.process, self.cwd = [], {}, None, None
-        self._stall_flag = fleet.folder / f"{name}.stalled"
+        self.log, self._stall_flag = fleet.folder / "logs" / f"{name}.log", fleet.folder / f"{name}.stalled"
 
     def start(self):
         if self.process:
@@ -41,7 +41,7 @@ class Node:
         command = [*self.fleet.network.enter(self.host), BATON, *self.arguments, "--dir", self.dir]
         command += ["--listen", self.address, *self.fleet.protection(self)]
         environment = self.fleet.processes.env | self.variables | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
-        with (self.fleet.folder / "logs" / f"{self.name}.log").open("a") as log:
+        with self.log.open("a") as log:
             self.process = subprocess.Popen(
                 command, stdout=log, stderr=log, env=environment, cwd=self.cwd, start_new_session=True
             )
@@ -58,7 +58,7 @@ class Node:
         self.signal(signal.SIGKILL)
         self.process.wait()
         self.process = None
-        wait_for(f"the children of {self.name} to die", lambda: not any(map(_is_running, family)))
+        wait_for(f"the children of {self.name} to die", lambda: _states(family) <= {"Z"})
 
     def stop(self):
         self.signal(signal.SIGTERM)
@@ -66,7 +66,7 @@ class Node:
         self.process = None
 
     def pause(self):
-        self.signal(signal.SIGSTOP)
+        pause([self])
 
     def wake(self):
         self.signal(signal.SIGCONT)
@@ -157,12 +157,15 @@ class Fleet(Client):
 
     def metric(self, name):
         """Its sum over the workers, each since it last started."""
-        curl = [*self.network.enter(), "curl", "--silent", "--noproxy", "*"]
+        lines = self._get("metrics", self.workers).stdout.splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
+
+    def _get(self, path, workers, *options):
+        curl = [*self.network.enter(), "curl", "--silent", "--noproxy", "*", *options]
         if secured := self.credentials():
             curl += ["--cacert", secured["BATON_CA"], "--oauth2-bearer", secured["BATON_TOKEN"]]
-        urls = [f"http{'s' * bool(secured)}://{worker.address}/metrics" for worker in self.workers]
-        lines = subprocess.run([*curl, *urls], capture_output=True, text=True).stdout.splitlines()
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
+        urls = [f"http{'s' * bool(secured)}://{worker.address}/{path}" for worker in workers]
+        return subprocess.run([*curl, *urls], capture_output=True, text=True, timeout=TIMEOUT_S)
 
     @property
     def nodes(self):
@@ -172,8 +175,10 @@ class Fleet(Client):
         try:
             start(self.members + self.workers[: self.width])
             self.wait_for_workers()
-            # Workers list each other before that, and a fault that came in between would keep it from happening.
-            wait_for("the cluster to be founded", lambda: self._ask(self.workers[0], "status").returncode == 0)
+            self.wait_until_ready()
+            # Two members can found the catalog. Until the third has a vote, it does not survive the loss of either.
+            for member in self.members if len(self.members) > 1 else []:
+                wait_for(f"{member.name} to vote", lambda log=member.log: b"part of a quorum" in log.read_bytes())
         except BaseException as failure:
             self.__exit__(failure)
             raise
@@ -201,6 +206,11 @@ class Fleet(Client):
                 return all(f'"{other.name}"' in listed for other in up)
 
             wait_for(f"{worker.name} to answer", lists_all)
+
+    def wait_until_ready(self):
+        """Waits until the disk of each worker that is up counts. Before, a power cut would take it for a lost one."""
+        up = [worker for worker in self.others(self.members) if worker.process]
+        wait_for("the workers to be ready", lambda: self._get("ready", up, "--fail", "--fail-early").returncode == 0)
 
     def wait_for_member(self, member):
         """Waits until a member votes: one that is still catching up refuses a linearizable read."""
@@ -285,26 +295,38 @@ def start(nodes):
         node.start()
 
 
+def pause(nodes):
+    """Returns once none of their threads runs."""
+
+    # Until the thread that gets the signal has had its turn, the others go on, and may even wake a child.
+    def have_stopped():
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        return not any(_states(_family(node.process.pid)) & {"R", "S"} for node in nodes)
+
+    wait_for("the nodes to freeze", have_stopped)
+
+
 def kill(nodes):
     """All at one moment: none lives to see another die."""
-    for node in (node for node in nodes if node.process):
-        node.pause()
+    pause([node for node in nodes if node.process])
     for node in nodes:
         node.kill()
 
 
 def _family(pid):
-    # The process, or any of its threads, may end meanwhile.
-    children = []
-    with contextlib.suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                children += (thread / "children").read_text().split()
+    children = " ".join(_of_each_thread(pid, "children")).split()
     return [pid, *(member for child in children for member in _family(child))]
 
 
-def _is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
-    except OSError:
-        return False
+def _states(pids):
+    """The letters that `ps` would show for their threads."""
+    return {stat.rsplit(")", 1)[1].split()[0] for pid in pids for stat in _of_each_thread(pid, "stat")}
+
+
+def _of_each_thread(pid, file):
+    # The process, or any of its threads, may end meanwhile.
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                yield (thread / file).read_text()

@@ -29,7 +29,6 @@ from .blows import PLANNED_AGAIN, SHARDS_MOVE
 from .fleet import Fleet, stallable_disks
 from .history import History
 from .network import Namespaces
-from .power_cuts import await_catching_up
 from .scenes import SCENES
 from .secured import SecuredFleet
 from .trial import HERE, Trial
@@ -120,7 +119,7 @@ class Ordeal:
         time.sleep(REST_S)
         for kind, blow, seconds in self.scene.faults:
             if "power cut" in kind:
-                await_catching_up(trial.fleet)
+                trial.fleet.wait_until_ready()
             trial.coordinator()
             steps = blow(trial)
             fault = fault_log.strike(trial.fault_log, kind, partial(next, steps), seconds, partial(next, steps, None))

@@ -1,7 +1,6 @@
 """Faults that restart the whole catalog, as in blows.py. Each is the most that one spare machine must survive."""
 
 import json
-import re
 import time
 
 from harness import wait_for
@@ -32,16 +31,6 @@ def power_cut(catalog=None, dead=0, old=0, empty=0, flickers=0):
         start(fleet.others(victims[:dead]))
 
     return blow
-
-
-def await_catching_up(fleet):
-    """An empty disk is a fault until its worker has noted a batch. With a dead machine, that would be one too many."""
-
-    def has_noted(worker):
-        # In MessagePack, C0 is null.
-        return any(re.search(rb"\xa5noted[^\xc0]", head.read_bytes()) for head in worker.dir.glob("mirror/head-?"))
-
-    wait_for("the workers to catch up", lambda: all(has_noted(worker) for worker in fleet.workers if worker.process))
 
 
 def all_backed_up(trial):

@@ -10,7 +10,7 @@ import oracle
 from harness import Cluster, baton, wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, pause, start
 from .secured import SecuredFleet
 from .test_evidence import with_an_embedded_catalog
 from .test_forgetful_catalog import OUTSIDE
@@ -74,8 +74,7 @@ def test_a_copy_of_the_catalog_and_two_of_three_workers(kind, original, tmp_path
     with live, contextlib.ExitStack() as stack:
         stack.push(copy)
         run = two_runs(live, data)
-        for node in live.nodes:
-            node.pause()
+        pause(live.nodes)
         for source, target in zip(live.nodes, copy.nodes, strict=False):
             copy_folder(source.dir, target.dir)
         for node in live.nodes:

@@ -298,8 +298,7 @@ def test_a_drain_holds_although_a_restored_catalog_lists_an_earlier_process(is_s
         back_up_running(fleet.members)
         leaver.kill()
         leaver.start()
-        ready = [*fleet.network.enter(), "curl", "--fail", "--noproxy", "*", f"http://{leaver.address}/ready"]
-        wait_for("it to join again", lambda: subprocess.run(ready, capture_output=True).returncode == 0)
+        fleet.wait_until_ready()
         # It reaches its peers, but cannot mend its own entry.
         fleet.cut([leaver], fleet.members)
         restore_and_recover(fleet, asked)

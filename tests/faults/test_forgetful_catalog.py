@@ -18,7 +18,7 @@ from harness.feed import FedRun
 from harness.postgres import Postgres
 from test_postgres import TABLES, check_tables, fed_run
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, pause, start
 from .test_full_catalog import etcd
 from .test_large_fleet import call_etcd
 
@@ -34,8 +34,7 @@ def ask(fleet, workers, *arguments):
 
 def back_up_running(members):
     """As a snapshot of the volume does: the members go on afterwards, without a restart."""
-    for member in members:
-        member.pause()
+    pause(members)
     for member in members:
         member.back_up()
     for member in members:
@@ -50,8 +49,7 @@ def test_a_cancel_outlives_a_backup_in_which_a_commit_was_pending(machines, name
         worker_group = [fleet.worker(name) for name in run.advance(3)["workers"]]
         others = [worker for worker in fleet.workers if worker not in worker_group]
         # Frozen, they cannot take the run over before the backup is made.
-        for worker in others:
-            worker.pause()
+        pause(others)
         fleet.cut(worker_group, fleet.others(worker_group))
         back_up_running(fleet.members)
         run.feed(run.last)
