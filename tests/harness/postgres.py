@@ -105,6 +105,7 @@ class Postgres:
         """Sends it to every process of the server, and returns the pids of all but the first."""
         first = self._server.pid
         os.kill(first, signal.SIGSTOP)
+        wait_for("PostgreSQL to start no more processes", lambda: _stat(first)[0] in "TZX")
         children = [int(pid) for pid in os.listdir("/proc") if pid.isdigit() and _stat(pid)[1] == str(first)]
         for pid in [*children, first]:
             with contextlib.suppress(ProcessLookupError):
@@ -116,6 +117,9 @@ class Postgres:
             children = self.signal(signal.SIGKILL)
             self._server.wait()
             wait_for("PostgreSQL to die", lambda: all(_stat(pid)[0] in "ZX" for pid in children))
+            # The host has room for only a few thousand segments of shared memory, and keeps them until it restarts.
+            _, segment = (self.data / "postmaster.pid").read_text().splitlines()[6].split()
+            subprocess.run(["ipcrm", "--shmem-id", segment], capture_output=True)
 
     def back_up(self):
         address = "-h", self.folder, "-p", str(self.port), "-U", "admin"
