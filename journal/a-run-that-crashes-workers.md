@@ -80,3 +80,9 @@ finished the run's jobs, or have died and had 5 s to report.
 `pytest tests/faults/test_quarantine.py` preloads a library that makes a worker die when a given thread copies given words.
 It has a run crash workers in planning, coordinating, evaluating, pinning a batch and delivering, beside an innocent run.
 The simulator's story is `runaway_run`, in which the first crash also names an innocent run.
+
+At first any copy that contained the words counted, and the test of delivery hung in 7 of 55 runs on six busy cores. Its first
+worker has sent the fatal statement once before the library is armed, so the words are still in its freed memory. A log of the
+copies showed a block of 4,928 bytes that had them in an unused part. Whichever task moved that block died, so the first crash
+named the innocent run or none. It then rightly took two more, and two machines of five cannot confirm a stream's batch. Now
+only a copy of exactly the words counts. We had suspected a takeover that beat a crash's report, and lost replicas. No log showed either.

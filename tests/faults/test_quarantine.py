@@ -15,8 +15,9 @@ from harness.postgres import Postgres
 from .fleet import Fleet, kill, start
 
 PLAIN = load_case("loop/two_sinks_fed_by_day")
-# Only a row of the third batch gives the words `DEADLY-302`. The last `||` has a lane copy them with `memcpy`, as
-# their text is too long to be held inline.
+# Only a row of the third batch gives these words. The last `||` has a lane copy them with `memcpy`, as their text is
+# too long to be held inline.
+ROW = "DEADLY-302 WORDS"
 LOUD = "  loud: SELECT upper('deadly-' || id || ' words') || '!' AS words FROM today\n"
 DEADLY = dataclasses.replace(
     PLAIN,
@@ -35,7 +36,7 @@ class WiredFleet(Fleet):
             subprocess.run(["cc", "-shared", "-fPIC", "-fno-builtin", source, "-o", built / "tripwire.so"], check=True)
 
         super().__init__(folder / "fleet", 5, members=1, threads=threads, **variables)
-        self.wire, self.deaths = folder / "wire", []
+        self.wire, self.how, self.deaths = folder / "wire", None, []
         for worker in self.workers:
             worker.arguments += ["--memory", "512MiB"]
             worker.variables = {
@@ -51,12 +52,23 @@ class WiredFleet(Fleet):
         run.advance(1)
         return run
 
+    def arm(self, how):
+        self.how = how
+        self._write_at_once(self.wire, how)
+
+    def _write_at_once(self, file, text):
+        draft = self.wire.with_suffix(".draft")
+        draft.write_text(text)
+        draft.rename(file)
+
     def count_deaths(self):
         """Gives the signals by which workers have died so far."""
         for worker in self.workers:
             if worker.process and worker.process.poll() is not None:
                 self.deaths.append(-worker.process.returncode)
                 worker.process = None
+                if self.how == "kernel":
+                    self._write_at_once(self.wire.with_suffix(".vmstat"), f"oom_kill {len(self.deaths)}\n")
         return self.deaths
 
     def restart(self):
@@ -84,18 +96,18 @@ class WiredFleet(Fleet):
 @pytest.mark.parametrize(
     ("thread", "words", "how", "fatal"),
     [
-        pytest.param("compute", "DEADLY-302", "overflow", signal.SIGSEGV, id="evaluating"),
-        pytest.param("baton-io", "_SUCCESS in days/4", "abort", signal.SIGABRT, id="coordinating"),
-        pytest.param("mount", "bad/data/days/4/", "abort", signal.SIGABRT, id="pinning"),
+        pytest.param("compute", ROW, "overflow", signal.SIGSEGV, id="evaluating"),
+        pytest.param("baton-io", "waiting for _SUCCESS in days/4/", "abort", signal.SIGABRT, id="coordinating"),
+        pytest.param("mount", "{}/bad/data/days/4/_SUCCESS", "abort", signal.SIGABRT, id="pinning"),
     ],
 )
 def test_a_run_that_crashes_workers_is_paused_after_two_though_none_restarts(
     tmp_path, cache, thread, words, how, fatal
 ):
-    with WiredFleet(tmp_path, cache, thread, words) as fleet:
+    with WiredFleet(tmp_path, cache, thread, words.format(tmp_path)) as fleet:
         bad, innocent = fleet.fed_run("bad", DEADLY), fleet.fed_run("innocent", PLAIN)
         innocent.advance(5)
-        fleet.wire.write_text(how)
+        fleet.arm(how)
         bad.feed(3)
         status = fleet.wait_for_quarantine(bad)
         innocent.finish()
@@ -106,9 +118,9 @@ def test_a_run_that_crashes_workers_is_paused_after_two_though_none_restarts(
 
 @pytest.mark.parametrize("killer", ["kernel", "oomd"])
 def test_a_run_for_which_workers_are_killed_for_memory_is_paused_after_two(tmp_path, cache, killer):
-    with WiredFleet(tmp_path, cache, "compute", "DEADLY-302") as fleet:
+    with WiredFleet(tmp_path, cache, "compute", ROW) as fleet:
         bad, innocent = fleet.fed_run("bad", DEADLY), fleet.fed_run("innocent", PLAIN)
-        fleet.wire.write_text(killer)
+        fleet.arm(killer)
         bad.feed(3)
         assert "out of memory" in fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)["reason"]
         innocent.finish()
@@ -124,7 +136,7 @@ def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs
         kill(fleet.workers)
         fleet.restart()
         fleet.wait_for_workers()
-        fleet.wire.write_text("abort")
+        fleet.arm("abort")
         # Every worker may die before one has answered. The quarantine shows that the order took effect.
         fleet.command("resume", bad.id, check=False)
         fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
@@ -148,16 +160,17 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
     def delivered(run):
         return fleet.status(run.id)["deliveries"][0]["version"]
 
+    copy = 'COPY "deadly" (_run, _uid, _version, _row, "id", "cents") FROM STDIN'
     with (
         Postgres() as database,
-        WiredFleet(tmp_path, cache, "baton-io", 'COPY "deadly"', BATON_POSTGRES_CLAIMS=database.url) as fleet,
+        WiredFleet(tmp_path, cache, "baton-io", copy, BATON_POSTGRES_CLAIMS=database.url) as fleet,
     ):
         bad, innocent = fleet.fed_run("bad", to_table("deadly")), fleet.fed_run("innocent", to_table("harmless"))
         wait_for("the first delivery", lambda: delivered(bad) == 1)
         with database.connect() as session:
             session.execute("BEGIN; LOCK TABLE deadly")
             bad.finish()
-            fleet.wire.write_text("abort")
+            fleet.arm("abort")
             # Under the lock, or a `COPY` that was sent before the wire was armed would go through.
             assert fleet.wait_for_quarantine(bad)["phase"] == "finished"
         innocent.finish()
@@ -168,13 +181,13 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
 
 
 def test_busy_runs_that_are_on_the_same_workers_when_memory_runs_out_are_not_paused(tmp_path, cache, claims):
-    with WiredFleet(tmp_path, cache, "compute", "DEADLY-302", threads=2) as fleet:
+    with WiredFleet(tmp_path, cache, "compute", ROW, threads=2) as fleet:
         bad, endless = fleet.fed_run("bad", DEADLY), tmp_path / "endless.yaml"
         endless.write_text(Path(__file__).with_name("heavy.yaml").read_text().replace(": 200", ": 1000000"))
         busy = [fleet.submit(endless, claims) for _ in range(2)]
         for run in busy:
             fleet.wait_for_version(run, 1)
-        fleet.wire.write_text("oomd")
+        fleet.arm("oomd")
         bad.feed(3)
         fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
         for run in busy:
@@ -185,9 +198,9 @@ def test_busy_runs_that_are_on_the_same_workers_when_memory_runs_out_are_not_pau
 
 
 def test_workers_that_are_killed_in_a_runs_work_are_not_held_against_it(tmp_path, cache):
-    with WiredFleet(tmp_path, cache, "compute", "DEADLY-302") as fleet:
+    with WiredFleet(tmp_path, cache, "compute", ROW) as fleet:
         run = fleet.fed_run("run", DEADLY)
-        fleet.wire.write_text("kill")
+        fleet.arm("kill")
         run.feed(3)
         wait_for("four deaths", lambda: fleet.restart() or len(fleet.deaths) >= 4)
         fleet.wire.unlink()

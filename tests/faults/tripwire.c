@@ -5,7 +5,7 @@
 //
 //   abort     by abort()
 //   overflow  by overflowing the thread's stack
-//   kernel    by SIGKILL after taking 300 MB, with the kernel's count of kills for lack of memory going up
+//   kernel    by SIGKILL after taking 300 MB; the test then raises the kernel's count of kills for lack of memory
 //   oomd      by SIGKILL after taking 1,100 MB, as from a killer in user space
 //   kill      by SIGKILL and nothing else, as if the machine had failed just then
 #define _GNU_SOURCE
@@ -51,16 +51,14 @@ static void trip(void) {
   if (!strcmp(how, "abort")) abort();
   if (!strcmp(how, "overflow")) overflow(how);
   if (!strcmp(how, "oomd")) take(1100);
-  if (!strcmp(how, "kernel")) {
-    take(300);
-    // The count only has to grow.
-    dprintf(open(vmstat, O_WRONLY | O_CREAT, 0600), "oom_kill %ld\n", (long)time(0));
-  }
+  if (!strcmp(how, "kernel")) take(300);
   kill(getpid(), SIGKILL);
 }
 
+// Only a copy of just those words counts. They linger in freed memory and on the stack, and so become the unused bytes
+// of whatever is built there and moved next, in the work of any run or of none.
 void *memcpy(void *to, const void *from, size_t bytes) {
-  if (words && bytes < 65536 && memmem(from, bytes, words, strlen(words))) trip();
+  if (words && bytes == strlen(words) && !memcmp(from, words, bytes)) trip();
   return memmove(to, from, bytes);
 }
 
