@@ -1,12 +1,12 @@
 //! What every catalog must do.
 
-use baton_catalog::{Catalog, Entry, MAX_OPERATIONS, Range, Watch, Write, connect};
+use baton_catalog::{Catalog, Entry, MAX_OPERATIONS, Range, Revision, Watch, Write, connect};
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::{
-    cluster::{Cluster, Disk, STUCK, put},
+    cluster::{Cluster, Disk, STUCK, put, until},
     load::Load,
 };
 
@@ -44,22 +44,32 @@ async fn check(mut cluster: Cluster, all: &[usize]) {
     revisions_do_not_return_with_a_new_disk(&mut cluster, all).await;
 }
 
+/// A refusal is left in doubt if a member is half a second late with a copy of the request, so it is asked for again.
+async fn is_refused(catalog: &dyn Catalog, expected: Option<Revision>) {
+    let before = catalog.get("key").await.unwrap();
+    let answer = until("the swap is answered", async || catalog.swap("key", expected, "no".into()).await.ok()).await;
+    assert_eq!((answer, catalog.get("key").await.unwrap()), (None, before));
+}
+
 async fn swaps_need_the_right_revision(catalog: &dyn Catalog) {
     let swap = async |expected, value: &'static str| catalog.swap("key", expected, value.into()).await.unwrap();
-    assert_eq!((catalog.get("key").await.unwrap(), swap(Some(0), "no").await), (None, None));
+    assert_eq!(catalog.get("key").await.unwrap(), None);
+    is_refused(catalog, Some(0)).await;
     let first = swap(None, "").await.unwrap();
-    assert_eq!(swap(None, "no").await, None);
+    is_refused(catalog, None).await;
     let entry = Entry { key: "key".into(), value: Bytes::new(), revision: first };
     assert_eq!(catalog.get("key").await.unwrap(), Some(entry));
 
     let second = swap(Some(first), "").await.unwrap();
-    assert_eq!(swap(Some(first), "no").await, None);
+    is_refused(catalog, Some(first)).await;
     for _ in 0..2 {
         catalog.remove("key").await.unwrap();
     }
-    assert_eq!((catalog.get("key").await.unwrap(), swap(Some(second), "no").await), (None, None));
+    assert_eq!(catalog.get("key").await.unwrap(), None);
+    is_refused(catalog, Some(second)).await;
     let third = swap(None, "again").await.unwrap();
-    assert_eq!((swap(Some(first), "no").await, swap(Some(second), "no").await), (None, None));
+    is_refused(catalog, Some(first)).await;
+    is_refused(catalog, Some(second)).await;
 
     for (revision, stays) in [(second, true), (third, false), (third, false)] {
         catalog.remove_at("key", revision).await.unwrap();
@@ -107,7 +117,8 @@ async fn a_transaction_is_whole_and_its_keys_are_read_in_pages(catalog: &dyn Cat
     let key = |number: usize| format!("paged/{number:03}");
     let puts = Vec::from_iter((0..MAX_OPERATIONS).map(|number| Write::put(key(number), vec![7; 8000], number as u64)));
     let absent = Vec::from_iter((0..MAX_OPERATIONS).map(|number| (key(number), None)));
-    assert!(!catalog.transact(&[(key(0), None), (key(1), Some(1))], &puts).await.unwrap());
+    let unmet = [(key(0), None), (key(1), Some(1))];
+    assert!(!until("the transaction is answered", async || catalog.transact(&unmet, &puts).await.ok()).await);
     assert!(catalog.transact(&absent, &puts).await.unwrap());
 
     let removals = [Write::RemoveAt(key(3), 3), Write::RemoveAt(key(4), 5), Write::Remove(key(5))];
@@ -169,6 +180,6 @@ async fn revisions_do_not_return_with_a_new_disk(cluster: &mut Cluster, all: &[u
         while bystander.get("key").await.is_err() {}
         assert_ne!(bystander.era(), era);
         let revision = cluster.client().swap("key", None, "same".into()).await.unwrap().unwrap();
-        assert_eq!(cluster.client().swap("key", stale.replace(revision), "no".into()).await.unwrap(), None);
+        is_refused(&*cluster.client(), stale.replace(revision)).await;
     }
 }
