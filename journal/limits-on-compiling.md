@@ -61,6 +61,9 @@ as the child has compiled: [the-cost-of-a-start](the-cost-of-a-start.md) has tha
 - The deep batch no longer killed a worker, but its run began a new epoch every second for ever. A schema that is refused
   was reported as a bad path, which counts as one machine's trouble. That was already so for a later batch with an
   unsupported type or a repeated column. It now has an error of its own.
+- Once a query could be in a file of its own, the client read the workflow too, in no sandbox. The 48 kB of `compiling/aliases_that_multiply`
+  took it 15 s of processor time and 776 MiB, so on a busy host that case missed its minute. The parser now refuses aliases that stand for over a million values.
+  A limit on mistakes would not have covered a long list that many sinks share.
 
 **Left.** The dry run does not make every plan that a run may come to. A pass that blows up only for some number of workers,
 or after a revision, would still reach a worker; we know of none. A worker compiles an accepted workflow outside its memory

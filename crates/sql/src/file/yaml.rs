@@ -9,6 +9,8 @@ use super::Text;
 
 /// A workflow needs four levels.
 const MAX_DEPTH: usize = 16;
+/// The aliases of a small file can stand for billions, and a client reads it in no sandbox.
+const MAX_ALIASED_VALUES: usize = 1_000_000;
 
 /// A value, and where it starts. An alias shares the value of its anchor.
 #[derive(Clone)]
@@ -28,6 +30,16 @@ pub enum Shape {
     Mapping(Rc<[Yaml]>),
 }
 
+impl Yaml {
+    /// With itself, and with what its aliases stand for.
+    fn count_values(&self) -> usize {
+        match &self.shape {
+            Shape::List(items) | Shape::Mapping(items) => 1 + items.iter().map(Self::count_values).sum::<usize>(),
+            Shape::Null | Shape::Scalar => 1,
+        }
+    }
+}
+
 /// A list or mapping whose end has not come yet.
 struct Open {
     text: Text,
@@ -38,6 +50,7 @@ struct Open {
 
 pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
     let (mut open, mut anchors, mut root) = (Vec::<Open>::new(), HashMap::<usize, Yaml>::new(), None);
+    let mut aliased_values = 0;
     for next in Parser::new_from_str(source) {
         let (event, span) = next.map_err(|error| Diagnostic {
             line: error.marker().line(),
@@ -56,7 +69,13 @@ pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
             Event::Alias { anchor_id, .. } => {
                 let circular =
                     || text(source, span, "").diagnostic("this alias is inside its own anchor", "write it out");
-                (anchors.get(&anchor_id).cloned().ok_or_else(circular)?, 0)
+                let node = anchors.get(&anchor_id).ok_or_else(circular)?;
+                aliased_values += node.count_values();
+                if aliased_values > MAX_ALIASED_VALUES {
+                    let cause = format!("the aliases up to here stand for over {MAX_ALIASED_VALUES} values");
+                    return Err(text(source, span, "").diagnostic(cause, "use fewer, or give them smaller anchors"));
+                }
+                (node.clone(), 0)
             }
             Event::SequenceStart { anchor_id, .. } | Event::MappingStart { anchor_id, .. } => {
                 let text = text(source, span, "");

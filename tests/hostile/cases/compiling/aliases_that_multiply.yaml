@@ -8,4 +8,4 @@ sinks: {o: {from: s}}
 ---
 repeat: {KEYS: ["k{n}: 1, ", 1999], ALIASES: ["  t{n}: *many\n", 1999]}
 outcome: refused
-mentions: ["the file: checking it (needs over|takes too much)"]
+mentions: ["the aliases up to here stand for over 1000000 values"]
