@@ -152,6 +152,15 @@ def test_sweeps_and_forks_have_the_first_rows_unless_they_refresh_them(connected
     assert [connected.totals(fork.stdout.strip()) for fork in forks] == [[3], [30]]
 
 
+def test_a_refresh_names_the_input_that_cannot_be_read(connected, database):
+    database.query("CREATE TABLE dropped AS SELECT 1 AS n")
+    cluster, workflow = connected.cluster, connected.workflow({"t": table("dropped") | {"refresh": 2}}, None, "endless")
+    run = cluster.submit(workflow, connected.root)
+    database.query("DROP TABLE dropped")
+    cluster.wait_for_status(run, "the reason", lambda it: "input `t` cannot be read" in (it["reason"] or ""))
+    cluster.command("cancel", run)
+
+
 def test_rows_stay_with_those_who_may_use_their_connection(database, tmp_path):
     database.query("CREATE TABLE informers AS SELECT 'classified' AS name")
     with SecuredCluster(

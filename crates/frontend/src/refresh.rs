@@ -12,7 +12,7 @@ use baton_protocol::{
     record::RunRecord,
     refreshes::{Refresh, Refreshes},
     stored,
-    view::{Refusal, Submit},
+    view::{Diagnostic, Refusal, Submit},
 };
 use baton_submission::{Basis, Submission};
 use baton_types::Service;
@@ -32,11 +32,7 @@ impl Worker {
     /// Answers a coordinator.
     pub async fn refresh_inputs(&self, request: RefreshRequest) -> Result<Refreshed, String> {
         self.try_refresh(request).await.map_err(|refusal| match refusal {
-            // Their causes may quote the input, and a run's reason must not.
-            Refusal::Diagnostics(diagnostics) => format!(
-                "with the inputs as they are now, the workflow is in error on line {}. `baton check` says why",
-                diagnostics.first().map_or(1, |first| first.line)
-            ),
+            Refusal::Diagnostics(diagnostics) => diagnostics.iter().take(1).map(without_data).collect(),
             refusal => refusal.to_string(),
         })
     }
@@ -166,6 +162,16 @@ impl Worker {
     pub(crate) async fn keep_as(&self, run: &RunKey, name: FileName, contents: Bytes) -> Result<(), Refusal> {
         let kept = self.parts.store.put(run, name, contents).await;
         kept.map_err(|error| Refusal::Unavailable(format!("too few workers: {error}")))
+    }
+}
+
+/// Its cause may quote the input, and a run's reason must not.
+fn without_data(Diagnostic { line, cause, .. }: &Diagnostic) -> String {
+    match cause.split_once(": ").filter(|(origin, _)| origin.starts_with("input `") || origin.starts_with("model `")) {
+        Some((input, _)) => format!("{input} cannot be read. `baton check` says why, if it has a worker's variables"),
+        None => {
+            format!("with the inputs as they are now, the workflow is in error on line {line}. `baton check` says why")
+        }
     }
 }
 
