@@ -58,6 +58,10 @@ def written_mib(cluster):
     return [int(re.search(r"^write_bytes: (\d+)", count, re.M)[1]) >> 20 for count in counts]
 
 
+def logged(cluster, words):
+    return sum(log.read_text().count(words) for log in (cluster.folder / "logs").iterdir())
+
+
 def one_step(folder, query):
     (folder / "one_step.yaml").write_text(ONE_STEP.format(query=query))
     return folder / "one_step.yaml"
@@ -105,8 +109,7 @@ def test_values_that_are_too_large_together_pause_their_run(tmp_path, what):
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
         run = cluster.submit(one_step(tmp_path, PAUSING[what]), "synthetic:claims=1000000")
         status = cluster.wait_for_own_pause(run)
-        logs = "".join(log.read_text() for log in (cluster.folder / "logs").iterdir())
-        assert "too little room" in status["reason"] and status["epoch"] == 1 + logs.count("with a plainer plan")
+        assert "too little room" in status["reason"] and status["epoch"] == 1 + logged(cluster, "with a plainer plan")
         assert max(sizes_mib(cluster, "VmHWM")) < 800
         assert max(written_mib(cluster)) < 1024
 
@@ -178,8 +181,14 @@ def test_a_worker_that_passes_its_budget_stops_only_the_runs_that_fill_it(claims
         runs = [cluster.submit(one_step(tmp_path, f"SELECT count(*) + {n} FROM ({query})"), claims) for n in range(2)]
         for run in runs:
             assert "too little room" in cluster.wait_for_own_pause(run)["reason"]
-        after = cluster.wait_for_version(innocent, cluster.status(innocent)["saved_version"] + 1)
-        assert (after["phase"], after["epoch"]) == ("running", before["epoch"])
+        saved = cluster.status(innocent)["saved_version"]
+        after = cluster.wait_for_status(
+            innocent, "a later version", lambda it: it["saved_version"] > saved and it["phase"] != "queued"
+        )
+        # On a slow host all this takes over 30 s. After that any run makes way for one that is queued.
+        turns = logged(cluster, f'has had its turn, and goes back to the queue run="{innocent}"')
+        assert after["phase"] == "running" and after["epoch"] <= before["epoch"] + turns
+        assert [run for run in (innocent, *runs) if logged(cluster, f'the epoch ends early run="{run}"')] == runs
         assert max(sizes_mib(cluster, "VmHWM")) < 800
 
 
