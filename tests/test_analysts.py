@@ -110,7 +110,7 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_schedul
             status = cluster.wait_for_status(id, "a place in the queue", lambda status: status["place"])
             assert status["phase"] == "queued" and "memory" in status["reason"]
             assert status["expected_end_ms"] > status["submitted_at_ms"]
-        assert office.queue() == ["ann-1", "bob-1", "ann-2", "ann-3"]
+        assert wait_for("the scheduler's answer", office.queue) == ["ann-1", "bob-1", "ann-2", "ann-3"]
 
         cluster.command("cancel", "ann-2")
         os.kill(scheduler["pid"], signal.SIGKILL)

@@ -1,5 +1,6 @@
 """`up`, `down`, `worker`, and the cluster that `run` starts for itself."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -26,8 +27,25 @@ def workers_of(cluster):
     return [json.loads(line) for line in cluster.command("status", "--workers", "--json").stdout.splitlines()]
 
 
-def pids_with(word, processes):
-    return [pid for pid in processes.alive() if word.encode() in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")]
+def nodes_with(word, processes):
+    """A node leads its group. Its children come and go, and have its command until they have started their own."""
+    pids = []
+    for pid in processes.alive():
+        with contextlib.suppress(OSError):
+            if os.getpgid(pid) == pid and word in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+                pids.append(pid)
+    return pids
+
+
+def survivors(processes):
+    """All but the nodes' children that have been killed, and have yet to get a processor to die on."""
+    pids = []
+    for pid in processes.alive():
+        with contextlib.suppress(OSError):
+            pending = int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16)
+            if os.getpgid(pid) == pid or not pending & (1 << (signal.SIGKILL - 1)):
+                pids.append(pid)
+    return pids
 
 
 @pytest.mark.parametrize("catalog", [[], ["--etcd", 3]], ids=["embedded", "etcd"])
@@ -80,7 +98,7 @@ def test_down_ends_frozen_nodes(catalog, tmp_path):
         for node in cluster.nodes():
             os.kill(node["pid"], signal.SIGSTOP)
         baton("down", "--dir", cluster.folder)
-        assert not cluster.processes.alive()
+        assert not survivors(cluster.processes)
 
 
 def test_no_node_outlives_an_up_that_could_not_write_it_down(tmp_path):
@@ -172,11 +190,11 @@ class HeldRun:
 def test_run_outlives_any_of_its_nodes(victim, tmp_path):
     run = HeldRun(tmp_path, 2)
     with run.processes:
-        (pid,) = pids_with(victim, run.processes)
+        (pid,) = nodes_with(victim, run.processes)
         os.kill(pid, signal.SIGKILL)
         run.go_on()
         assert run.parent.wait(240) == 0
-        assert not run.processes.alive() and not list(run.scratch.iterdir())
+        assert not survivors(run.processes) and not list(run.scratch.iterdir())
     oracle.compare(run.want, run.got)
 
 
@@ -184,7 +202,7 @@ def test_run_outlives_any_of_its_nodes(victim, tmp_path):
 def test_an_interrupted_run_clears_up_even_a_frozen_worker(stop, tmp_path):
     run = HeldRun(tmp_path, 3)
     with run.processes:
-        os.kill(*pids_with("worker-1", run.processes), signal.SIGSTOP)
+        os.kill(*nodes_with("worker-1", run.processes), signal.SIGSTOP)
         os.killpg(run.parent.pid, stop)
         assert run.parent.wait(240) in (128 + stop, -stop)
     assert stop in (signal.SIGHUP, signal.SIGKILL) or not list(run.scratch.iterdir())

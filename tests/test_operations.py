@@ -16,6 +16,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from harness import BATON, ROOT, Cluster, Processes, baton, wait_for
 from harness.feed import FedRun
+from harness.postgres import reserve_port
 from harness.secured import SecuredCluster, request
 
 
@@ -65,10 +66,10 @@ def test_metrics_and_logs_follow_a_run_through_a_pause(tmp_path):
 @contextlib.contextmanager
 def worker(folder, catalog, *options):
     """One worker, as an operator starts it. Gives its address."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    reserved = reserve_port()
+    address = f"127.0.0.1:{reserved.getsockname()[1]}"
     command = [BATON, "worker", "--dir", folder, "--catalog", catalog, "--listen", address, *options]
-    with Processes() as processes, subprocess.Popen(command, env=processes.env) as process:
+    with reserved, Processes() as processes, subprocess.Popen(command, env=processes.env) as process:
         try:
             wait_for("its port", lambda: not socket.socket().connect_ex(("127.0.0.1", int(address.split(":")[1]))))
             yield address

@@ -4,10 +4,12 @@ import os
 import shutil
 import subprocess
 import sys
+import uuid
 
 import nbclient
 import nbformat
 import pytest
+from traitlets.config import Config
 
 from harness import BATON, ROOT, Processes, baton
 from harness.command import TARGET
@@ -79,6 +81,9 @@ def test_pip_installs_the_checkout_and_the_notebook_runs_on_it(building, tmp_pat
 assert baton._command.binary() == {str(command)!r}
 assert 0.005 < shares.iloc[-1].min() <= shares.iloc[-1].max() < 0.015 and cutoffs.shape == (100, 64)"""
     notebook.cells.append(nbformat.v4.new_code_cell(checks))
+    # Over TCP, a kernel is given ports that were free seconds before it binds them.
+    config = Config(KernelManager={"transport": "ipc", "ip": f"@{uuid.uuid4()}"})
+    client = nbclient.NotebookClient(notebook, config=config, resources={"metadata": {"path": tmp_path}})
     with Processes(PYTHONPATH=str(package.parent), IPYTHONDIR=str(tmp_path)) as processes:
-        nbclient.NotebookClient(notebook, resources={"metadata": {"path": tmp_path}}).execute(env=processes.env)
+        client.execute(env=processes.env)
     assert any("image/png" in output.get("data", {}) for cell in notebook.cells for output in cell.get("outputs", []))

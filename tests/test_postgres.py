@@ -651,9 +651,7 @@ def send(cluster, folder, table, query):
 
 def outcome(cluster, run):
     """Why delivery waits, or None once the first version has arrived."""
-    return wait_for("the delivery", lambda: ((it := delivery(cluster, run))["version"] or it["reason"]) and it)[
-        "reason"
-    ]
+    return cluster.wait_for_delivery(run)["reason"]
 
 
 INSTANT = """arrow_cast(1709208000000000, 'Timestamp(Microsecond, Some("+09:00"))')"""

@@ -42,22 +42,8 @@ def workflow(folder, table, query=FOUR, connection="claims", iterations=1):
     return path
 
 
-def outcome(cluster, run):
-    """The delivery, once its first version has arrived or it waits."""
-    return wait_for(
-        "the delivery",
-        lambda: (
-            (
-                (it := cluster.status(run)["deliveries"][0])["rows_not_taken"] is not None
-                or (it["reason"] and not any(word in it["reason"] for word in ("worker", "slow", "not answer")))
-            )
-            and it
-        ),
-    )
-
-
 def send(cluster, folder, *arguments, **options):
-    return outcome(cluster, cluster.submit(workflow(folder, *arguments, **options), folder))
+    return cluster.wait_for_delivery(cluster.submit(workflow(folder, *arguments, **options), folder))
 
 
 def trigger(table, moment, body):
@@ -231,7 +217,7 @@ def test_a_url_connects_if_and_only_if_libpq_does(server, certificates, tmp_path
             runs = [cluster.submit(workflow(tmp_path, name, connection=name), tmp_path) for name in urls]
             for run, (table, url), refusal in zip(runs, urls.items(), cases.values(), strict=True):
                 assert libpq_connects(url) == (refusal is None), url
-                delivery = outcome(cluster, run)
+                delivery = cluster.wait_for_delivery(run)
                 if refusal:
                     assert refusal in (delivery["reason"] or ""), url
                 else:

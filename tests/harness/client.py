@@ -6,6 +6,8 @@ import subprocess
 from .command import BATON, baton, wait_for
 
 ENDED = ("finished", "failed", "cancelled")
+# A status waits only briefly for the sink writer and its database, and then gives one of these.
+UNHEARD = ("has come forward yet", "does not answer", "is slow to")
 
 
 def waits_for_disks(status):
@@ -47,8 +49,9 @@ class Client:
 
         def probe():
             status = self.status(run)
-            assert holds(status) or status["phase"] not in ENDED, f"waited for {what}, but the run ended: {status}"
-            return holds(status) and status
+            if holds(status):
+                return status
+            assert status["phase"] not in ENDED, f"waited for {what}, but the run ended: {status}"
 
         return wait_for(what, probe)
 
@@ -58,5 +61,19 @@ class Client:
     def wait_for_phase(self, run, phase):
         return self.wait_for_status(run, f"the phase {phase}", lambda status: status["phase"] == phase)
 
+    def wait_for_pause(self, run, words):
+        """While workers come back, a run may first be paused for lack of them."""
+        return self.wait_for_status(run, f"`{words}`", lambda it: it["phase"] == "paused" and words in it["reason"])
+
     def wait_for_own_pause(self, run):
         return self.wait_for_status(run, "a pause", lambda status: status["phase"] == "paused" and is_settled(status))
+
+    def wait_for_delivery(self, run):
+        """The run's first delivery, once the database has confirmed a version, or the sink writer has a reason."""
+
+        def probe():
+            it = self.status(run)["deliveries"][0]
+            is_refused = it["reason"] and not any(words in it["reason"] for words in UNHEARD)
+            return (is_refused or (it["rows_not_taken"] is not None and not it["reason"])) and it
+
+        return wait_for("the delivery", probe)
