@@ -14,7 +14,7 @@ import pytest
 
 from harness import BATON, Processes, baton, wait_for
 from harness.client import Client
-from harness.command import TIMEOUT_S, assert_no_panic
+from harness.command import TIMEOUT_S, assert_no_panic, dying
 from harness.data import made_once
 
 from .damage import damage
@@ -54,11 +54,10 @@ class Node:
         if not self.process:
             return
         assert self.process.poll() is None, f"{self.name} stopped by itself, with {self.process.returncode}"
-        family = _family(self.process.pid)
-        self.signal(signal.SIGKILL)
-        self.process.wait()
-        self.process = None
-        wait_for(f"the children of {self.name} to die", lambda: _states(family) <= {"Z"})
+        with dying(f"the children of {self.name}", _family(self.process.pid)):
+            self.signal(signal.SIGKILL)
+            self.process.wait()
+            self.process = None
 
     def stop(self):
         self.signal(signal.SIGTERM)

@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import os
+import select
 import signal
 import subprocess
 import time
@@ -48,6 +49,21 @@ def wait_for(what, probe, timeout=TIMEOUT_S):
         assert waited < timeout, f"waited {timeout} s for {what}"
         time.sleep(min(0.1, max(0.02, waited / 20)))
     return value
+
+
+@contextlib.contextmanager
+def dying(what, pids):
+    """Waits at its end for the processes that a block kills, though their pids may by then be others'."""
+    with contextlib.ExitStack() as held:
+        ends, handles = select.poll(), []
+        for pid in pids:
+            # One that has just ended gives one of several errors.
+            with contextlib.suppress(OSError):
+                handles.append(os.pidfd_open(int(pid)))
+                held.callback(os.close, handles[-1])
+                ends.register(handles[-1], select.POLLIN)
+        yield
+        wait_for(f"{what} to die", lambda: len(ends.poll(0)) == len(handles))
 
 
 class Processes:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psycopg
 
-from .command import wait_for
+from .command import dying, wait_for
 
 PASSWORD = "never-show-this"
 POOLER = """
@@ -102,21 +102,23 @@ class Postgres:
         wait_for("PostgreSQL to start", answers)
 
     def signal(self, number):
-        """Sends it to every process of the server, and returns the pids of all but the first."""
+        """Sends it to every process of the server."""
+        for pid in self._held_family():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def _held_family(self):
+        """The pids of the server's processes. The first is left stopped, so that it starts no more, and comes last."""
         first = self._server.pid
         os.kill(first, signal.SIGSTOP)
         wait_for("PostgreSQL to start no more processes", lambda: _stat(first)[0] in "TZX")
-        children = [int(pid) for pid in os.listdir("/proc") if pid.isdigit() and _stat(pid)[1] == str(first)]
-        for pid in [*children, first]:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
-        return children
+        return [*(int(pid) for pid in os.listdir("/proc") if pid.isdigit() and _stat(pid)[1] == str(first)), first]
 
     def kill(self):
         if self._server.poll() is None:
-            children = self.signal(signal.SIGKILL)
-            self._server.wait()
-            wait_for("PostgreSQL to die", lambda: all(_stat(pid)[0] in "ZX" for pid in children))
+            with dying("PostgreSQL", self._held_family()):
+                self.signal(signal.SIGKILL)
+                self._server.wait()
             # The host has room for only a few thousand segments of shared memory, and keeps them until it restarts.
             _, segment = (self.data / "postmaster.pid").read_text().splitlines()[6].split()
             subprocess.run(["ipcrm", "--shmem-id", segment], capture_output=True)
