@@ -100,11 +100,9 @@ impl Frames<'_> {
     }
 }
 
-/// The values at these positions. The bound lets the compiler leave out the check of each.
+/// The values at these positions.
 pub fn look_up<T: Copy>(values: &[T], positions: &[u32]) -> Vec<T> {
-    let last = values.len().checked_sub(1).expect("there is a value to look up");
-    // SAFETY: the position is at most `last`.
-    simd::map(positions, move |at| unsafe { *values.get_unchecked((at as usize).min(last)) })
+    simd::gather(values, positions, |at| at)
 }
 
 /// `f` of each row's pair.

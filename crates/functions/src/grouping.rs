@@ -9,6 +9,8 @@ use baton_columns::{
     with_ints,
 };
 
+use crate::run_sums::{add_long, add_short};
+
 type Id = u32;
 
 /// The group of each row of a batch, in whichever form was cheapest to find.
@@ -97,31 +99,23 @@ impl Grouping {
             Self::Segments { starts, ids } if size_of_val(values) <= 4 * values.len() => {
                 reduce_segments(slots, &simd::map(values, |value| value.wide() as i32), starts, ids, step)
             }
+            Self::Ids(ids) => scatter(slots, ids, values, step),
             _ => self.each(slots, values, |slot, value| *slot = step(*slot, value.wide())),
         })
     }
 
     /// Adds each row's term to its group's sum. No sum may overflow.
     pub fn add(&self, sums: &mut [i64], terms: &Ints) {
-        // The difference of two running totals is a run's sum, without a branch that its length decides.
         match self {
-            Self::Runs { groups, starts } if !self.has_long_runs() => {
-                let totals = totals_at(terms, starts);
-                return groups
-                    .iter()
-                    .zip(totals.windows(2))
-                    .for_each(|(&group, ends)| sums[group as usize] += ends[1] - ends[0]);
-            }
+            Self::Runs { groups, starts } if self.has_long_runs() => return add_long(sums, terms, starts, groups),
+            Self::Runs { groups, starts } => return add_short(sums, terms, starts, |run| groups[run] as usize),
             Self::Segments { .. }
                 if terms.min().unsigned_abs().max(terms.max().unsigned_abs())
                     <= i32::MAX as u64 / WINDOW_ROWS as u64 =>
             {
                 return self.reduce(sums, terms, |sum, term| sum + term);
             }
-            Self::Segments { starts, .. } => {
-                let totals = totals_at(terms, starts);
-                return between(sums, &totals, |sum, start, end| *sum += end - start);
-            }
+            Self::Segments { starts, .. } => return add_short(sums, terms, starts, |run| run),
             _ => {}
         }
         match self.few_nonzero(terms) {
@@ -172,6 +166,18 @@ impl Grouping {
     }
 }
 
+/// Eight rows at a time, because the loop itself would be a third of the instructions.
+#[inline(never)]
+fn scatter(slots: &mut [i64], ids: &[Id], values: &[impl Int], step: impl Fn(i64, i64) -> i64) {
+    let mut take = |id: Id, value: i64| slots[id as usize] = step(slots[id as usize], value);
+    let rows = ids.len().min(values.len());
+    let (ids, values) = (ids[..rows].as_chunks::<8>(), values[..rows].as_chunks::<8>());
+    for (&ids, values) in ids.0.iter().zip(values.0) {
+        (0..8).for_each(|at| take(ids[at], values[at].wide()));
+    }
+    ids.1.iter().zip(values.1).for_each(|(&id, value)| take(id, value.wide()));
+}
+
 /// How many rows [`reduce_segments`] combines in 32 bits.
 const WINDOW_ROWS: usize = 8;
 
@@ -216,19 +222,6 @@ fn reduce_segments(
         let rest = windows[starts[long] as usize..starts[long + 1] as usize].iter().step_by(WINDOW_ROWS).skip(1);
         slots[long] = rest.fold(slots[long], |slot, &window| step(slot, window.into()));
     }
-}
-
-/// For each of `places`, the sum of the terms before it.
-fn totals_at(terms: &Ints, places: &[u32]) -> Vec<i64> {
-    let (mut totals, mut total) = (Vec::with_capacity(terms.len() + 1), 0);
-    totals.push(total);
-    with_ints!(terms, |terms| totals.extend(terms.iter().map(move |term| {
-        total += term.wide();
-        total
-    })));
-    let (totals, last) = (totals.as_slice(), terms.len());
-    assert!(last < totals.len());
-    simd::map(places, move |place| totals[(place as usize).min(last)])
 }
 
 /// Calls `step` with each slot, the bound at its position, and the next bound.

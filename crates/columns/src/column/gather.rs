@@ -45,7 +45,7 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
     Stored::new(values, nulls(from.nulls(), selection))
 }
 
-pub(super) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
+pub(crate) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
     let (min, max) = (values.min(), values.max());
     with_ints!(values, |slots| in_bulk(slots, selection).map(|kept| Ints::bounded(kept, min, max)))
         .unwrap_or_else(|| ints(values, selection.positions()))
@@ -84,25 +84,13 @@ pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
 
 pub(crate) fn slots<T: ArrowNativeType>(values: &[T], positions: &Ints) -> Vec<T> {
     let used = &values[..values.len().min(positions.max().max(0) as usize + 1)];
-    if used.len() <= 64
-        && let Some(found) = simd::lookup_wide(used, &positions.to_buffer::<i8>())
-    {
-        return found;
-    }
-    let last = values.len().checked_sub(1).expect("rows are taken from at least one row").min(i32::MAX as usize) as u32;
-    // SAFETY: the position is at most `last`.
-    let at = move |position: i64| unsafe { *values.get_unchecked((position as u32).min(last) as usize) };
-    with_ints!(positions, |positions| simd::map(positions, move |position| at(position.wide())))
+    simd::lookup(used, positions.len(), || positions.to_buffer())
+        .unwrap_or_else(|| with_ints!(positions, |positions| simd::gather(values, positions, |at| at.wide() as u32)))
 }
 
 pub(crate) fn bits(values: &BooleanBuffer, positions: &Ints) -> BooleanBuffer {
     if values.len() > positions.len() {
-        let (bytes, offset, last) = (values.values(), values.offset(), values.len() - 1);
-        let bit = move |position: i64| {
-            let at = offset + (position as usize).min(last);
-            bytes[at / 8] >> (at % 8) & 1 == 1
-        };
-        return with_ints!(positions, |positions| simd::bits(positions, move |position| bit(position.wide())));
+        return with_ints!(positions, |positions| simd::gather_bits(values, positions, |at| at.wide() as u32));
     }
     // A condition on a dictionary is mostly true of a few codes, or of all but a few, and comparing beats looking up.
     if let (IntSlice::I8(codes), ..=128) = (positions.as_slice(), values.len()) {

@@ -9,9 +9,10 @@ use super::{
     operand::{IntOperand, int_column, within},
 };
 use crate::{
-    Column, Ints, Values,
+    Column, Int, Ints, Values,
     column::{Width, with_width},
     simd::{self, Side, vectorised},
+    with_ints,
 };
 
 pub(super) fn binary(operator: Operator, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
@@ -22,6 +23,17 @@ pub(super) fn binary(operator: Operator, left: &Column, right: &Column, data_typ
     // The low bits of a sum or a product depend only on the low bits of its terms. Narrowing an argument takes a pass
     // of its own, though, which only saves time if it comes from 64 bits.
     let width = Width::holding(bounds.0, bounds.1).max(x.width().max(y.width()).min(Width::I32));
+    if let (Operator::Multiply, Some(a), Some(b)) = (operator, x.ints, y.ints) {
+        // A count or a flag is narrower than what it weighs, and is widened on the way.
+        let (wide, narrow) = if a.width() >= b.width() { (a, b) } else { (b, a) };
+        return Some(with_width!(width, |T| {
+            let wide = wide.to_buffer::<T>();
+            let slots = with_ints!(narrow, |narrow| {
+                simd::zip(Side::Slots(&wide), Side::Slots(narrow), rows, |a, b| a.wrapping_mul(T::wrap(b.wide())))
+            });
+            int_column(data_type, slots, bounds, nulls)
+        }));
+    }
     Some(with_width!(width, |T| {
         let (x, y) = (x.cast::<T>(), y.cast::<T>());
         let slots = match operator {

@@ -77,18 +77,21 @@ fn quotient_bounds(x: IntOperand, y: IntOperand) -> (i64, i64) {
 /// Multiplies by a reciprocal that is rounded up, with enough bits to be exact for 31-bit dividends (Granlund and
 /// Montgomery, 1994).
 fn by_constant(dividends: &Ints, divisor: i64, (min, max): (i64, i64)) -> Ints {
-    let shift = 31 + (divisor as u64).next_power_of_two().trailing_zeros();
-    let reciprocal = (1u64 << shift).div_ceil(divisor as u64) as u32;
-    let divide = move |dividend: i32| {
-        let quotient = ((u64::from(dividend.unsigned_abs()) * u64::from(reciprocal)) >> shift) as i32;
-        i64::from(if dividend < 0 { -quotient } else { quotient })
-    };
-    let dividends = dividends.to_buffer::<i32>();
-    with_width!(Width::holding(min, max), |T| Ints::bounded(
-        simd::map(&dividends, move |x| T::wrap(divide(x))),
-        min,
-        max
-    ))
+    let bits = (divisor as u64).next_power_of_two().trailing_zeros();
+    // The same for 15 bits, of which a register holds four times as many.
+    if dividends.width() <= Width::I16 && dividends.min() > i16::MIN.into() && bits < 16 {
+        let reciprocal = (1u64 << (15 + bits)).div_ceil(divisor as u64) as u16;
+        return Ints::of_each(&dividends.to_buffer::<i16>(), min, max, move |dividend| {
+            let high = ((u32::from(dividend.unsigned_abs() << 1) * u32::from(reciprocal)) >> 16) as u16;
+            (((high >> bits) as i16 ^ dividend >> 15) - (dividend >> 15)).into()
+        });
+    }
+    let reciprocal = (1u64 << (31 + bits)).div_ceil(divisor as u64) as u32;
+    Ints::of_each(&dividends.to_buffer::<i32>(), min, max, move |dividend| {
+        let high = ((u64::from(dividend.unsigned_abs() << 1) * u64::from(reciprocal)) >> 32) as u32;
+        // Given an `if`, the compiler multiplies once for each sign.
+        (((high >> bits) as i32 ^ dividend >> 31) - (dividend >> 31)).into()
+    })
 }
 
 /// In one pass, and with no column of quotients between.

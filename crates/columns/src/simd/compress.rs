@@ -17,6 +17,15 @@ pub(crate) fn compress<T: Copy>(slots: &[T], mask: &BooleanBuffer, count: usize)
         // SAFETY: the processor has the instructions.
         return Some(unsafe { by_registers(slots, &Words::new(mask), count) });
     }
+    // A shuffle of at most eight slots costs about as much as two rows that are fetched by their positions.
+    #[cfg(target_arch = "x86_64")]
+    if level() == Level::Avx2
+        && matches!(size_of::<T>(), 1 | 2 | 4 | 8)
+        && count * 4.min(16 / size_of::<T>()) >= slots.len()
+    {
+        // SAFETY: the processor has the instructions.
+        return Some(unsafe { by_shuffles(slots, &Words::new(mask), count) });
+    }
     None
 }
 
@@ -37,14 +46,10 @@ pub(crate) fn compress_bits(bits: &BooleanBuffer, mask: &BooleanBuffer, count: u
 #[target_feature(enable = "popcnt,avx512f,avx512bw,avx512vbmi2")]
 fn by_registers<T: Copy>(slots: &[T], mask: &[u64], count: usize) -> Vec<T> {
     let lanes = 64 / size_of::<T>();
-    let (chunks, rest) = slots.as_chunks::<64>();
-    let mut kept = Vec::<T>::with_capacity(count + 64);
-    let mut length = 0;
-    for (chunk, &word) in chunks.iter().zip(mask) {
-        assert!(length <= count, "the mask has the bits that were counted");
+    by_chunks(slots, mask, count, |chunk, word, mut to| {
         for first in (0..64).step_by(lanes) {
             let bits = word >> first & u64::MAX >> (64 - lanes);
-            // SAFETY: the chunk has a register's worth from `first` on, and there is room for a chunk after `count`.
+            // SAFETY: the chunk has a register's worth from `first` on, and there is room for a chunk.
             unsafe {
                 let all = _mm512_loadu_si512(chunk.as_ptr().add(first).cast());
                 let some = match size_of::<T>() {
@@ -53,12 +58,33 @@ fn by_registers<T: Copy>(slots: &[T], mask: &[u64], count: usize) -> Vec<T> {
                     4 => _mm512_mask_compress_epi32(all, bits as u16, all),
                     _ => _mm512_mask_compress_epi64(all, bits as u8, all),
                 };
-                _mm512_storeu_si512(kept.as_mut_ptr().add(length).cast(), some);
+                _mm512_storeu_si512(to.cast(), some);
+                to = to.add(bits.count_ones() as usize);
             }
-            length += bits.count_ones() as usize;
         }
+    })
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "popcnt,avx2")]
+fn by_shuffles<T: Copy>(slots: &[T], mask: &[u64], count: usize) -> Vec<T> {
+    // SAFETY: there is room for a chunk.
+    by_chunks(slots, mask, count, |chunk, word, to| unsafe { super::shuffles::compress(chunk, word, to) })
+}
+
+/// `keep` writes the slots of a chunk whose bits are set, to where there is room for all 64.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn by_chunks<T: Copy>(slots: &[T], mask: &[u64], count: usize, keep: impl Fn(&[T; 64], u64, *mut T)) -> Vec<T> {
+    let (chunks, rest) = slots.as_chunks::<64>();
+    let mut kept = Vec::<T>::with_capacity(count + 64);
+    let mut length = 0;
+    for (chunk, &word) in chunks.iter().zip(mask) {
+        assert!(length <= count, "the mask has the bits that were counted");
+        keep(chunk, word, kept.as_mut_ptr().wrapping_add(length));
+        length += word.count_ones() as usize;
     }
-    // SAFETY: each register wrote a slot for each of its bits.
+    // SAFETY: a slot has been written for each bit.
     unsafe { kept.set_len(length) };
     kept.extend(rest.iter().enumerate().filter(|(at, _)| mask[chunks.len()] >> at & 1 == 1).map(|(_, &slot)| slot));
     kept

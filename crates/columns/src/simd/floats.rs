@@ -65,11 +65,7 @@ impl<R: Register, const N: usize> Floats<R, N> {
     /// A bit for each row.
     #[inline(always)]
     pub fn test<const COMPARISON: i32>(self, other: Self) -> u64 {
-        let mut bits = 0;
-        for at in 0..N {
-            bits |= u64::from(self.0[at].test::<COMPARISON>(other.0[at])) << (at * R::LANES);
-        }
-        bits
+        R::test_all::<COMPARISON, N>(self.0, other.0)
     }
 
     #[inline(always)]
@@ -85,7 +81,7 @@ impl<R: Register, const N: usize> Floats<R, N> {
 
     #[inline(always)]
     pub fn blend(bits: u64, then: Self, otherwise: Self) -> Self {
-        each!(|at| R::blend((bits >> (at * R::LANES)) as u8, then.0[at], otherwise.0[at]))
+        each!(|at| R::blend(bits, at * R::LANES, then.0[at], otherwise.0[at]))
     }
 
     /// # Safety

@@ -8,7 +8,7 @@ use std::{
     mem::{transmute, transmute_copy},
 };
 
-use arrow::datatypes::ArrowNativeType;
+use arrow::{buffer::ScalarBuffer, datatypes::ArrowNativeType};
 
 use super::{Level, level};
 
@@ -55,11 +55,20 @@ pub(crate) fn lookup_words(table: &[i16], positions: &[i8]) -> Option<Vec<i16>> 
     None
 }
 
-/// For at most 64 values of four or eight bytes. A gather would fetch them one by one.
-pub(crate) fn lookup_wide<T: ArrowNativeType>(table: &[T], positions: &[i8]) -> Option<Vec<T>> {
+/// A gather would fetch the values one by one. The `positions` of the `rows` are asked for only if they are of use.
+pub(crate) fn lookup<T: ArrowNativeType>(
+    table: &[T],
+    rows: usize,
+    positions: impl FnOnce() -> ScalarBuffer<i8>,
+) -> Option<Vec<T>> {
     #[cfg(target_arch = "x86_64")]
-    if level() == Level::Avx512 && positions.len() >= 128 && table.len() <= 64 && matches!(size_of::<T>(), 4 | 8) {
-        let padded = padded(table);
+    if level() == Level::Avx2 && rows >= 256 && super::shuffles::holds(table) {
+        // SAFETY: the processor has the instructions.
+        return Some(unsafe { super::shuffles::lookup(table, &positions()) });
+    }
+    #[cfg(target_arch = "x86_64")]
+    if level() == Level::Avx512 && rows >= 128 && table.len() <= 64 && matches!(size_of::<T>(), 4 | 8) {
+        let (padded, positions) = (padded(table), &positions()[..]);
         // SAFETY: the processor has the instructions, and the table is padded to more than is loaded. A register
         // holds just so many values, and each is one of the table's.
         return Some(unsafe {

@@ -7,6 +7,7 @@ use super::{
     condense::{Condensed, Condenser},
     divide::Divisor,
     floats::{Floats, with_floats},
+    prefetch,
     register::{EQUAL, LESS, NOT_AT_MOST, Register},
     vectorised,
 };
@@ -259,15 +260,4 @@ unsafe fn add_slowly(condenser: &mut Condenser, row: usize, terms: *mut u8, give
         // SAFETY: the caller's promise.
         |simd| unsafe { with_floats!(simd, add(condenser, row, terms, give)) },
     )
-}
-
-/// Asks the memory for so many bytes, without waiting for them.
-#[inline(always)]
-fn prefetch(_first: *const u8, _bytes: usize) {
-    #[cfg(target_arch = "x86_64")]
-    for line in 0.._bytes.div_ceil(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every such processor has the instruction, and it is only a hint.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(_first.wrapping_add(64 * line).cast()) };
-    }
 }

@@ -197,7 +197,7 @@ pub fn count_set(mask: &BooleanBuffer) -> usize {
 
 /// The positions of the set bits, ascending. There are `set` of them.
 pub(crate) fn set_positions(mask: &BooleanBuffer, set: usize) -> Vec<i32> {
-    let words = Words::new(mask);
+    let (words, is_dense) = (Words::new(mask), set * 4 >= mask.len());
     vectorised(
         #[inline(always)]
         |simd| {
@@ -205,7 +205,7 @@ pub(crate) fn set_positions(mask: &BooleanBuffer, set: usize) -> Vec<i32> {
             let (slots, mut count) = (positions.spare_capacity_mut(), 0);
             for (chunk, &word) in words.iter().enumerate() {
                 let slots = slots[count..].first_chunk_mut().expect("there is room for 64 more");
-                simd.write_positions(word, chunk as i32 * 64, slots);
+                simd.write_positions(word, chunk as i32 * 64, is_dense, slots);
                 count += word.count_ones() as usize;
             }
             // SAFETY: each word wrote a slot for each of its bits.
@@ -220,7 +220,7 @@ impl Simd {
     /// Writes `first` plus the position of each set bit to the first slots, and anything to some after them: a few
     /// needless writes cost less than a mispredicted branch.
     #[inline(always)]
-    fn write_positions(self, mut word: u64, first: i32, slots: &mut [MaybeUninit<i32>; 64]) {
+    fn write_positions(self, mut word: u64, first: i32, is_dense: bool, slots: &mut [MaybeUninit<i32>; 64]) {
         #[cfg(target_arch = "x86_64")]
         if self.0 == Level::Avx512 {
             // SAFETY: the processor has the instructions, and each store fills one chunk of `slots`.
@@ -234,6 +234,11 @@ impl Simd {
                 }
             }
             return;
+        }
+        #[cfg(target_arch = "x86_64")]
+        if self.0 == Level::Avx2 && is_dense {
+            // SAFETY: the processor has the instructions, and there are 64 slots.
+            return unsafe { super::shuffles::write_positions(word, first, slots.as_mut_ptr().cast()) };
         }
         for slots in slots.as_chunks_mut::<4>().0 {
             for slot in slots {

@@ -7,11 +7,14 @@ mod divide;
 mod exp_ln;
 mod flags;
 mod floats;
+mod gather;
 mod lookup;
 mod loops;
 mod machine;
 mod masks;
 mod register;
+#[cfg(target_arch = "x86_64")]
+mod shuffles;
 mod width;
 
 use std::sync::OnceLock;
@@ -21,7 +24,9 @@ pub(crate) use compress::{compress, compress_bits};
 pub(crate) use condense::{Condensed, Condenser};
 pub(crate) use divide::Divisor;
 pub(crate) use exp_ln::{exp, is_ordinary_power, ln, log2, log10, power};
-pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
+pub use gather::gather;
+pub(crate) use gather::gather_bits;
+pub(crate) use lookup::{lookup, lookup_bytes, lookup_words};
 pub use loops::{extend, map, zip};
 pub(crate) use machine::{Cursor, Instruction, Kernel, Machine, Op, STRIP_ROWS};
 pub use masks::{Side, bits, blend, count_set, zip_bits};
@@ -43,6 +48,17 @@ pub fn vectorised<R>(kernel: impl FnOnce(Simd) -> R) -> R {
         #[cfg(target_arch = "x86_64")]
         Level::Avx2 => unsafe { with_avx2(kernel) },
         _ => kernel(Simd(Level::Baseline)),
+    }
+}
+
+/// Asks the memory for so many bytes, without waiting for them.
+#[inline(always)]
+fn prefetch(_first: *const u8, _bytes: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for line in 0.._bytes.div_ceil(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every such processor has the instruction, and it is only a hint.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(_first.wrapping_add(64 * line).cast()) };
     }
 }
 

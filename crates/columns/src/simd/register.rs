@@ -52,8 +52,18 @@ pub(super) trait Register: Copy {
     /// A bit for each lane.
     fn test<const COMPARISON: i32>(self, other: Self) -> u8;
     fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self;
-    /// By the lowest bits, one for each lane.
-    fn blend(bits: u8, then: Self, otherwise: Self) -> Self;
+    /// By the bits from `first` on, one for each lane. They are those of one strip.
+    fn blend(bits: u64, first: usize, then: Self, otherwise: Self) -> Self;
+
+    /// As [`Self::test`], for the registers of a strip.
+    #[inline(always)]
+    fn test_all<const COMPARISON: i32, const N: usize>(all: [Self; N], others: [Self; N]) -> u64 {
+        let mut bits = 0;
+        for at in 0..N {
+            bits |= u64::from(all[at].test::<COMPARISON>(others[at])) << (at * Self::LANES);
+        }
+        bits
+    }
 
     /// # Safety
     ///
@@ -100,9 +110,11 @@ impl Register for f64 {
             }
         }
         fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self {
-            Self::blend(self.test::<COMPARISON>(other), then, otherwise)
+            Self::blend(self.test::<COMPARISON>(other).into(), 0, then, otherwise)
         }
-        fn blend(bits: u8, then: Self, otherwise: Self) -> Self { select_unpredictable(bits & 1 == 1, then, otherwise) }
+        fn blend(bits: u64, first: usize, then: Self, otherwise: Self) -> Self {
+            select_unpredictable(bits >> first & 1 == 1, then, otherwise)
+        }
         unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
             // SAFETY: the caller's promise.
             unsafe {
@@ -174,8 +186,25 @@ mod wide {
             fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self {
                 Self(unsafe { _mm256_blendv_pd(otherwise.0, then.0, _mm256_cmp_pd::<COMPARISON>(self.0, other.0)) })
             }
-            fn blend(bits: u8, then: Self, otherwise: Self) -> Self {
-                let signs = unsafe { _mm256_sllv_epi64(_mm256_set1_epi8(bits as i8), _mm256_set_epi64x(60, 61, 62, 63)) };
+            fn test_all<const COMPARISON: i32, const N: usize>(all: [Self; N], others: [Self; N]) -> u64 {
+                // Two registers give a whole byte. The compiler would put half bytes together in a vector, slowly.
+                assert!(N.is_multiple_of(2));
+                let mut bits = 0;
+                for at in 0..N / 2 {
+                    unsafe {
+                        let low = _mm256_cmp_pd::<COMPARISON>(all[2 * at].0, others[2 * at].0);
+                        let high = _mm256_cmp_pd::<COMPARISON>(all[2 * at + 1].0, others[2 * at + 1].0);
+                        let mixed = _mm256_shuffle_ps::<0x88>(_mm256_castpd_ps(low), _mm256_castpd_ps(high));
+                        let both = _mm256_permute4x64_pd::<0xd8>(_mm256_castps_pd(mixed));
+                        bits |= (_mm256_movemask_ps(_mm256_castpd_ps(both)) as u64) << (8 * at);
+                    }
+                }
+                bits
+            }
+            fn blend(bits: u64, first: usize, then: Self, otherwise: Self) -> Self {
+                let most = 63 - first as i64;
+                let shifts = unsafe { _mm256_setr_epi64x(most, most - 1, most - 2, most - 3) };
+                let signs = unsafe { _mm256_sllv_epi64(_mm256_set1_epi64x(bits as i64), shifts) };
                 Self(unsafe { _mm256_blendv_pd(otherwise.0, then.0, _mm256_castsi256_pd(signs)) })
             }
             unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
@@ -236,10 +265,10 @@ mod wide {
                 unsafe { _mm512_cmp_pd_mask::<COMPARISON>(self.0, other.0) }
             }
             fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self {
-                Self::blend(self.test::<COMPARISON>(other), then, otherwise)
+                Self::blend(self.test::<COMPARISON>(other).into(), 0, then, otherwise)
             }
-            fn blend(bits: u8, then: Self, otherwise: Self) -> Self {
-                Self(unsafe { _mm512_mask_blend_pd(bits, otherwise.0, then.0) })
+            fn blend(bits: u64, first: usize, then: Self, otherwise: Self) -> Self {
+                Self(unsafe { _mm512_mask_blend_pd((bits >> first) as u8, otherwise.0, then.0) })
             }
             unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
                 Self(unsafe {

@@ -14,7 +14,7 @@ use super::{
     random::{COLUMNS, Random},
 };
 use crate::{
-    Batch, Kernels,
+    Batch, Column, Kernels,
     simd::{self, at_each_level},
 };
 
@@ -98,6 +98,22 @@ fn division_is_exact_beside_each_multiple() {
             let remainder = binary(Expr::column(0, DataType::Int64), Operator::Modulo, lit(divisor));
             let found = evaluate(&remainder, &Batch::new(vec![ints(&dividends)], 9), &at, Kernels::Fast).unwrap();
             assert_eq!(show(&found), dividends.map(|dividend| (dividend % divisor).to_string()));
+        }
+    }
+}
+
+#[test]
+fn division_of_narrow_integers_is_exact_beside_each_multiple() {
+    let at = iteration(vec![], vec![]);
+    for (least, limit) in [(-128, 127), (-32_767, 32_767), (-32_768, 32_767)] {
+        for divisor in (1..300).chain((9..17).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 1])) {
+            let top: i64 = limit / divisor * divisor;
+            let dividends = [0, divisor.min(limit), top - 1, top, limit, least, -top, 1 - top].repeat(9);
+            let narrow = Column::from_ints(DataType::Int64, crate::Ints::new(dividends.clone()).narrowed(), None);
+            let quotient = binary(Expr::column(0, DataType::Int64), Operator::Divide, lit(divisor));
+            let found = evaluate(&quotient, &Batch::new(vec![narrow], dividends.len()), &at, Kernels::Fast).unwrap();
+            let want = Vec::from_iter(dividends.iter().map(|dividend| dividend / divisor));
+            assert_eq!(found.ints().unwrap().to_buffer::<i64>(), want);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod build;
+mod fetching;
 mod formulas;
 mod kernels;
 mod layers;
