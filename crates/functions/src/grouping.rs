@@ -20,6 +20,8 @@ pub enum Grouping {
     Runs { groups: Vec<Id>, starts: Vec<u32> },
     /// The group of each row.
     Ids(Vec<Id>),
+    /// The same, as narrow as it was kept from an earlier version.
+    Numbers(Ints),
     /// Stretches of rows that are the groups from zero on, in order: where each starts and then the number of rows, and
     /// also the group of each row. They may be very short.
     Segments { starts: Vec<u32>, ids: Vec<Id> },
@@ -37,6 +39,7 @@ impl Grouping {
                 ids.into()
             }
             Self::Ids(ids) | Self::Segments { ids, .. } => ids.into(),
+            Self::Numbers(numbers) => with_ints!(numbers, |numbers| simd::map(numbers, |it| it.wide() as Id)).into(),
             Self::Coded { codes, groups, .. } => codes.look_up(groups).into(),
         }
     }
@@ -52,6 +55,9 @@ impl Grouping {
             Self::Ids(ids) | Self::Segments { ids, .. } => {
                 Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect())
             }
+            Self::Numbers(numbers) => with_ints!(numbers, |numbers| {
+                Self::Ids(positions.iter().map(|&row| numbers[row as usize].wide() as Id).collect())
+            }),
             Self::Coded { codes, groups, .. } => {
                 let codes = Column::from_ints(DataType::Int64, codes.clone(), None).take(rows);
                 Self::Ids(codes.ints().expect("codes are integers").look_up(groups))
@@ -69,8 +75,8 @@ impl Grouping {
                     values.by_ref().take(rows.len()).for_each(|value| step(&mut slots[group], value));
                 }
             }
-            Self::Ids(ids) | Self::Segments { ids, .. } => {
-                ids.iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value))
+            Self::Ids(_) | Self::Segments { .. } | Self::Numbers(_) => {
+                self.ids().iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value))
             }
             Self::Coded { codes, groups, .. } => with_ints!(codes, |codes| {
                 let groups = codes.iter().map(|code| groups[code.wide() as usize]);
@@ -100,6 +106,7 @@ impl Grouping {
                 reduce_segments(slots, &simd::map(values, |value| value.wide() as i32), starts, ids, step)
             }
             Self::Ids(ids) => scatter(slots, ids, values, step),
+            Self::Numbers(numbers) => with_ints!(numbers, |numbers| scatter(slots, numbers, values, step)),
             _ => self.each(slots, values, |slot, value| *slot = step(*slot, value.wide())),
         })
     }
@@ -158,6 +165,9 @@ impl Grouping {
                 between(slots, starts, |slot, start, end| step(slot, (end - start).into()))
             }
             Self::Ids(ids) => ids.iter().for_each(|&id| step(&mut slots[id as usize], 1)),
+            Self::Numbers(numbers) => {
+                with_ints!(numbers, |numbers| numbers.iter().for_each(|it| step(&mut slots[it.wide() as usize], 1)))
+            }
             Self::Coded { groups, tally, .. } => {
                 let used = groups.iter().zip(tally.iter()).filter(|(_, rows)| **rows > 0);
                 used.for_each(|(&group, &rows)| step(&mut slots[group as usize], rows.into()));
@@ -168,8 +178,8 @@ impl Grouping {
 
 /// Eight rows at a time, because the loop itself would be a third of the instructions.
 #[inline(never)]
-fn scatter(slots: &mut [i64], ids: &[Id], values: &[impl Int], step: impl Fn(i64, i64) -> i64) {
-    let mut take = |id: Id, value: i64| slots[id as usize] = step(slots[id as usize], value);
+fn scatter<I: Copy + Into<i64>>(slots: &mut [i64], ids: &[I], values: &[impl Int], step: impl Fn(i64, i64) -> i64) {
+    let mut take = |id: I, value: i64| slots[id.into() as usize] = step(slots[id.into() as usize], value);
     let rows = ids.len().min(values.len());
     let (ids, values) = (ids[..rows].as_chunks::<8>(), values[..rows].as_chunks::<8>());
     for (&ids, values) in ids.0.iter().zip(values.0) {

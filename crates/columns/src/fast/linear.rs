@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Column, Int, Ints,
     column::{Width, constant_int, with_width},
-    simd::vectorised,
+    simd::{prefetch, vectorised},
     with_ints,
 };
 
@@ -121,6 +121,8 @@ fn by_strips<T: Copy>(start: T, rows: usize, add_terms: impl Fn(&mut [T], usize)
 
 #[inline(always)]
 fn add<T: Copy, X: Copy>(sums: &mut [T], values: &[X], step: impl Fn(T, X) -> T) {
+    // The processor's own prefetcher falls behind when several columns are read in turns.
+    prefetch(values.as_ptr().wrapping_add(4 * STRIP_ROWS).cast(), STRIP_ROWS * size_of::<X>());
     for (sum, &value) in sums.iter_mut().zip(values) {
         *sum = step(*sum, value);
     }

@@ -53,7 +53,7 @@ pub fn vectorised<R>(kernel: impl FnOnce(Simd) -> R) -> R {
 
 /// Asks the memory for so many bytes, without waiting for them.
 #[inline(always)]
-fn prefetch(_first: *const u8, _bytes: usize) {
+pub(crate) fn prefetch(_first: *const u8, _bytes: usize) {
     #[cfg(target_arch = "x86_64")]
     for line in 0.._bytes.div_ceil(64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

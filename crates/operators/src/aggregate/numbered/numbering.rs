@@ -118,7 +118,7 @@ fn as_codes_or_ids(numbers: &Column) -> Grouping {
             let groups = ids(&codes.keys(&Vec::from_iter(0..codes.count as u32))[0]);
             Grouping::Coded { tally: codes.tally(), codes: codes.codes, groups }
         }
-        None => Grouping::Ids(ids(numbers)),
+        None => Grouping::Numbers(numbers.ints().expect("group numbers are integers").clone()),
     }
 }
 
