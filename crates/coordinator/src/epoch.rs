@@ -322,20 +322,21 @@ impl Coordinating<'_> {
         (absent.version == self.lease.record().reached_version() + 1).then_some(absent)
     }
 
-    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use. One that
-    /// only waits for its stream stays away until the batch has come.
+    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use, or
+    /// while its first still prepares. One that only waits for its stream stays away until the batch has come.
     async fn yield_reservation(&self) -> Outcome {
         let before = self.lease.record().saved_version();
         loop {
             self.lease.reservation.told_to_yield().await;
-            let record = self.lease.record();
+            let (record, executor) = (self.lease.record(), self.lease.service.executors.get(self.lease.fence));
+            let has_just_begun = record.epoch == 1 && executor.is_some_and(|it| !it.is_prepared());
             if let Some(batch) = self.idle_until().filter(|_| record.missing.is_none()) {
                 let awaited = if batch.is_of_topic { "the next batch of" } else { "_SUCCESS in" };
                 let reason = format!("waiting for {awaited} {}; other runs have its memory meanwhile", batch.folder);
                 let reason = batch.unconfirmed.clone().map_or(reason, |(_, reason)| reason);
                 let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
                 return Outcome::Done;
-            } else if record.saved_version() > before && record.missing.is_none() {
+            } else if (has_just_begun || record.saved_version() > before) && record.missing.is_none() {
                 if self.lease.write(RunRecord::go_back_to_queue).await.is_ok() {
                     tracing::info!(run = record.run.id, "the run has had its turn, and goes back to the queue");
                 }

@@ -83,7 +83,7 @@ impl AdmissionQueue {
             let _ = timeout(RENEWAL_GAP, self.fleet.refresh()).await;
         }
         self.inquire_after_absentees(&application);
-        if self.scheduler.update(|scheduler| scheduler.note_call(self.now(), &application.run)) {
+        if self.scheduler.update(|scheduler| scheduler.note_call(self.now(), &application)) {
             self.fleet.host.spawn(self.clone().reconcile());
         }
         if self.scheduler.update(|scheduler| scheduler.hear(self.now(), application.clone())) {

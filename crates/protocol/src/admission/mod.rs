@@ -113,7 +113,7 @@ pub enum Verdict {
 pub struct Outlook {
     /// So many runs have a reservation.
     pub admitted: usize,
-    /// It has had its turn, and another run needs its memory: it should go back to the queue.
+    /// Another run needs its memory, and it has had its turn or should not have begun: it should go back to the queue.
     pub must_yield: bool,
     /// The work that is left of it, and of its analyst's shorter runs. Workers serve the least first.
     pub backlog: Duration,

@@ -16,6 +16,8 @@ const MOST_RUNS: u64 = 64;
 /// A run must leave as much of a worker free as its analyst then has there, up to this part. So neither large runs nor
 /// one analyst's many can keep another analyst's small run out.
 const HEADROOM_DIVISOR: u64 = 8;
+/// Large runs leave this part of a worker to the small ones. They spill if they need more.
+const SMALL_RUNS_DIVISOR: u64 = 4;
 /// A run weighs so much more on its coordinator than on its other workers.
 const COORDINATOR_WEIGHT: f64 = 1.5;
 
@@ -23,6 +25,11 @@ const COORDINATOR_WEIGHT: f64 = 1.5;
 pub(super) fn cache_keys(demand: &Demand, placement: &[String]) -> [Digest; 2] {
     let workers = Digest::of_parts(placement);
     [workers.then(demand.data), demand.tables.then(workers)]
+}
+
+/// Runs that have the same one share their tables on a worker, even if a death has made their placements differ.
+fn share_key(demand: &Demand) -> (Digest, usize) {
+    (demand.tables, demand.workers)
 }
 
 /// The placement that suits a run best.
@@ -49,12 +56,22 @@ pub(super) struct Occupancy<'a> {
 struct Worker {
     is_available: bool,
     slowness: usize,
-    taken_bytes: u64,
-    /// What the promised run will need, and what the runs have taken that were let past it.
+    small: Taken,
+    large: Taken,
+    /// What the promised run will need.
     promised_bytes: u64,
-    passed_bytes: u64,
+    /// The [`share_key`] of each run.
+    shares: BTreeSet<(Digest, usize)>,
     /// For each run, the seconds for which it will keep the worker busy, and its weight.
     runs: Vec<(f64, f64)>,
+}
+
+/// What some runs have of a worker.
+#[derive(Clone, Copy, Default)]
+struct Taken {
+    bytes: u64,
+    /// By those of them that were let past the promised run.
+    passed_bytes: u64,
 }
 
 impl<'a> Occupancy<'a> {
@@ -71,16 +88,19 @@ impl<'a> Occupancy<'a> {
 
     /// Counts a run against its workers. Gives for how long the runs that were counted before keep one of those busy.
     pub fn reserve(&mut self, demand: &Demand, placement: &[String], coordinator: &str, has_passed: bool) -> Duration {
-        let [_, is_shared] = cache_keys(demand, placement).map(|key| !self.counted.insert(key));
+        self.counted.extend(cache_keys(demand, placement));
         let (positions, mut delay) = (self.positions(placement), 0.0);
         let seconds = demand.work.time_on(self.threads(&positions)).as_secs_f64();
         let mut own = self.analysts.remove(&demand.analyst).unwrap_or_else(|| vec![0; self.members.len()]);
         for position in positions {
+            let is_shared = !self.workers[position].shares.insert(share_key(demand));
             let bytes = self.charge(demand, placement.len(), is_shared, position);
+            let is_large = self.is_large(demand, placement.len(), position);
             let (worker, coordinates) = (&mut self.workers[position], self.members[position].name == coordinator);
             own[position] += bytes;
-            worker.taken_bytes += bytes;
-            worker.passed_bytes += if has_passed { bytes } else { 0 };
+            let taken = if is_large { &mut worker.large } else { &mut worker.small };
+            taken.bytes += bytes;
+            taken.passed_bytes += if has_passed { bytes } else { 0 };
             delay = f64::max(delay, worker.runs.iter().map(|(seconds, _)| seconds).sum());
             worker.runs.push((seconds, if coordinates { COORDINATOR_WEIGHT } else { 1.0 }));
         }
@@ -105,12 +125,16 @@ impl<'a> Occupancy<'a> {
             let cold = keys.iter().filter(|key| !self.counted.contains(key) && !is_cached(key)).count();
             // Twice the time to prepare, if all is cold, as one more copy also pushes others out of the caches.
             let warming = demand.work.preparing.as_secs_f64() * cold as f64 / threads as f64;
-            let (seconds, is_shared) = (demand.work.time_on(threads).as_secs_f64(), self.counted.contains(&keys[1]));
+            let seconds = demand.work.time_on(threads).as_secs_f64();
             let (mut choice, mut cost, mut fullness) = (Choice { placement, ..Choice::default() }, 0.0, (0, 0));
             for &position in &positions {
-                let Worker { taken_bytes, promised_bytes, passed_bytes, .. } = self.workers[position];
-                let bytes = self.charge(demand, positions.len(), is_shared, position);
+                let Worker { small, mut large, promised_bytes, ref shares, .. } = self.workers[position];
+                let bytes = self.charge(demand, positions.len(), shares.contains(&share_key(demand)), position);
                 let room = self.members[position].table_bytes;
+                if !self.is_large(demand, positions.len(), position) {
+                    large = Taken { bytes: large.bytes.min(room - room / SMALL_RUNS_DIVISOR), passed_bytes: 0 };
+                }
+                let (taken_bytes, passed_bytes) = (small.bytes + large.bytes, small.passed_bytes + large.passed_bytes);
                 let headroom = (bytes + own.map_or(0, |own| own[position])).min(room / HEADROOM_DIVISOR);
                 choice.lacks_room |= bytes + u64::max(taken_bytes + headroom, passed_bytes + promised_bytes) > room;
                 choice.is_large |= bytes > room / HEADROOM_DIVISOR;
@@ -129,6 +153,13 @@ impl<'a> Occupancy<'a> {
         let rated = sets.into_iter().flat_map(cut).map(rate);
         let best = rated.min_by(|(a, _), (b, _)| a.partial_cmp(b).expect("costs are numbers"));
         best.map(|(_, choice)| choice).unwrap_or_default()
+    }
+
+    /// Whether a run that is counted is large, and the large ones together have more than all of one of its workers.
+    pub fn is_overbooked(&self, demand: &Demand, placement: &[String]) -> bool {
+        self.positions(placement).into_iter().any(|at| {
+            self.workers[at].large.bytes > self.members[at].table_bytes && self.is_large(demand, placement.len(), at)
+        })
     }
 
     /// The quickest of a placement, and among equals the applicant.
@@ -163,12 +194,16 @@ impl<'a> Occupancy<'a> {
         (seconds + warming + waits + scheduling) * *slowness as f64
     }
 
-    /// The memory that a run counts for on one of its workers. One that is too large spills, and leaves a quarter.
+    /// The memory that a run counts for on one of its workers.
     fn charge(&self, demand: &Demand, workers: usize, is_shared: bool, position: usize) -> u64 {
         let room = self.members[position].table_bytes;
         let limit = self.policy.large_runs.filter(|_| demand.bytes > self.policy.small_bytes);
         let least = room / limit.map_or(MOST_RUNS, |runs| MOST_RUNS.min((runs as u64).saturating_add(1)));
-        bytes_each(demand, workers, is_shared).max(least).min(room / 4 * 3)
+        bytes_each(demand, workers, is_shared).max(least).min(room - room / SMALL_RUNS_DIVISOR)
+    }
+
+    fn is_large(&self, demand: &Demand, workers: usize, position: usize) -> bool {
+        self.charge(demand, workers, false, position) > self.members[position].table_bytes / HEADROOM_DIVISOR
     }
 
     fn positions(&self, placement: &[String]) -> Vec<usize> {

@@ -32,6 +32,7 @@ impl Scheduler {
 
         let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
         order.retain(|key| !self.count_if_admitted(now, key, &mut occupancy));
+        self.take_back_an_admission(&occupancy);
 
         let (mut place, mut queue_time) = (0, Duration::ZERO);
         // An analyst may have hundreds of runs waiting. Once one lacks room, those that are no smaller are not tried.
@@ -101,6 +102,19 @@ impl Scheduler {
         true
     }
 
+    /// Another scheduler may have let a large run begin beside one that has the room, and both would spill. Only a run that has
+    /// yet to prepare for the first time goes back, so none does twice, and none while it recovers.
+    fn take_back_an_admission(&mut self, occupancy: &Occupancy) {
+        let is_surplus = |run: &Run| {
+            let reservation = run.reservation().filter(|it| run.epoch == 1 && it.prepared_at.is_none());
+            reservation.is_some_and(|it| occupancy.is_overbooked(&run.demand, &it.placement))
+        };
+        let last = self.runs.values_mut().filter(|run| is_surplus(run)).max_by_key(|run| run.arrived);
+        if let Some(Run { state: State::Admitted(reservation), .. }) = last {
+            reservation.must_yield = true;
+        }
+    }
+
     /// Or gives where the run would go, and what it waits for if that is not room.
     fn try_to_admit(
         &mut self,
@@ -139,13 +153,19 @@ impl Scheduler {
         Ok(())
     }
 
-    /// The run that is making this one's tables there, unless they are made or it takes too long.
+    /// The run that is making this one's tables on nearly the same workers, unless they are made or it takes too long.
     fn preparer(&self, now: Duration, key: &RunKey, placement: &[String]) -> Option<String> {
-        let [_, tables] = cache_keys(&self.runs[key].demand, placement);
-        let prepares = |it: &Reservation| {
-            it.cache_keys[1] == tables && it.prepared_at.is_none() && now < it.since + self.policy.turn
+        let demand = &self.runs[key].demand;
+        let is_nearly_there = |other: &[String]| {
+            let common = other.iter().filter(|name| placement.binary_search(name).is_ok()).count();
+            4 * common > 3 * placement.len().max(other.len())
         };
-        let (key, _) = self.runs.iter().find(|(_, run)| run.reservation().is_some_and(prepares))?;
+        let prepares = |it: &Reservation| {
+            it.prepared_at.is_none() && now < it.since + self.policy.turn && is_nearly_there(&it.placement)
+        };
+        let mut alike = self.runs.iter().filter(|(_, run)| run.demand.tables == demand.tables);
+        let (key, _) = alike.find(|(_, run)| run.reservation().is_some_and(prepares))?;
+        let [_, tables] = cache_keys(demand, placement);
         (!self.cached.contains_key(&tables)).then(|| key.id.clone())
     }
 
@@ -154,14 +174,15 @@ impl Scheduler {
     fn ask_to_yield(&mut self, now: Duration, placement: &[String]) {
         let turn = self.policy.turn;
         let reservations = self.runs.values_mut().filter_map(|run| match &mut run.state {
-            State::Admitted(reservation) => Some((run.demand.bytes, reservation)),
+            State::Admitted(reservation) => Some((&run.demand, reservation)),
             State::Waiting(_) => None,
         });
-        let in_the_way = reservations.filter(|(_, it)| {
-            it.has_had_its_turn(now, turn) && it.placement.iter().any(|name| placement.binary_search(name).is_ok())
+        let in_the_way = reservations.filter(|(demand, it)| {
+            it.has_had_its_turn(now, turn, demand.work)
+                && it.placement.iter().any(|name| placement.binary_search(name).is_ok())
         });
         let (overstayed, others): (Vec<_>, Vec<_>) = in_the_way.partition(|(_, it)| it.has_overstayed(now, turn));
-        let largest = others.into_iter().min_by_key(|(bytes, it)| (bytes.leading_zeros(), it.since));
+        let largest = others.into_iter().min_by_key(|(demand, it)| (demand.bytes.leading_zeros(), it.since));
         for (_, reservation) in overstayed.into_iter().chain(largest) {
             reservation.must_yield = true;
             reservation.asked_at.get_or_insert(now);

@@ -3,6 +3,8 @@
 //! No one tells a worker that it has become the scheduler, or that another was for a while. But every run calls the
 //! scheduler each second. So after a silence it has the catalog read, and admits no large run until each run that is under way
 //! or queued there has called. In an idle cluster there is none, and that costs only the read.
+//!
+//! The next in line knows no silence, as impatient small runs call it too. So a run that has waited elsewhere has the same effect.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -26,16 +28,17 @@ pub(super) struct Reconciliation {
 }
 
 impl Reconciliation {
-    /// Gives whether this call ends a silence.
-    pub fn note_call(&mut self, now: Duration, run: &RunKey) -> bool {
+    /// Gives whether the catalog must be read.
+    pub fn note_call(&mut self, now: Duration, run: &RunKey, has_waited_elsewhere: bool) -> bool {
         let ends_silence = self.called_at.replace(now).is_none_or(|before| now > before + SILENCE);
-        if ends_silence {
+        let begins = ends_silence || (has_waited_elsewhere && now >= self.ends_at);
+        if begins {
             (self.ends_at, self.holders, self.callers) = (now + LONGEST_WAIT, None, BTreeSet::new());
         }
         if now < self.ends_at {
             self.callers.insert(run.clone());
         }
-        ends_silence
+        begins
     }
 
     /// A run that leaves will not call again.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use super::{Demand, Horizon, Placement, occupancy::cache_keys, queue::Obstacle};
+use super::{Demand, Horizon, Placement, Work, occupancy::cache_keys, queue::Obstacle};
 use crate::{Digest, Epoch};
 
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
 const WORTH_PREPARING: u32 = 4;
+/// A run that has less than a turn's work left may stay for so many, as it would come back to nothing.
+const TURNS_TO_END: u32 = 3;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
 const TURNS_TO_OVERSTAY: u32 = 10;
 /// A run is brief if it takes less than this part of a turn.
@@ -100,7 +102,9 @@ impl Reservation {
         since.is_some_and(|since| now >= since + TURNS_TO_OVERSTAY * turn)
     }
 
-    pub fn has_had_its_turn(&self, now: Duration, turn: Duration) -> bool {
+    pub fn has_had_its_turn(&self, now: Duration, turn: Duration, work: Work) -> bool {
+        let is_about_to_end = work.horizon == Horizon::LastIteration && work.time_on(self.placement.len()) < turn;
+        let turn = if is_about_to_end { TURNS_TO_END * turn } else { turn };
         self.prepared_at.is_some_and(|at| now >= at + turn.max(WORTH_PREPARING * (at - self.since)))
     }
 }

@@ -40,8 +40,9 @@ impl Scheduler {
 
     /// Comes before [`Scheduler::hear`]. Gives whether another worker may have been the scheduler since the last call.
     /// Then no large run is admitted before [`Scheduler::expect`], for a few seconds at most.
-    pub fn note_call(&mut self, now: Duration, run: &RunKey) -> bool {
-        self.reconciliation.note_call(now, run)
+    pub fn note_call(&mut self, now: Duration, Application { run, standing, .. }: &Application) -> bool {
+        let has_waited = matches!(standing, Standing::Waiting(waited) if *waited >= RENEWAL_GAP);
+        self.reconciliation.note_call(now, run, has_waited && !self.runs.contains_key(run))
     }
 
     /// These runs are under way or queued, by the catalog.

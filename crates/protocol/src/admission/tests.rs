@@ -75,6 +75,12 @@ impl Hall {
         self.runs.get_mut(id).unwrap().0.demand.work = work;
     }
 
+    /// As if another scheduler had let it begin, on all workers.
+    fn admit_elsewhere(&mut self, id: &str) {
+        let placement = self.members.iter().map(|member| member.name.clone()).collect();
+        self.runs.get_mut(id).unwrap().0.standing = Standing::Running { placement, is_prepared: false };
+    }
+
     fn end(&mut self, id: &str) {
         let (application, _) = self.runs.remove(id).unwrap();
         self.catalog.remove(&application.run);
@@ -107,7 +113,7 @@ impl Hall {
                 Standing::Waiting(waited) => *waited = self.now - *since,
                 Standing::Running { is_prepared, .. } => *is_prepared |= self.prepares_at_once,
             }
-            self.scheduler.note_call(self.now, &application.run);
+            self.scheduler.note_call(self.now, application);
             self.scheduler.hear(self.now, application.clone());
         }
         self.scheduler.expect(self.catalog.clone());
@@ -380,6 +386,81 @@ fn a_queued_run_that_reaches_a_new_scheduler_first_stays_queued() {
         hall.wait(3);
         assert_eq!((&*hall.running(), &*hall.queue()), ("a", "b"), "after {waited:?}");
     }
+}
+
+#[test]
+fn small_runs_that_ask_the_next_in_line_do_not_make_it_admit_a_large_one() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 200, 2);
+    hall.submit("b", 2, 200, 2);
+    hall.scheduler = Scheduler::new(Policy::default());
+    let stray = std::mem::take(&mut hall.runs).remove("b").unwrap();
+    for _ in 0..5 {
+        hall.wait(1);
+        hall.submit("s", 3, 1, 2);
+        hall.end("s");
+    }
+    hall.runs.insert("b".into(), stray);
+    hall.wait(2);
+    assert_eq!(hall.queue(), "b");
+}
+
+#[test]
+fn a_new_large_run_that_was_let_in_without_room_goes_back() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 250, 2);
+    hall.submit("b", 2, 200, 2);
+    hall.prepares_at_once = false;
+    hall.submit("s", 3, 1, 2);
+    hall.admit_elsewhere("b");
+    hall.wait(1);
+    assert_eq!((&*hall.running(), &*hall.queue(), hall.yields), ("a s", "b", 1));
+}
+
+#[test]
+fn a_small_run_begins_beside_large_ones_that_have_more_than_all_the_room() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 200, 2);
+    hall.submit("b", 2, 200, 2);
+    hall.admit_elsewhere("b");
+    hall.submit("s", 3, 10, 2);
+    assert_eq!(hall.running(), "a b s");
+}
+
+#[test]
+fn a_small_run_begins_between_a_large_one_and_the_one_that_it_has_passed() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 200, 2);
+    hall.submit("b", 2, 200, 2);
+    hall.submit("c", 1, 200, 2);
+    hall.end("a");
+    hall.submit("d", 1, 200, 2);
+    hall.submit("s", 3, 10, 2);
+    assert_eq!((&*hall.running(), &*hall.queue()), ("c s", "b d"));
+}
+
+#[test]
+fn runs_share_their_tables_although_a_worker_has_returned_between_them() {
+    let mut hall = Hall::new(20);
+    (hall.absent, hall.prepares_at_once) = (["w007".into()].into(), false);
+    hall.submit("a", 1, 200, 20);
+    hall.absent.clear();
+    hall.submit("b", 1, 200, 20);
+    assert!(hall.scheduler.queue(None).next().unwrap().reason.contains("run a is preparing"));
+    hall.prepares_at_once = true;
+    hall.wait(1);
+    assert_eq!(hall.running(), "a b");
+}
+
+#[test]
+fn a_run_that_is_about_to_end_keeps_its_memory_but_not_for_ever() {
+    let mut hall = Hall::new(2);
+    hall.submit_brief("a", 1);
+    hall.submit("b", 2, 200, 2);
+    hall.wait(85);
+    assert_eq!((&*hall.running(), hall.yields), ("a", 0));
+    hall.wait(10);
+    assert_eq!(hall.running(), "b");
 }
 
 #[test]
