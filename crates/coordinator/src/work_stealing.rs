@@ -64,9 +64,11 @@ impl SplitPool {
 
         let (percent, mut held_back) = (start.tuning.given_percent * if stays { 2 } else { 1 }, BTreeMap::new());
         for wave in 0..waves.values().next().map_or(1, |waves| waves.count) {
+            let unread = lists.range((wave, 0)..(wave + 1, 0)).map(|(_, (_, uncached))| uncached.len());
+            let mean = unread.sum::<usize>().div_ceil(own.len());
             for (rank, (work, member)) in own.iter_mut().zip(&start.worker_group).enumerate() {
                 let (cached, mut uncached) = lists.remove(&(wave, rank)).unwrap_or_default();
-                let given = (uncached.len() * percent / 100).max(member.threads).min(uncached.len());
+                let given = given(uncached.len(), mean, percent, member.threads);
                 let rest = Vec::from_iter(uncached.drain(given..).rev());
                 held_back.extend((!rest.is_empty()).then_some(((wave, rank), rest)));
                 let pieces = (wave > 0).then_some(Piece::EndOfWave).into_iter().chain(cached);
@@ -129,6 +131,12 @@ impl Pool {
     }
 }
 
+/// How many of its `unread` splits a worker gets at once. One that takes a dead worker's place has far more than the `mean`, and
+/// the others would stand idle while it read those.
+fn given(unread: usize, mean: usize, percent: usize, threads: usize) -> usize {
+    (unread.min(mean) * percent / 100).max(threads).min(unread)
+}
+
 fn shares(start: &Start, splits: &[Owned]) -> Vec<Share> {
     let (all_bytes, all_capacity) =
         (splits.iter().map(|split| split.2).sum::<u64>(), start.capacities.iter().sum::<u64>());
@@ -163,5 +171,10 @@ mod tests {
     fn rows_that_stay_are_stolen_only_from_a_slow_worker_and_within_a_bound() {
         assert_eq!([after_stealing(2, true), after_stealing(8, true)], [[16, 16, 16], [12, 18, 18]]);
         assert_eq!(after_stealing(8, false), [8, 20, 20]);
+    }
+
+    #[test]
+    fn a_newcomer_among_warm_workers_need_not_read_half_of_its_share_alone() {
+        assert_eq!([given(16, 16, 50, 1), given(16, 1, 50, 1), given(0, 1, 50, 1)], [8, 1, 0]);
     }
 }
