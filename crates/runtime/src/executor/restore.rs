@@ -26,7 +26,11 @@ impl Opened {
         let restoring = Vec::from_iter(wanted.into_iter().map(|(table, key)| self.restore_part(table, key)));
         // One more than there are threads, so that reading overlaps with decoding.
         let at_once = self.executor.host.runtime.threads().min(self.executor.memory.readers()) + 1;
-        stream::iter(restoring).buffer_unordered(at_once).try_collect().await
+        stream::iter(restoring).buffer_unordered(at_once).try_collect::<()>().await?;
+        if self.version == BEFORE_LOOP {
+            self.executor.pinned.lock().files.clear();
+        }
+        Ok(())
     }
 
     /// The parts of a table that this worker does not have to build.

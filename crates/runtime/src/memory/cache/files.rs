@@ -6,7 +6,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use baton_columns::Batch;
@@ -43,12 +46,21 @@ struct Index {
     garbage: Vec<String>,
 }
 
-#[derive(Clone)]
+/// Keeps a file from eviction.
+pub(crate) type Hold = Arc<()>;
+
 struct File {
     bytes: u64,
     run: Option<RunKey>,
     /// The file with the least is the first to go.
     worth: u64,
+    hold: Hold,
+}
+
+impl Index {
+    fn unheld(&self) -> impl Iterator<Item = (&Key, &File)> {
+        self.by_key.iter().filter(|(_, file)| Arc::strong_count(&file.hold) == 1)
+    }
 }
 
 impl Files {
@@ -111,15 +123,15 @@ impl Files {
 
     pub(super) fn keys_of_run(&self, run: &RunKey) -> Vec<Key> {
         let index = self.index.lock();
-        index.by_key.iter().filter(|(_, file)| file.run.as_ref() == Some(run)).map(|(key, _)| *key).collect()
+        index.unheld().filter(|(_, file)| file.run.as_ref() == Some(run)).map(|(key, _)| *key).collect()
     }
 
     /// Those that an epoch may count on.
-    pub(super) fn keys(&self, fingerprint: u128) -> Vec<Key> {
+    pub(super) fn keys(&self, fingerprint: u128) -> Vec<(Key, Hold)> {
         if self.host.disk.is_stalled() {
             return Vec::new();
         }
-        of_fingerprint(&self.index.lock().by_key, fingerprint).map(|(key, _)| *key).collect()
+        of_fingerprint(&self.index.lock().by_key, fingerprint).map(|(key, file)| (*key, file.hold.clone())).collect()
     }
 
     pub(super) fn touch(&self, key: Key, clock: u64) {
@@ -154,7 +166,7 @@ impl Files {
     pub(super) async fn write(&self, key: Key, run: Option<RunKey>, batches: Vec<Batch>, clock: u64) -> io::Result<()> {
         let build = self.host.runtime.build_id();
         let contents = self.host.compute_when_idle(move || format::encode(build, key, &batches)).await;
-        let file = File { bytes: contents.len() as u64, run, worth: worth(key, clock) };
+        let file = File { bytes: contents.len() as u64, run, worth: worth(key, clock), hold: Hold::default() };
         self.host.disk.write_when_idle(&self.path(key, &file), contents).await?;
         self.add(key, file);
         Ok(())
@@ -167,17 +179,17 @@ impl Files {
             return true;
         }
         let limit = newcomer.map_or(u64::MAX, |(key, clock)| worth(key, clock));
-        let mut files = Vec::from_iter(self.index.lock().by_key.iter().map(|(key, file)| (*key, file.clone())));
-        files.retain(|(_, file)| file.worth < limit);
-        files.sort_by_key(|(_, file)| file.worth);
+        let mut files = Vec::from_iter(self.index.lock().unheld().map(|(key, file)| (file.worth, *key, file.bytes)));
+        files.retain(|&(worth, ..)| worth < limit);
+        files.sort_unstable();
         let mut freed_bytes = 0;
-        files.retain(|(_, file)| {
+        files.retain(|&(.., file_bytes)| {
             let goes = freed_bytes < bytes;
-            freed_bytes += file.bytes.max(LEAST_FILE_BYTES);
+            freed_bytes += file_bytes.max(LEAST_FILE_BYTES);
             goes
         });
         if freed_bytes >= bytes || newcomer.is_none() {
-            files.into_iter().for_each(|(key, _)| self.forget(key));
+            files.into_iter().for_each(|(_, key, _)| self.forget(key));
         }
         freed_bytes >= bytes
     }
@@ -230,5 +242,25 @@ fn parse(path: &str) -> Option<(Key, File)> {
     let byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
     let key: Vec<u8> = key.as_bytes().chunks(2).map(byte).collect::<Option<_>>()?;
     let key = codec::decode(&key).ok()?;
-    Some((key, File { bytes: bytes.parse::<u32>().ok()?.into(), run, worth: worth(key, 0) }))
+    Some((key, File { bytes: bytes.parse::<u32>().ok()?.into(), run, worth: worth(key, 0), hold: Hold::default() }))
+}
+
+#[tokio::test]
+async fn a_file_that_an_epoch_counts_on_is_not_evicted_before_it_is_read() {
+    let (dir, listener) = (tempfile::tempdir().unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (host, _) = Host::real(dir.path(), listener, 1, None).unwrap();
+    let files = Files::new(&host, 1 << 30, 1 << 30);
+    let key = |fingerprint| Key { fingerprint, extent: super::Extent::Whole };
+    for number in 1..=3 {
+        files.add(key(number.into()), File { bytes: 1, run: None, worth: number, hold: Hold::default() });
+    }
+    let kept = || [1, 2, 3].map(|number| files.size(key(number)).is_some());
+    let promised = files.keys(1);
+    assert!(files.evict(1, Some((key(4), 4))));
+    assert_eq!(kept(), [true, false, true]);
+    files.evict(u64::MAX, None);
+    assert_eq!(kept(), [true, false, false]);
+    drop(promised);
+    files.evict(1, None);
+    assert_eq!(kept(), [false; 3]);
 }

@@ -1,5 +1,5 @@
 //! What the cache has for one epoch's plan. The worker reports that to the coordinator, which then counts on it; so
-//! tables and waves are kept from eviction until the work before the loop is done.
+//! tables and waves are kept from eviction until the work before the loop is done, and their files until they are read.
 //!
 //! Columns are not. They only make a worker the best one for a split, and a scan reads from the source what it misses.
 //!
@@ -12,8 +12,8 @@ use baton_plan::{Placement, Plan, Scope, Source, TableId, Target, fingerprint_fe
 use tokio::time::Instant;
 
 use super::{
-    Cache, Entries, Extent, Key, SplitKey, is_kept, is_resumable, is_split_wise, key::fingerprint_of_parts,
-    of_fingerprint, shuffle_fingerprint,
+    Cache, Entries, Extent, Key, SplitKey, files::Hold, is_kept, is_resumable, is_split_wise,
+    key::fingerprint_of_parts, of_fingerprint, shuffle_fingerprint,
 };
 use crate::{
     memory::Parts,
@@ -26,6 +26,7 @@ pub(crate) struct Pinned {
     pub holdings: Holdings,
     /// The entries that are in memory. The others of `holdings` are on disk.
     pub parts: BTreeMap<Key, Parts>,
+    pub files: Vec<Hold>,
 }
 
 impl Cache {
@@ -79,7 +80,7 @@ impl Pinning<'_> {
         let (is_split_wise, is_sharded) =
             (is_split_wise(plan, table), plan.tables[table].placement == Placement::Sharded);
         let (mut splits, mut shards, mut holding) = (Vec::new(), Vec::new(), None);
-        for key in self.keys(fingerprint_of_parts(&plan.tables[table]), self.start.may_restore) {
+        for (key, file) in self.keys(fingerprint_of_parts(&plan.tables[table]), self.start.may_restore) {
             match key.extent {
                 Extent::Split(split) if is_split_wise => splits.push(split),
                 Extent::Shard(of, shard) if is_sharded && of == plan.sizing.shards => shards.push(shard),
@@ -88,6 +89,7 @@ impl Pinning<'_> {
                 }
                 _ => continue,
             }
+            self.pinned.files.extend(file);
             self.pin(key);
         }
         let holding = holding.or((!splits.is_empty()).then_some(Holding::Splits(splits)));
@@ -96,7 +98,7 @@ impl Pinning<'_> {
     }
 
     fn waves(&mut self, target: Target) {
-        for key in self.keys(shuffle_fingerprint(self.start, target), false) {
+        for key in self.keys(shuffle_fingerprint(self.start, target), false).into_keys() {
             let Extent::Wave { waves, shard, wave } = key.extent else { continue };
             let held = self.pinned.holdings.waves.entry((target, waves)).or_default();
             held.push((shard, wave));
@@ -114,7 +116,7 @@ impl Pinning<'_> {
             }
         }
         for (input, wanted) in wanted {
-            for key in self.keys(self.plan.graph.inputs[input].lineage, true) {
+            for key in self.keys(self.plan.graph.inputs[input].lineage, true).into_keys() {
                 let Extent::Column(split, column, _) = key.extent else { continue };
                 let count = self.pinned.holdings.columns.entry(input).or_default().entry(split).or_default();
                 *count += usize::from(wanted.contains(&column));
@@ -125,13 +127,14 @@ impl Pinning<'_> {
     /// They must not make way for the very tables that are built from them.
     fn matches(&mut self) {
         for fetch in (0..self.plan.stages.len()).flat_map(|stage| fingerprint_fetches(self.plan, stage)) {
-            self.keys(fetch.rows, false).into_iter().for_each(|key| self.touch(key, self.entries.clock + 1));
+            self.keys(fetch.rows, false).into_keys().for_each(|key| self.touch(key, self.entries.clock + 1));
         }
     }
 
-    fn keys(&self, fingerprint: u128, with_files: bool) -> BTreeSet<Key> {
+    fn keys(&self, fingerprint: u128, with_files: bool) -> BTreeMap<Key, Option<Hold>> {
         let files = if with_files { self.cache.files.keys(fingerprint) } else { Vec::new() };
-        of_fingerprint(&self.entries.by_key, fingerprint).map(|(key, _)| *key).chain(files).collect()
+        let files = files.into_iter().map(|(key, hold)| (key, Some(hold)));
+        of_fingerprint(&self.entries.by_key, fingerprint).map(|(key, _)| (*key, None)).chain(files).collect()
     }
 
     fn pin(&mut self, key: Key) {
