@@ -8,8 +8,10 @@ One host cannot answer these, because its workers share a few cores, one page ca
 2. What have narrow ways, mirrors and manifests done to a run over 10 billion claims on 400 workers, against fc3fce1? Where does the rest of its time go?
 3. Does each size's slowest 1% stay within three times its time alone, when the network and the store are shared too?
 4. Does a catalog on 4 cores survive the start of 400 and of 1,000 workers, and a real loss of power?
+5. Does a cold giant slow small runs through what it asks of the store and the network, so that a narrower window would spare them? Three machines answer that.
+6. What is left of the day's tail, once the queue is mended?
 
-The last three are about 400 workers with a core each, so they need 50 such machines.
+The others are about 400 workers with a core each, so they need 50 such machines.
 
 ## The fleets
 
