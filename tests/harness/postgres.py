@@ -122,6 +122,9 @@ class Postgres:
             # The host has room for only a few thousand segments of shared memory, and keeps them until it restarts.
             _, segment = (self.data / "postmaster.pid").read_text().splitlines()[6].split()
             subprocess.run(["ipcrm", "--shmem-id", segment], capture_output=True)
+            # Their pid may be another's by the next start.
+            for lock in (self.data / "postmaster.pid", *self.folder.glob(".s.PGSQL.*.lock")):
+                lock.unlink()
 
     def back_up(self):
         address = "-h", self.folder, "-p", str(self.port), "-U", "admin"

@@ -8,6 +8,7 @@ from pathlib import Path
 
 # The kernel's flag for a child that has yet to start its own program. Until then it shows its parent's memory.
 FORKED_ONLY = 0x40
+COLLECTED_TICKS = slice(13, 15)
 
 
 def stat(pid):
@@ -17,11 +18,14 @@ def stat(pid):
 
 def family(pid):
     """The `stat` of a process, and of each of its children."""
-    stats = [stat(pid)]
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            stats += map(stat, children.read_text().split())
-    return stats
+    while True:
+        stats = [stat(pid)]
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                stats += map(stat, children.read_text().split())
+        # The time of a child that was collected meanwhile would be in none of them.
+        if stat(pid)[COLLECTED_TICKS] == stats[0][COLLECTED_TICKS]:
+            return stats
 
 
 def resident_pages(pid):
