@@ -23,7 +23,7 @@ holds, and the entry of the first of those names the payer. For large blocks tha
 and most of them cost one comparison. The table takes a thousandth of the heap.
 
 **The size of the process decides when, and the accounts decide who** (`sandbox/guard.rs`). An account also counts capacity
-that was never touched, so it would stop runs that fit. The limit is the budget plus 96 MiB. So a tiny budget sends all rows
+that was never touched, so it would stop runs that fit. The limit is the budget plus 96 MiB, less [up to 12 for stopping a run](bugs/N-memory-a-small-budget-is-not-kept.md). So a tiny budget sends all rows
 at rest to disk, and leaves operators about 40 MiB.
 Past the limit, the worker
 

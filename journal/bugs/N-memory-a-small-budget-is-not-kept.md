@@ -26,4 +26,9 @@ texts once more. Time was not measured.
 **Attempts that failed.** Taking the budget as it is, with checks before functions alone, left peaks of up to 172 MiB over the budget.
 Without the 40 MiB that operators may always have, one of 69 runs in the scene `spilling`, whose workers have 2 MiB, was paused at 25 MiB.
 
+**The program comes back.** Later the test's texts, at a budget of 128 MiB, peaked at 227 to 251 MiB of the 258 allowed, in 12 runs. Sampling showed why:
+shedding unmaps all but 8 to 23 MiB of the program, rows take that room, and stopping the run maps up to 41 MiB again. So the guard now acts 12 MiB sooner, or an eighth of the
+budget if that is less. In a less optimized build, the peaks went from 239 to 249 MiB (8 runs) to 225 to 242 (9 runs). A smaller allowance for every budget was
+not tried: it would take a quarter of what a tiny budget leaves its operators.
+
 **What it assumes.** An allocation still cannot be refused. Code that takes tens of MiB in one step must say so first.

@@ -8,12 +8,17 @@ use crate::Executors;
 
 /// What a worker may have beyond its budget, for its code and its connections.
 const OWN_BYTES: u64 = 96 << 20;
+/// Shedding unmaps the program, so rows can take its place, and stopping a run maps much of it again. This is kept free for that.
+const STOPPING_BYTES: u64 = 12 << 20;
+/// But no more than this part of a budget, as a tiny one has no room to spare.
+const STOPPING_DIVISOR: u64 = 8;
 
 struct Worker(Arc<Executors>);
 
 /// Does nothing where the system does not tell the process's size, as in the simulator.
 pub(crate) fn guard(executors: &Arc<Executors>) {
-    let limit_bytes = executors.memory.budget_bytes.saturating_add(OWN_BYTES);
+    let budget_bytes = executors.memory.budget_bytes;
+    let limit_bytes = budget_bytes.saturating_add(OWN_BYTES) - STOPPING_BYTES.min(budget_bytes / STOPPING_DIVISOR);
     if executors.host.runtime.resident_bytes().is_some()
         && let Err(error) = start_guard(Worker(executors.clone()), limit_bytes as usize)
     {
