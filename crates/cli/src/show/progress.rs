@@ -37,8 +37,8 @@ pub struct Progress {
     style: Style,
     /// The phase and reason that the user last heard of.
     told: (Phase, Option<String>),
-    /// When the outage began, and whether the user has heard of it.
-    outage: Option<(Instant, bool)>,
+    /// When the outage began, and what the user has heard of it.
+    outage: Option<(Instant, Outage)>,
     has_had_versions: bool,
 }
 
@@ -77,9 +77,8 @@ impl Progress {
                 self.show_status(&page.status);
             }
             Event::Outage(error) => {
-                let (since, is_told) = self.outage.get_or_insert((Instant::now(), false));
-                if !*is_told && since.elapsed() > OUTAGE_WORTH_TELLING {
-                    *is_told = true;
+                let (since, outage) = self.outage.get_or_insert((Instant::now(), Outage::default()));
+                if outage.is_news(since.elapsed(), error.to_string()) {
                     note(format_args!("waiting for the cluster: {error}"));
                 }
             }
@@ -87,7 +86,7 @@ impl Progress {
     }
 
     fn show_status(&mut self, status: &RunStatus) {
-        let was_out = self.outage.take().is_some_and(|(_, is_told)| is_told);
+        let was_out = self.outage.take().is_some_and(|(_, outage)| outage.cause.is_some());
         // A run that is queued for no reason is about to begin.
         let is_plain = status.phase == Phase::Queued && status.reason.is_none();
         let now = (if is_plain { Phase::Running } else { status.phase }, status.reason.clone());
@@ -118,4 +117,30 @@ impl Drop for Progress {
             BAR.lock().expect("no holder panics").take();
         }
     }
+}
+
+/// The last line about an outage.
+#[derive(Default)]
+struct Outage {
+    cause: Option<String>,
+    had_lasted: Duration,
+}
+
+impl Outage {
+    /// Whether to tell this cause. Nodes may take turns with theirs, so the lines come ever more seldom.
+    fn is_news(&mut self, has_lasted: Duration, cause: String) -> bool {
+        let is_news = has_lasted > OUTAGE_WORTH_TELLING.max(2 * self.had_lasted) && self.cause.as_ref() != Some(&cause);
+        if is_news {
+            *self = Self { cause: Some(cause), had_lasted: has_lasted };
+        }
+        is_news
+    }
+}
+
+#[test]
+fn a_new_cause_of_an_outage_is_told() {
+    let mut outage = Outage::default();
+    let causes = [(0, "down"), (2, "down"), (3, "closed"), (5, "closed"), (60, "closed"), (61, "down")];
+    let told = causes.iter().filter(|&&(seconds, cause)| outage.is_news(Duration::from_secs(seconds), cause.into()));
+    assert_eq!(Vec::from_iter(told.map(|it| it.0)), [2, 5, 61]);
 }
