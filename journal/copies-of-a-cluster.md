@@ -42,6 +42,8 @@ not measured on a large fleet.
 
 **A wrong guess.** A refusal after 1 s was thought to come safely before the failure detector's 1.5 s. But the detector added up the waits of
 connections that followed each other, and called the peer silent. A drain then believed that peer's old entry. A refusal now starts the count again.
+That still left only 0.5 s, in every call. With nodes stopped at random for up to 0.6 s, a drain again counted on such a peer. Now only the first second after a new tag is shown is
+spent waiting, and later callers wait 0.1 s. The story `old_tag` failed in 3 of 8 seeds before, and in none of 40 after.
 
 ## etcd's data
 

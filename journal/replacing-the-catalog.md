@@ -54,6 +54,10 @@ look as if the mirrors covered them. But each keeps a promise in a history that 
   cannot talk to its peers until it has their tag also knows of a restore by then. It had the tag half a second earlier, and in that time handed its files to peers whose
   record lacked them. Seed 3067000005 of `outdated_drain` showed it, once other changes had shifted its timing. A handover now counts only if it
   begins and ends in one term that lacks nothing of this disk. The check after it alone is not enough: a rescue may end between the peers' removal and that check. 400 seeds pass.
+- **The first rescue was taken for the last.** A worker that is sent no batches knows only the one that it noted at its start. So a mirror with a stale copy could
+  set it free, and it then removed the files of a run that only a newer copy had. Reading the tests of recovered runs for what they leave to chance showed that, and the story `stale_copy` lost the files.
+  Standing still until every mirror is back would let one dead machine keep all others off the roster. So only the files wait (`old_files.rs`), as [they did before](bugs/N-catalog-a-recovered-run-lacks-files.md),
+  and so does a drain. A mirror that the catalog had enrolled or forgotten before is not waited for.
 - The plan put `mirrors/` and the migration at 1,320 lines. They have twice that: catching up, snapshots, scrubbing and the choice of whom to ask are not in the rule.
 - It had the launcher's reading of etcd's files go, some 850 lines. Tests that lose every worker's disk rely on the catalog's last one, so that stays.
 

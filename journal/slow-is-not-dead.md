@@ -114,3 +114,9 @@ timer and 6.6 s without, before gateways. With everything above:
 
 When all 32 workers of one machine were frozen in the loop, the next epoch, of 288 workers, began 2.8 s later. That was
 before gateways.
+
+## A worker that only another has lost
+
+A coordinator gave a worker that was reported lost 50 ms to answer, so that a recovery does not wait for the dead twice. A busy worker behind a partial partition missed that. It then counted as dead,
+and a run of seven does not grow by one for a machine that was down. A longer wait for all would slow every recovery from a freeze. So a worker is no suspect if it has answered the coordinator within
+the last second, which no silent one has. The story `busy_pair` failed in 7 of 8 seeds before, and in none of 40 after. In a grid the coordinator calls only the hubs, so the others still get 50 ms.

@@ -69,6 +69,20 @@ that they are to bring about.
 The price is that a random kill falls inside a sync more rarely. An independent check accepted both changes and named the tests that stay `on_disk`: the random faults, the damaged disks, the inputs'
 identities and the stored formats. Slow and stalled disks are injected on purpose by `stall_fsync.c` and by the simulator.
 
+## The tests of the catalog and of inputs
+
+Each was read against the code, and then run while its nodes were stopped at random, for up to 0.6 or 0.9 s and one of them most of the time. In one round the test itself also slept for up to 2 s between its steps.
+Of 628 such runs three failed, each for a fault of the product:
+
+| test | cause |
+| --- | --- |
+| a drain beside a worker that the recovery has done without | [It passed for silent](copies-of-a-cluster.md#the-tag). |
+| a worker comes back after a partial partition | [It had 50 ms to answer](slow-is-not-dead.md#a-worker-that-only-another-has-lost). |
+| a follower meets another cluster's worker | It told only an outage's first cause, so the stranger had to be up within a second. A new cause is now told, once the outage has lasted twice as long. |
+
+Two gaps in the harness were found by reading, and were not seen to fail a test. A fleet counted as founded once one worker answered, when the others' disks might not count yet, nor the third member vote. It now waits for `/ready` and for every vote.
+And SIGSTOP takes effect only when one thread gets a processor, so a node could go on while its folder was copied. `pause` now waits for every thread.
+
 ## Result
 
 From a fresh clone, 07ae7480 took 1,053 s: the build ended after 360 s, the busy stages after 591 s, and the timed ones after 1,040 s. On the disk the timed stage had taken 679 s, and now it takes 449.

@@ -16,6 +16,8 @@ from .fleet import Fleet, kill, preloaded, start
 from .test_forgetful_catalog import OUTSIDE, ask, back_up_running, wait_for_refusal
 from .test_large_fleet import call_etcd, write_entries
 
+OTHER_CATALOG = "does not report to the same catalog"
+
 
 def listed(fleet, worker):
     workers = map(json.loads, fleet.command("status", "--workers", "--json").stdout.splitlines())
@@ -252,9 +254,12 @@ def test_a_drain_does_not_count_on_a_machine_that_only_a_restored_catalog_has(tm
         assert "fewer than two machines" in fleet.command("drain", needed.name, check=False).stderr
 
 
-def restore_and_recover(fleet, asked):
+def recover_without(fleet, outsider, asked):
+    fleet.cut([outsider], fleet.members)
     restore_the_catalog(fleet)
     wait_for("the recovery", lambda: ask(fleet, [asked], "status").returncode == 0)
+    # Before its first refusal it waits for the catalog, and may pass for silent meanwhile.
+    wait_for("its refusal", lambda: OTHER_CATALOG in ask(fleet, [asked], "status", "--workers").stdout)
 
 
 def test_nor_on_one_that_has_begun_to_drain_since(namespaces, tmp_path):
@@ -284,8 +289,7 @@ def test_nor_on_one_that_the_recovery_has_done_without(namespaces, tmp_path):
         needed, _, leaver, unheard = fleet.workers
         FedRun(fleet, tmp_path / "run").finish()
         back_up_running(fleet.members)
-        fleet.cut([unheard], fleet.members)
-        restore_and_recover(fleet, needed)
+        recover_without(fleet, unheard, needed)
         wait_for("the first drain", lambda: ask(fleet, [needed], "drain", leaver.name, "--no-wait").returncode == 0)
         wait_for_refusal(fleet, [needed], "fewer than two machines", "drain", needed.name, "--no-wait")
 
@@ -300,12 +304,11 @@ def test_a_drain_holds_although_a_restored_catalog_lists_an_earlier_process(is_s
         leaver.start()
         fleet.wait_until_ready()
         # It reaches its peers, but cannot mend its own entry.
-        fleet.cut([leaver], fleet.members)
-        restore_and_recover(fleet, asked)
+        recover_without(fleet, leaver, asked)
         if is_silent:
             leaver.pause()
         else:
-            wait_for_refusal(fleet, [asked], "does not report to the same catalog", "drain", leaver.name, "--no-wait")
+            wait_for_refusal(fleet, [asked], OTHER_CATALOG, "drain", leaver.name, "--no-wait")
             fleet.network.heal()
         baton("drain", leaver.name, "--no-wait", "--cluster", asked.address, binary=fleet.binary)
         fleet.mend()

@@ -596,6 +596,8 @@ def test_a_run_whose_id_was_taken_gets_back_the_files_of_machines_that_were_not_
         start_early(fleet, early)
         start(late)
         [recovered] = wait_for("the old run", lambda: ids_of(fleet, uid))
+        # A mirror that had not got the last batch may be the first to put it back.
+        fleet.wait_for_phase(recovered, "finished")
         assert count_rows(fleet, recovered, tmp_path / "out") == 600_000
 
 

@@ -10,12 +10,13 @@ use baton_store::{LocalStore, Store};
 
 use crate::{
     fleet::Fleet,
+    identity::Renewals,
     membership::Membership,
     mirrors::{confirm::Confirmer, follow::Follower, gate::Gate, local::LocalMirror},
+    old_files::OldFiles,
     orphans::Orphans,
     registry::Registry,
     room::Room,
-    shared_reads::SharedReads,
     submissions::SubmissionStore,
 };
 
@@ -33,8 +34,9 @@ pub struct Cluster {
     pub local_store: Arc<LocalStore>,
     /// Those on all workers.
     pub store: Store,
-    pub(crate) tag_reads: SharedReads<()>,
+    pub(crate) renewals: Renewals,
     pub(crate) orphans: Orphans,
+    pub(crate) old_files: OldFiles,
 }
 
 impl Cluster {
@@ -68,8 +70,8 @@ impl Cluster {
         });
         let room = Room::new(registry.clone(), catalog_bytes);
         let submissions = Arc::new(SubmissionStore::new(registry.clone(), store.clone(), room));
-        let (tag_reads, orphans) = (SharedReads::new(), Orphans::default());
-        Arc::new(Self { fleet, membership, registry, submissions, local_store, store, tag_reads, orphans })
+        let (renewals, orphans, old_files) = (Renewals::new(), Orphans::default(), OldFiles::default());
+        Arc::new(Self { fleet, membership, registry, submissions, local_store, store, renewals, orphans, old_files })
     }
 
     /// Whether this worker's files may be those of runs that the catalog [has lost](crate::rescue).

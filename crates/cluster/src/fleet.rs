@@ -41,6 +41,8 @@ const LONGEST_RETRY: Duration = Duration::from_millis(200);
 const WARNING_GAP: Duration = Duration::from_secs(12);
 /// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(50);
+/// Less than the failure detector takes to give a worker up.
+const JUST_NOW: Duration = Duration::from_secs(1);
 
 /// The members of the cluster as this worker knows them, and its way of calling them.
 pub struct Fleet {
@@ -66,6 +68,8 @@ pub struct Fleet {
     /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
+    /// When each last answered a call.
+    answered_at: Mutex<BTreeMap<String, Instant>>,
     /// For [`Fleet::outsiders`]: whether each is one, and whether it is being asked.
     outsiders: Mutex<BTreeMap<String, (bool, bool)>>,
     /// Those whose disks did not answer, at their last health checks.
@@ -119,6 +123,7 @@ impl Fleet {
             list_reads: SharedReads::new(),
             lives: Mutex::default(),
             suspects: Mutex::default(),
+            answered_at: Mutex::default(),
             outsiders: Mutex::default(),
             stalled_disks: Mutex::default(),
             backoff: Mutex::default(),
@@ -442,6 +447,11 @@ impl Fleet {
         self.suspects.lock().insert(name.into());
     }
 
+    /// If so, whoever has just given this worker up for its silence is only cut off from it.
+    pub fn has_just_answered(&self, name: &str) -> bool {
+        self.answered_at.lock().get(name).is_some_and(|at| at.elapsed() < JUST_NOW)
+    }
+
     /// Makes a call. A member whose call fails is a suspect until one succeeds.
     pub async fn call<R: Rpc>(&self, member: &Member, request: &R) -> Result<R::Reply, NetError> {
         self.call_at(&member.name, &member.address, request).await
@@ -458,7 +468,10 @@ impl Fleet {
             None => answer.await,
         };
         match answer {
-            Ok(_) => drop(self.suspects.lock().remove(name)),
+            Ok(_) => {
+                self.suspects.lock().remove(name);
+                self.answered_at.lock().insert(name.into(), Instant::now());
+            }
             Err(_) => self.suspect(name),
         }
         Ok(rpc::decode_reply::<R>(&answer?))

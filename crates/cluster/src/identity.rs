@@ -7,12 +7,35 @@
 use std::time::Duration;
 
 use baton_net::Tag;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, shared_reads::SharedReads};
 
 /// A peer waits for this, and is then told that the tags differ. It is less than a failure detector waits.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Later peers with the same tag wait only this long. Or a worker that is cut off from the catalog would seem silent whenever it is a little slow.
+const REPEATED_RENEWAL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A worker's attempts to bring its tag up to date.
+pub(crate) struct Renewals {
+    reads: SharedReads<()>,
+    /// The last tag that a peer has shown, and when it was first shown.
+    shown: Mutex<Option<(Tag, Instant)>>,
+}
+
+impl Renewals {
+    pub fn new() -> Self {
+        Self { reads: SharedReads::new(), shown: Mutex::default() }
+    }
+
+    fn time_limit(&self, other: Tag) -> Duration {
+        let mut shown = self.shown.lock();
+        shown.take_if(|(tag, _)| *tag != other);
+        let (_, since) = shown.get_or_insert((other, Instant::now()));
+        RENEWAL_TIMEOUT.saturating_sub(since.elapsed()).max(REPEATED_RENEWAL_TIMEOUT)
+    }
+}
 
 impl Cluster {
     /// This worker's tag. Until its catalog has answered it has none, and talks to no one.
@@ -27,8 +50,8 @@ impl Cluster {
             let catalog = self.fleet.catalog.clone();
             async move { catalog.get("").await.map(drop) }
         };
-        let _ = timeout(RENEWAL_TIMEOUT, self.tag_reads.after(other, read)).await;
-        if !self.registry.is_open() {
+        let answer = timeout(self.renewals.time_limit(other), self.renewals.reads.after(other, read)).await;
+        if answer.is_err() || !self.registry.is_open() {
             self.registry.gate.doubts.notify_one();
         }
     }

@@ -19,7 +19,7 @@
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `pieces` | the large submissions of disk format 8 |
 //! | `repair`, `agenda`, `deletions`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
-//! | `rescue` | what is saved after more faults than the mirrors allow for |
+//! | `rescue`, `old_files` | what is saved after more faults than the mirrors allow for |
 
 mod agenda;
 mod answer;
@@ -39,6 +39,7 @@ mod member_list;
 mod membership;
 mod message;
 mod mirrors;
+mod old_files;
 mod orphans;
 pub mod partial_partitions;
 mod pieces;
@@ -88,7 +89,7 @@ impl Cluster {
         host.spawn(membership.follower.clone().run());
         host.spawn(mirrors::join::run(membership.follower.clone(), membership.has_joined.clone()));
         host.spawn(mirrors::silence::run(fleet.clone(), registry.confirmer.clone()));
-        host.spawn(rescue::run(membership.clone(), self.local_store.clone()));
+        host.spawn(rescue::run(self.clone()));
         host.spawn(repair::watch_disk(self.clone()));
         host.spawn(repair::run(self.clone()));
     }

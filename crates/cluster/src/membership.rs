@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::{
     mirrors::{enrolment, follow::Follower},
     registry::Registry,
+    rescue,
 };
 
 /// See the module.
@@ -37,9 +38,11 @@ impl Membership {
         self.follower.local.has_read_disk()
     }
 
-    /// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog is closed, in which case
-    /// it may not list the worker.
+    /// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog may wait for that
+    /// worker without listing it.
     pub async fn forget(&self, name: &str) -> Result<bool, Unavailable> {
-        enrolment::forget(&self.registry.fleet, &self.registry.confirmer, name).await
+        let Registry { fleet, confirmer, .. } = &*self.registry;
+        let is_closed = enrolment::forget(fleet, confirmer, name).await?;
+        Ok(is_closed || (fleet.named(name).is_none() && rescue::forget(&self.registry, name).await?))
     }
 }

@@ -99,12 +99,17 @@ async fn look_after(cluster: &Cluster, run: &RunKey, head: &mut Option<KnownHead
         return Finding { is_settled: files.is_empty(), lacks_copies: false };
     }
     let had_ended = has_ended(cluster, run);
+    // Before the record is read, which a rescue may change until they are given up.
+    let old = BTreeSet::from_iter(files.iter().copied().filter(|file| cluster.old_files.may_include(run, file)));
     let (files, garbage) = find_garbage(cluster, run, files, head).await;
-    for file in garbage.iter().flatten() {
+    for file in garbage.iter().flatten().filter(|file| !old.contains(file)) {
         cluster.local_store.remove(run, file).await;
     }
-    cluster.orphans.sweep(&cluster.registry, &cluster.local_store, run, &files).await;
-    Finding { is_settled: had_ended && garbage.is_some(), lacks_copies: repair(cluster, run, &files).await }
+    if old.is_empty() {
+        cluster.orphans.sweep(&cluster.registry, &cluster.local_store, run, &files).await;
+    }
+    let is_settled = had_ended && garbage.is_some() && old.is_empty();
+    Finding { is_settled, lacks_copies: repair(cluster, run, &files).await }
 }
 
 #[derive(Default)]

@@ -2,11 +2,12 @@
 //! catalog and of every machine that it then listed. So nothing is promised here, but that saved versions are not thrown away.
 //!
 //! A worker whose disk knows of such a batch removes no file, and is no mirror, until some copy that has the batch was rescued.
+//! Its [old files](crate::old_files) stay for longer.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-use baton_catalog::Unavailable;
-use baton_mirror::Position;
+use baton_catalog::{Range, Unavailable};
+use baton_mirror::{Header, Position};
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
     record::RunRecord,
@@ -17,51 +18,108 @@ use bytes::Bytes;
 use tokio::time::sleep;
 
 use crate::{
-    membership::Membership,
+    cluster::Cluster,
+    fleet::name_some,
     mirrors::{
-        layout::{Changes, LINEAGE, RUNS},
+        layout::{Changes, ENROLLED, LINEAGE, RUNS},
         lineage::{Lineage, covers},
         state::{pack, restarted, unpack},
     },
+    old_files::Files,
     registry::{Registry, parse, submission_key},
 };
 
 const RETRY: Duration = Duration::from_millis(250);
+/// A look for newer copies lists every member, and a dead one may be awaited for long.
+const LOOK_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 /// So much of an id leaves room for what a run gets if its own has been taken.
 const KEPT_ID_BYTES: usize = 100;
 /// Is in the id of such a run. A later copy may yet give it more versions.
 pub(crate) const RECOVERED: &str = "-recovered-";
 
-pub(crate) async fn run(membership: Arc<Membership>, store: Arc<LocalStore>) {
-    let follower = &membership.follower;
+pub(crate) async fn run(cluster: Arc<Cluster>) {
+    let (follower, mut moved_for) = (&cluster.membership.follower, BTreeSet::new());
     loop {
-        let overlooked = follower.overlooked.wait(|it| *it).await;
-        let old = loop {
-            match store.inventory().await {
-                Ok(old) => break old,
-                Err(_) => sleep(RETRY).await,
+        let overlooked = follower.overlooked.peek(|it| *it);
+        match (cluster.old_files.get(&*cluster.fleet.host.disk).await, overlooked) {
+            (Err(_), _) => {}
+            (Ok(old), Some(overlooked)) => _ = rejoin(&cluster, old, overlooked).await,
+            (Ok(old), None) if old.is_empty() => {
+                follower.overlooked.until(Option::is_some).await;
+                continue;
             }
-        };
-        while follower.overlooked.peek(|it| *it == Some(overlooked)) {
-            if rescue(&membership, &store, &old, overlooked).await.is_ok() && follower.local.wipe().await.is_ok() {
-                follower.overlooked.update(|it| *it = None);
-                follower.gate.doubts.notify_one();
+            (Ok(old), None) => {
+                let _ = await_newer_copies(&cluster, old, &mut moved_for).await;
+                sleep(LOOK_GAP_PER_MEMBER * cluster.fleet.size() as u32).await;
             }
-            sleep(RETRY).await;
         }
+        sleep(RETRY).await;
     }
 }
 
-async fn rescue(
-    membership: &Membership,
-    store: &LocalStore,
-    old: &[(RunKey, Vec<FileName>)],
-    overlooked: Position,
+/// Lets this worker be a mirror again, once the batch has been rescued.
+async fn rejoin(cluster: &Cluster, mut old: Files, overlooked: Position) -> io::Result<()> {
+    let follower = &cluster.membership.follower;
+    for (run, files) in cluster.local_store.inventory().await? {
+        old.entry(run).or_default().extend(files);
+    }
+    while follower.overlooked.peek(|it| *it == Some(overlooked)) {
+        if rescue(cluster, &mut old, overlooked).await.is_ok()
+            && cluster.old_files.set(&*cluster.fleet.host.disk, old.clone()).await.is_ok()
+            && follower.local.wipe().await.is_ok()
+        {
+            follower.overlooked.update(|it| *it = None);
+            follower.gate.doubts.notify_one();
+        }
+        sleep(RETRY).await;
+    }
+    Ok(())
+}
+
+/// Moves the `old` files after each further rescue, and leaves the rest to repair once there can be no more.
+async fn await_newer_copies(
+    cluster: &Cluster,
+    mut old: Files,
+    moved_for: &mut BTreeSet<Position>,
 ) -> Result<(), Unavailable> {
-    let (registry, local) = (&membership.registry, &membership.follower.local);
+    let found = cluster.registry.catalog.read(&[Range::key(LINEAGE), Range::prefix(ENROLLED).keys_only()]).await?;
+    let Lineage { rescued, lost_mirrors: mut unheard, .. } = unpack(&found[0].first().ok_or_else(restarted)?.value)?;
+    // A worker enrols only after its own copy has been rescued.
+    found[1].iter().for_each(|entry| _ = unheard.remove(&entry.key[ENROLLED.len()..]));
+    if rescued != *moved_for {
+        move_all(cluster, &mut old).await?;
+        *moved_for = rescued;
+        if !unheard.is_empty() && !old.is_empty() {
+            tracing::warn!(
+                "this worker keeps its old files, as the catalog had lost runs, and these may know of more: {}. \
+                 Start them, or run `baton forget WORKER` for each that is gone for good",
+                name_some(unheard.iter())
+            );
+        }
+    }
+    if unheard.is_empty() {
+        // Repair goes by the records that this worker has seen.
+        cluster.registry.get_many(&Vec::from_iter(std::mem::take(&mut old).into_keys().map(|run| run.id))).await?;
+    }
+    cluster.old_files.set(&*cluster.fleet.host.disk, old).await.map_err(|error| Unavailable(error.to_string()))
+}
+
+/// No old file waits for this worker any more. Gives whether any might have.
+pub(crate) async fn forget(registry: &Registry, name: &str) -> Result<bool, Unavailable> {
+    let Some(entry) = registry.catalog.get(LINEAGE).await? else { return Ok(false) };
+    let mut lineage: Lineage = unpack(&entry.value)?;
+    let was_awaited = lineage.lost_mirrors.remove(name);
+    if was_awaited {
+        registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or_else(restarted)?;
+    }
+    Ok(was_awaited)
+}
+
+async fn rescue(cluster: &Cluster, old: &mut Files, overlooked: Position) -> Result<(), Unavailable> {
+    let (Cluster { membership, registry, .. }, local) = (cluster, &cluster.membership.follower.local);
     let entry = registry.catalog.get(LINEAGE).await?.ok_or_else(restarted)?;
     let mut lineage: Lineage = unpack(&entry.value)?;
-    if let Some(own) = local.head().await.report.position()
+    if let Some(header @ Header { position: own, .. }) = local.head().await.report.copy
         && !covers(&lineage.rescued, own)
         && !covers(&lineage.opened_at, own)
     {
@@ -78,10 +136,11 @@ async fn rescue(
             membership.revoke(&name, up_to_ms).await?;
         }
         lineage.rescued.insert(own);
+        lineage.lost_mirrors.extend(header.rosters().flat_map(|roster| roster.mirrors()).cloned());
         registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or_else(restarted)?;
     }
-    for (run, files) in old.iter().filter(|_| !lineage.rescued.is_empty()) {
-        move_files(registry, store, run, files).await?;
+    if !lineage.rescued.is_empty() {
+        move_all(cluster, old).await?;
     }
     covers(&lineage.rescued, overlooked).then_some(()).ok_or_else(restarted)
 }
@@ -153,17 +212,27 @@ fn recovered_prefix(id: &str) -> String {
     format!("{id:.KEPT_ID_BYTES$}{RECOVERED}")
 }
 
+/// Takes those that it has moved off the list.
+async fn move_all(Cluster { registry, local_store, .. }: &Cluster, old: &mut Files) -> Result<(), Unavailable> {
+    for run in Vec::from_iter(old.keys().cloned()) {
+        if move_files(registry, local_store, &run, &old[&run]).await? {
+            old.remove(&run);
+        }
+    }
+    Ok(())
+}
+
 /// Copies a run's files to those that were set aside from its name. Repair removes the ones that a record does not need, but
-/// for originals that look as if they were still to be committed.
+/// for originals that look as if they were still to be committed. Gives whether there is such a run.
 async fn move_files(
     registry: &Registry,
     store: &LocalStore,
     run: &RunKey,
-    files: &[FileName],
-) -> Result<(), Unavailable> {
+    files: &BTreeSet<FileName>,
+) -> Result<bool, Unavailable> {
     let recovered = registry.list_prefixed(&recovered_prefix(&run.id)).await?.into_iter();
     let recovered = Vec::from_iter(recovered.filter(|it| !it.is_deleted() && it.run.generation == run.generation));
-    let Some(now) = registry.get(&run.id).await?.record.filter(|_| !recovered.is_empty()) else { return Ok(()) };
+    let Some(now) = registry.get(&run.id).await?.record.filter(|_| !recovered.is_empty()) else { return Ok(false) };
     for file in files {
         for record in &recovered {
             let outcome = match store.handle(Request::Get(run.clone(), *file)).await {
@@ -181,7 +250,7 @@ async fn move_files(
             store.remove(run, file).await;
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 #[cfg(test)]

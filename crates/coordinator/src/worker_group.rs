@@ -61,7 +61,10 @@ impl Blocklist {
         match retryable_failure {
             RetryableFailure::Lost { worker, is_dead, .. } => {
                 let lost = worker_group.get(*worker).unwrap_or(&worker_group[reporter]);
-                fleet.suspect(&lost.name);
+                // A suspect has only a moment to answer. One that missed it would be left out as if it had died, also after its cut has healed.
+                if *is_dead || !fleet.has_just_answered(&lost.name) {
+                    fleet.suspect(&lost.name);
+                }
                 if !is_dead {
                     blamed.extend(
                         [lost, &worker_group[reporter]].into_iter().filter(|member| member.name != fleet.me.name),

@@ -500,3 +500,18 @@ fn a_small_fleet_does_not_wait_for_the_many_workers_that_have_left() {
 fn an_epoch_that_was_shown_just_after_the_catalog_started_does_not_go_back() {
     check("lone_epochs", 12, ("statuses that left out an epoch which was not confirmed", 6));
 }
+
+#[test]
+fn a_lost_runs_files_outlive_the_rescue_of_a_copy_that_lacks_it() {
+    check("stale_copy", 12, ("runs whose holders waited for the newest copy of the catalog", 4));
+}
+
+#[test]
+fn a_worker_with_an_old_tag_is_not_taken_for_silent() {
+    check("old_tag", 8, ("slow outsiders that were not called silent", 8));
+}
+
+#[test]
+fn a_busy_worker_that_was_cut_off_from_another_comes_back() {
+    check("busy_pair", 8, ("busy workers that came back after a cut", 8));
+}

@@ -22,6 +22,9 @@ pub(crate) struct Lineage {
     pub forgotten: BTreeMap<String, Term>,
     /// The copies whose runs have been [rescued](crate::rescue).
     pub rescued: BTreeSet<Position>,
+    /// The mirrors that those copies name. One that has not enrolled may have a newer copy.
+    #[serde(default)]
+    pub lost_mirrors: BTreeSet<String>,
 }
 
 impl Stored for Lineage {

@@ -13,7 +13,7 @@
 mod batches;
 pub(crate) mod confirm;
 pub(crate) mod confirmed;
-mod copy;
+pub(crate) mod copy;
 pub(crate) mod enrolment;
 pub(crate) mod follow;
 pub(crate) mod gate;

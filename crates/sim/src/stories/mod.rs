@@ -7,6 +7,7 @@ mod absent_replicas;
 mod bad_disk;
 mod bad_mounts;
 mod blank_workers;
+mod busy_pair;
 mod cancelled_planning;
 mod congestion;
 mod cut_off_worker;
@@ -183,6 +184,9 @@ const STORIES: &[(&str, Story)] = &[
     ("endless", |cluster, seed| endless::story(cluster, seed).boxed()),
     ("ended_runs", |cluster, seed| years::of_ended_runs(cluster, seed).boxed()),
     ("large_catalog", |cluster, seed| years::of_a_large_catalog(cluster, seed).boxed()),
+    ("stale_copy", |cluster, seed| old_files::beside_a_stale_copy(cluster, seed).boxed()),
+    ("old_tag", |cluster, seed| unjoined_worker::with_an_old_tag(cluster, seed).boxed()),
+    ("busy_pair", |cluster, seed| busy_pair::story(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

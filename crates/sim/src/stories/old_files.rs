@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use baton_cluster::CatalogState;
 use baton_protocol::record::RunRecord;
 use tokio::time::{sleep, timeout};
 
@@ -253,6 +254,59 @@ pub async fn beside_a_drained_witness(cluster: Arc<Cluster>, seed: u64) {
     }
     if held > 0 {
         world.count("holders that waited for the members that a drained worker knew of");
+    }
+}
+
+/// The cluster goes back to its founders, and another run takes the id. The first copy of the catalog to return is too old to have the
+/// lost run. The holders of its files come with that one, and start once more before any newer copy is back. One machine never is.
+pub async fn beside_a_stale_copy(cluster: Arc<Cluster>, seed: u64) {
+    let world = &cluster.world;
+    start_machines(&cluster, 2).await;
+    sleep(AT_REST).await;
+    let backup = Backup::take(world);
+    let [stale, _] = join_two_and_lose_a_founder(&cluster).await;
+    let mut joined =
+        Vec::from_iter([3].into_iter().chain((4..10 + seed as usize % 6).map(|machine| cluster.add(machine))));
+    sleep(2 * AT_REST).await;
+    let dead = joined.pop().expect("some have joined");
+    cluster.lose(dead);
+    cluster.kill(stale);
+    let (stream, _run) = stream_up_to(&cluster, seed, 3).await;
+    sleep(AT_REST).await;
+
+    let value = |key: &str| world.catalog.lock().entries[key].value.clone();
+    let record: RunRecord = serde_json::from_slice(&value("runs/run")).expect("it is a record");
+    let mirrors = CatalogState::decode(&value(CatalogState::KEY)).expect("it is the state").holders;
+    let (late, early): (Vec<_>, Vec<_>) = joined.into_iter().partition(|&node| mirrors.contains(&name(node)));
+    let head = record.saved.expect("it has saved versions").head;
+    let holders_under = |run| {
+        let drives = world.drives.lock();
+        early.iter().filter(|&&node| durable::any_copy(&drives[node..=node], run, &head).is_some()).count()
+    };
+    let holders = holders_under(&record.run);
+    cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+    restore_founders(&cluster, &backup);
+    let other = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), None);
+    in_time(&cluster, "the second submission", other.submit()).await;
+    in_time(&cluster, "its delete", other.delete()).await;
+
+    cluster.start(stale);
+    for _ in 0..2 {
+        early.iter().for_each(|&node| cluster.kill(node));
+        early.iter().for_each(|&node| cluster.start(node));
+        sleep(2 * AT_REST).await;
+    }
+    late.into_iter().for_each(|node| cluster.start(node));
+    sleep(2 * AT_REST).await;
+    let recovered = recovered(&cluster).expect("a mirror has put it back");
+    if holders_under(&recovered.run) < holders {
+        world.violate(durable::RULE, "old files were removed while newer copies of the catalog were unheard");
+    }
+    let forgotten = insist(&cluster, |worker| async move { worker.forget(&name(dead)).await }).await;
+    forgotten.expect("the holders wait for it");
+    in_time(&cluster, "the originals' removal", until(|| holders_under(&record.run) == 0)).await;
+    if holders > 0 {
+        world.count("runs whose holders waited for the newest copy of the catalog");
     }
 }
 

@@ -8,7 +8,8 @@ use tokio::time::sleep;
 use super::{check_wait_for_cut_off, finish_runs, start_machines};
 use crate::{
     backup::Backup,
-    checks::orders,
+    checks::{orders, pauses},
+    clients::ask,
     cluster::{Cluster, name},
     data::{self, Arriving},
     faults::{Fault::*, Saboteur},
@@ -108,4 +109,28 @@ pub async fn without_a_disk(cluster: Arc<Cluster>, _: u64) {
     drop(Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, unjoined));
     cluster.nodes().into_iter().for_each(|node| cluster.start(node));
     finish_runs(&cluster, 1).await;
+}
+
+/// The catalog restarts behind its back. Its peers must not take it for silent, or a drain would count on it.
+pub async fn with_an_old_tag(cluster: Arc<Cluster>, _: u64) {
+    let world = &cluster.world;
+    start_machines(&cluster, 4).await;
+    sleep(Duration::from_secs(5)).await;
+    drop(Saboteur::new(cluster.clone()).strike(CatalogOutOfReach, 3));
+    world.catalog.lock().restart();
+    sleep(Duration::from_secs(5)).await;
+    let list = async || ask(&cluster, 0, async |worker| worker.workers().await).await?.ok();
+    list().await;
+    // For much less than the failure detector allows.
+    world.scheduler.freeze(cluster.process(3));
+    let thaw = async {
+        sleep(Duration::from_millis(900)).await;
+        world.scheduler.thaw(cluster.process(3));
+    };
+    match tokio::join!(list(), thaw).0.and_then(|mut workers| workers.remove(3).reason) {
+        Some(reason) if reason.contains("the same catalog") => {
+            world.count("slow outsiders that were not called silent")
+        }
+        reason => world.violate(pauses::RULE, format!("a worker with an old tag is listed with {reason:?}")),
+    }
 }
