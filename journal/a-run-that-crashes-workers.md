@@ -61,6 +61,9 @@ processes both tests of memory lost three workers. The job of that second epoch 
 kill its worker, while the probation killed a third. Now a probation waits until the workers of the last epoch have
 finished the run's jobs, or have died and had 5 s to report.
 
+A delivery to PostgreSQL has the same race, as another worker takes it over 1.3 s after a death, or after 3 s of silence. So a new sink
+writer leaves the runs that a crash names alone for those 5 s. Other runs do not wait.
+
 ## What is not covered
 
 - **The first attempt of a wide run can crash many workers at once**, since they all plan the same workflow and evaluate
@@ -68,8 +71,7 @@ finished the run's jobs, or have died and had 5 s to report.
   every run on one worker first would add to the time of every run, and would still miss a crash in iteration 40. The same
   can happen once after a probation, if the crash takes over 10 s to come on one worker.
 - A kill for memory is reported only if the worker is restarted, and keeps to two workers only if that takes under 5 s and
-  less than it takes the run to fill another machine. For a delivery to PostgreSQL it must take under the 3 s after which
-  another worker takes the delivery over.
+  less than it takes the run to fill another machine.
 - A run that holds most of the memory, but is on no thread in the last sample, is not named. Its neighbour may be.
 - Work that is not for an accepted run is not marked: checking a submission, and a client's reads. Nor is
   work on the threads that fetch from S3, or that help to go through a long list of files.

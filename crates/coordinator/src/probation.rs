@@ -19,7 +19,7 @@ use crate::{
 /// This is what a crash can cost an innocent run, beside preparing its tables again.
 const PROBATION_TIME: Duration = Duration::from_secs(10);
 /// How long a worker that has died gets to be started again, and to report that it was killed for its memory.
-const RESTART_TIME: Duration = Duration::from_secs(5);
+pub(crate) const RESTART_TIME: Duration = Duration::from_secs(5);
 /// How long the jobs of the last epoch get to end.
 const DRAIN_TIME: Duration = Duration::from_secs(60);
 const LOOK_GAP: Duration = Duration::from_millis(200);

@@ -12,9 +12,9 @@ use baton_protocol::{
     record::RunRecord,
 };
 use baton_runtime::CrashScope;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::{CoordinatorService, consider};
+use crate::{CoordinatorService, consider, probation::RESTART_TIME};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// After a crash, a worker looks this often, and so many times, for a culprit that would clear its machine.
@@ -82,6 +82,15 @@ async fn review(service: &Arc<CoordinatorService>, id: &str, log: &CrashLog) -> 
 }
 
 impl CoordinatorService {
+    /// For work outside epochs that this worker has taken over from another. If a crash names the run, the other may have
+    /// died of it too. That would be its second trial, so the other gets time to report before a third begins.
+    pub async fn await_crash_report(&self, uid: &str, taken_over_at: Instant) {
+        let is_clear = async || self.registry.crash_log().await.is_ok_and(|log| log.against(tag_of(uid)).is_none());
+        while taken_over_at.elapsed() < RESTART_TIME && !is_clear().await {
+            sleep(RETRY).await;
+        }
+    }
+
     /// Does `work` for a run outside its epochs, so that a crash in it counts against the run. If the run is
     /// quarantined or the catalog does not answer, gives the reason instead.
     pub async fn on_behalf_of<T>(

@@ -84,7 +84,7 @@ impl SinkWriter {
 
     /// Goes on for ever. A run that is complete is still asked about, as the database may go back to a backup.
     pub async fn work(self: Arc<Self>) {
-        let mut tasks = JoinSet::new();
+        let (mut tasks, taken_over_at) = (JoinSet::new(), Instant::now());
         let mut under_way = BTreeMap::<String, AbortHandle>::new();
         loop {
             let Some((mut runs, is_restored)) = self.list_runs().await else {
@@ -102,7 +102,7 @@ impl SinkWriter {
             let is_over = |uid: &String, task: &mut AbortHandle| task.is_finished() || is_deleted(uid);
             under_way.extract_if(.., is_over).for_each(|(_, task)| task.abort());
             for run in &behind {
-                let start = || tasks.spawn(self.clone().catch_up(self.run_of(run)));
+                let start = || tasks.spawn(self.clone().catch_up(self.run_of(run), taken_over_at));
                 under_way.entry(run.uid.clone()).or_insert_with(start);
             }
             let is_busy = !behind.is_empty() || runs.iter().any(|run| !run.phase.has_ended());
@@ -180,7 +180,8 @@ impl SinkWriter {
     }
 
     /// Returns when the database has all that is saved, and no more has soon followed.
-    async fn catch_up(self: Arc<Self>, run: Run) {
+    async fn catch_up(self: Arc<Self>, run: Run, taken_over_at: Instant) {
+        self.worker.await_crash_report(&run.uid, taken_over_at).await;
         let (mut retry, mut was_locked, mut first_failure) = (FIRST_RETRY, false, None::<Instant>);
         loop {
             let send = |session| async {

@@ -154,6 +154,11 @@ impl Worker {
         self.parts.membership.has_read_disk()
     }
 
+    /// See [`CoordinatorService::await_crash_report`].
+    pub async fn await_crash_report(&self, uid: &str, taken_over_at: tokio::time::Instant) {
+        self.parts.coordinator.await_crash_report(uid, taken_over_at).await;
+    }
+
     /// See [`CoordinatorService::on_behalf_of`].
     pub async fn on_behalf_of<T>(&self, id: &str, uid: &str, work: impl Future<Output = T>) -> Result<T, String> {
         self.parts.coordinator.on_behalf_of(id, uid, work).await
