@@ -135,6 +135,12 @@ not always spare a later run every pass over the whole table.
 This has not run on a fleet. `tests/faults/test_settled_rows.py` counts the rows in passes after a death and in a second run, and
 checks that a run with another start, another comparison or another joined table makes its own passes and is right.
 
+That test failed in 7 of 40 runs, each time with one further pass over a survivor's rows. We guessed that the old epoch still held the loan, but a log showed it
+back within 3 ms. The cause was a job that looked at a version's state just after its epoch had ended. Every evaluation fails by then, and the skipper took
+that for a state of another shape, and left its box. It now draws no conclusion from work that is no longer wanted. None of 100 runs then made that pass.
+
+The heir of a shard still begins again if it joins that shard and its own into one part, as the rows of a sharded stage must keep their order.
+
 The indexes of a prepared table that every worker has, such as the providers, already stay with the cached table. An index
 of a sharded table is built again in each epoch if the worker joins several shards into one part.
 

@@ -75,7 +75,9 @@ def test_a_second_run_makes_no_pass_over_the_table_unless_something_differs(data
 def test_the_survivors_of_a_death_keep_their_boxes_and_run_the_rows_that_they_gain(data, tmp_path):
     with Fleet(tmp_path, WORKERS, members=1, threads=1, **SETTINGS) as fleet:
         run = submit(fleet, data, text(iterations=1_000_000))
-        status = fleet.wait_for_version(run, 30)
+        # Its first plan makes no passes, and gives way to a better one after however many versions that takes to find.
+        status = fleet.wait_for_status(run, "the second plan", lambda status: status["epoch"] > 1)
+        status = fleet.wait_for_version(run, status["saved_version"] + 30)
         assert len(status["workers"]) == WORKERS
         before = rows_in_passes(fleet, run)
         next(worker for worker in fleet.workers if worker.name != status["coordinator"]).kill()

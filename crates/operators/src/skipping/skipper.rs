@@ -5,6 +5,7 @@ mod reuse;
 use std::sync::Arc;
 
 use baton_columns::{Batch, Iteration, Selection};
+use baton_sandbox::Supervisor;
 
 use super::{
     Pass, PassLane, Remainder, SkipSpec,
@@ -118,6 +119,10 @@ impl Skipper {
     /// Looks at a version's state. Versions may come out of order.
     pub fn begin(&mut self, iteration: &Arc<Iteration>, lookups: &[Arc<Part>]) -> Decision {
         let point = self.tracker.read(iteration, lookups);
+        // Once an epoch has ended every evaluation fails. That says nothing of the state, and the next epoch wants the boxes.
+        if Supervisor::is_cancelled() {
+            return Decision::Run(None);
+        }
         let holding = self.levels.iter().take_while(|level| level.state.contains(&point)).count();
         if point.version <= self.newest {
             return Decision::Run(self.levels[..holding].last().map(|level| level.remainder.clone()));
@@ -150,6 +155,7 @@ impl Skipper {
                     .for_each(|inner| (inner.not_before, inner.wait) = (0, FIRST_WAIT));
             }
             Some(Outcome::Crowded(aggregates)) => self.crowded.extend(aggregates),
+            None if Supervisor::is_cancelled() => {}
             None => self.attempts[depth].not_before = u64::MAX,
         }
         self.decide(iteration, lookups)
@@ -183,6 +189,7 @@ impl Skipper {
                 return Decision::Settle(pass);
             }
             match self.spec.in_flight {
+                _ if Supervisor::is_cancelled() => {}
                 // The first state says nothing of how later ones move.
                 last_alike if version <= last_alike => self.attempts[depth].not_before = last_alike + 1,
                 _ => self.attempts[depth].back_off(version, self.attempts[depth].wait),
