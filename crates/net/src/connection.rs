@@ -207,12 +207,13 @@ impl Connection {
     }
 
     /// One tick of the failure detector. Gives for how many in a row the connection has waited without progress, or
-    /// none if it has not waited in this one. A tick that `is_late` begins the count again.
-    pub fn tick(&self, is_late: bool) -> Option<u32> {
+    /// none if it has not waited in this one. A late tick counts as one like any other: on a busy host, a count as long as
+    /// [`STUCK_TICKS`] would never end if each began it again.
+    pub fn tick(&self) -> Option<u32> {
         self.outbox.age_permits();
         let mut owed = self.owed.lock();
         let (has_progress, is_waiting) = (mem::take(&mut owed.has_progress), self.is_waiting(&owed));
-        if has_progress || !is_waiting || is_late {
+        if has_progress || !is_waiting {
             (owed.stuck_ticks, owed.redialled_at) = (0, 0);
         }
         owed.stuck_ticks += u32::from(is_waiting && !has_progress);

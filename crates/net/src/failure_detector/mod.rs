@@ -133,7 +133,7 @@ impl FailureDetector {
         let mut waiting = BTreeMap::<PeerId, Waiting>::new();
         let mut stuck = Vec::new();
         for connection in watched {
-            let Some(stuck_ticks) = connection.tick(is_late) else { continue };
+            let Some(stuck_ticks) = connection.tick() else { continue };
             let peer = waiting.entry(connection.peer.clone()).or_default();
             peer.has_progress |= stuck_ticks == 0;
             peer.is_stuck |= stuck_ticks >= PING_FROM_TICKS;

@@ -50,6 +50,18 @@ async fn a_peer_that_answers_only_probes_is_given_up_at_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn also_by_a_node_that_is_held_up_now_and_then() {
+    let (wires, a, _b) = pair();
+    wires.conditions.lock().stuck_sockets = usize::MAX;
+    let link = a.peers.link("b");
+    for _ in 0..3 {
+        assert!(timeout(Duration::from_secs(6), link.broken()).await.is_err());
+        tokio::time::advance(MINUTE).await;
+    }
+    assert_eq!(timeout(Duration::from_secs(6), link.broken()).await.unwrap().cause, Cause::Stuck);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_whose_large_replies_vanish_is_given_up_until_they_get_through_again() {
     let (wires, a, _b) = pair();
     let call = async |traffic, bytes| {
