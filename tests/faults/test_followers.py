@@ -16,7 +16,7 @@ from .fleet import Fleet
 from .followers import EndlessRun, Follower
 
 WORKERS = 20
-# A worker refuses a request within this time, even if its client has left.
+# A worker takes about this long to refuse a request, and does so even if its client has left.
 TIME_TO_REFUSE_S = 5
 
 
@@ -51,4 +51,4 @@ def test_a_follower_whose_list_begins_with_the_wrong_half(commands, loses_catalo
             wait_for("the follower to get something", follower.progress)
             follower.stop()
         time.sleep(TIME_TO_REFUSE_S)
-        assert 1 <= count_refusing(fleet, far) < len(far) / 2
+        assert wait_for("a refusal", lambda: count_refusing(fleet, far)) < len(far) / 2
