@@ -198,7 +198,8 @@ class Fleet(Client):
     def wait_for_workers(self):
         """Waits until every worker that is up answers, and lists all of them."""
         up = [worker for worker in self.workers if worker.process]
-        for worker in up:
+        # Whoever is asked calls all others. The first must do so again, or they still suspect those that started later.
+        for worker in up * 2:
 
             def lists_all(asked=worker):
                 listed = self._ask(asked, "status", "--workers").stdout
