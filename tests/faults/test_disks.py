@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import wait_for
+from harness.client import is_settled
 from harness.feed import FedRun
 
 from .fleet import Fleet, full, kill, stallable_disks, start
@@ -192,7 +193,7 @@ def test_a_run_that_must_spill_does_without_a_worker_whose_disk_is_full(namespac
     (tmp_path / "spilling.yaml").write_text(SPILLING)
     with fleet, full(disk):
         run = fleet.submit(tmp_path / "spilling.yaml", "synthetic:claims=2000000")
-        status = fleet.wait_for_status(run, "a halt", lambda status: status["phase"] in ("paused", "finished"))
+        status = fleet.wait_for_status(run, "a halt", is_settled)
         assert status["phase"] == "finished", status["reason"]
         assert fleet.logged("CannotSpill")
 

@@ -217,13 +217,15 @@ def test_iterations_go_on_while_the_catalog_is_frozen(tmp_path):
     with Fleet(tmp_path, 3, BATON_TRACE="1") as fleet:
         run = FedRun(fleet, tmp_path / "run")
         run.advance(2)
+
+        def newest(kind, field):
+            return max((event[field] for event in trace.events(fleet.workers, run.id, kind)), default=0)
+
+        # A client may hear of a commit before the coordinator does.
+        wait_for("the coordinator to know of its commit", lambda: newest("committed", "last") == 2)
         for member in fleet.members:
             member.pause()
         run.feed(run.last)
-
-        def newest(kind, field):
-            return max(event[field] for event in trace.events(fleet.workers, run.id, kind))
-
         wait_for("the last iteration", lambda: newest("checkpoint", "version") == run.last)
         assert newest("committed", "last") == 2
         for member in fleet.members:

@@ -60,9 +60,8 @@ def test_the_files_of_dead_epochs_are_removed_and_lost_copies_made_again(claims,
     workflow = export(tmp_path, 40)
     with Fleet(tmp_path, members=1, BATON_SINK_BYTES_PER_WORKER="256KiB") as fleet:
         run = fleet.submit(workflow, claims)
-        victim = fleet.worker(
-            fleet.wait_for_status(run, "a start", lambda status: status["coordinator"])["coordinator"]
-        )
+        # The run takes about a second, and a `status` may take as long.
+        victim, *_ = wait_for("a start", lambda: [it for it in fleet.workers if "epoch begins" in it.log.read_text()])
         wait_for("the first file", lambda: sink_files(fleet))
         victim.kill()
         victim.wipe()
