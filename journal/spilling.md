@@ -84,6 +84,11 @@ few are in use and the workers of a host share them. Over the line, and when idl
 would under a hard limit. That frees nothing by itself. Without it the peak was 114 MiB in place of 82 at 10 million claims,
 and 301 of 348 at 100 million (10 iterations).
 
+How much is mapped depends on how the system caches the file. With a budget of 128 MiB, one binary peaked at 113 to 117 MiB as the linker had written it, and at 129 to 131
+as a copy, most likely because that was cached in huge pages. Each peak came before the first row, with up to 102 MiB of program. So a worker within 64 MiB of its budget
+also unmaps it around compiling and planning. For a copy of a less optimized build, doing so only afterwards left 114 to 119 MiB (3 runs), as compiling alone maps 40.
+Doing so beforehand too, and without the usual 20 ms in between, gave 106 to 110 (6 runs).
+
 What did not help:
 
 - Giving freed memory back after 10 ms, and not only at the line: 37 CPU seconds against 32, for about the same peak

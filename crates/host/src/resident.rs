@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 /// About so much of the program is in use at any time, and would be back at once.
 const BUSY_PROGRAM_BYTES: u64 = 24 << 20;
-/// Should more be in use, this bounds the cost of fetching it again and again.
+/// Should up to twice as much be in use, this bounds the cost of fetching it again and again.
 const RELEASE_GAP: Duration = Duration::from_millis(20);
 
 /// This process's resident memory. It takes one system call.
@@ -61,7 +61,8 @@ pub(crate) fn split_huge_pages() {
 pub(crate) fn release_program() {
     static LAST: Mutex<Option<Instant>> = Mutex::new(None);
     let mut last = LAST.lock();
-    if last.is_some_and(|last| last.elapsed() < RELEASE_GAP) || size(2).is_none_or(|bytes| bytes < BUSY_PROGRAM_BYTES) {
+    let is_recent = last.is_some_and(|last| last.elapsed() < RELEASE_GAP);
+    if size(2).is_none_or(|bytes| bytes < BUSY_PROGRAM_BYTES * if is_recent { 2 } else { 1 }) {
         return;
     }
     *last = Some(Instant::now());

@@ -98,7 +98,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     );
     let Cluster { fleet, registry, store, .. } = &*cluster;
     let inputs = Inputs::new(host.clone(), fleet.clone(), config.reference_machines);
-    let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));
+    let (plans, submissions) = (Plans::new(&host, config.memory_bytes), Submissions::new(cluster.submissions.clone()));
     let queue = AdmissionQueue::new(tuning.admission, fleet.clone(), registry.clone());
     let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);
     let coordinator = Arc::new(CoordinatorService {

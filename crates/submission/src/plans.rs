@@ -33,6 +33,8 @@ pub const MAX_WORKFLOW_BYTES: usize = 32 << 10;
 const MAX_GRAPH_SIZE: usize = 20_000;
 /// How long one run waits for what another is making of the same workflow.
 const SHARING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A run's next step may map about so much more of the program, if the system caches that in huge pages.
+const STEP_PROGRAM_BYTES: u64 = 64 << 20;
 
 /// What this worker has lately made of workflows.
 pub struct Plans {
@@ -40,6 +42,7 @@ pub struct Plans {
     pub(crate) dry_runs: DryRuns,
     /// For compiling and planning in this process.
     planning: Slots,
+    budget_bytes: u64,
     /// By the workflow's text.
     needs: Recent<OnceCell<Needs>>,
     /// By the definition [`as_compiled`].
@@ -72,11 +75,19 @@ struct Compiled {
 }
 
 impl Plans {
-    /// With nothing remembered.
-    pub fn new(host: &Host) -> Arc<Self> {
+    /// With nothing remembered, for a worker with this memory budget.
+    pub fn new(host: &Host, budget_bytes: u64) -> Arc<Self> {
         let (needs, compiled, planned) = Default::default();
         let planning = Slots::new(host, host.runtime.threads() + 2, host.runtime.threads() + 1);
-        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), planning, needs, compiled, planned })
+        Arc::new(Self {
+            host: host.clone(),
+            dry_runs: DryRuns::new(host),
+            planning,
+            budget_bytes,
+            needs,
+            compiled,
+            planned,
+        })
     }
 
     /// Makes the dry run of a submission that is about to come, from a preview of its inputs. The submission finds it
@@ -190,8 +201,19 @@ impl Plans {
         account: &Arc<Account>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Shortage> {
-        let account = account.clone();
-        self.planning.compute(turn, move || account.run(work)).await
+        let (account, runtime, budget_bytes) = (account.clone(), self.host.runtime.clone(), self.budget_bytes);
+        let make_room = move || {
+            if runtime.resident_bytes().is_some_and(|bytes| bytes + STEP_PROGRAM_BYTES > budget_bytes) {
+                runtime.release_program();
+            }
+        };
+        let job = move || {
+            make_room();
+            let made = account.run(work);
+            make_room();
+            made
+        };
+        self.planning.compute(turn, job).await
     }
 
     /// Its plan. What has to be made for that is charged to `account`.
