@@ -116,4 +116,4 @@ only for the best layer. None of it changes a bit: `columns/src/tests/formulas.r
 | scorecard | 4.89, 4.40 | 0.90 (0.87 to 0.95) | 0.91 |
 | the last six, as a geometric mean | | 0.66 (0.65 to 0.67) | 0.69 |
 
-`rings` is slower beyond the noise. `logistic` gains far less than on the Xeon, on which it was tuned. The narrower vectors are the likely cause, but that was not tested.
+`rings` seemed slower beyond the noise, but [more runs did not bear that out](narrow-vectors.md). `logistic` gains far less than on the Xeon, on which it was tuned. The narrower vectors are the likely cause, but that was not tested.
