@@ -28,6 +28,7 @@ Silence is counted in ticks, and a tick that comes late starts the count again. 
 wake up and blame everybody. The test for that found a plain timeout left in the wait for the hello, which did just that.
 The 20 s for a connection that is stuck although its peer answers probes do not start again. They used to, and a coordinator
 that was stopped for under a second every few seconds then kept a run that it could not save for all the 90 s of a test.
+A node that never has 1.5 s without such a stop still gives up no silent peer.
 
 ## What a hop costs
 
