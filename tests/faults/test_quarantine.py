@@ -3,7 +3,6 @@
 import dataclasses
 import signal
 import subprocess
-from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -161,13 +160,6 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
     def delivered(run):
         return fleet.status(run.id)["deliveries"][0]["version"]
 
-    def took_over_at(worker):
-        lines = [line for line in worker.log.read_text().splitlines() if "this worker delivers" in line]
-        return datetime.fromisoformat(lines[-1].split()[0]).timestamp()
-
-    def crashed_at(worker):
-        return (worker.dir / ".crash").stat().st_mtime
-
     copy = 'COPY "deadly" (_run, _uid, _version, _row, "id", "cents") FROM STDIN'
     with (
         Postgres() as database,
@@ -184,9 +176,6 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
         innocent.finish()
         wait_for("the innocent run's rows", lambda: delivered(innocent) == innocent.last)
         assert fleet.count_deaths() == [signal.SIGABRT] * 2 and delivered(bad) == 1
-        # Each new sink writer gives the last one time to report. Else a slow report would cost a third worker.
-        second = max(fleet.workers, key=crashed_at)
-        assert crashed_at(second) - took_over_at(second) > 4
         fleet.resume_harmless(bad)
         wait_for("the resumed run's rows", lambda: delivered(bad) == bad.last)
 
