@@ -7,10 +7,11 @@ use baton_protocol::{
     crashes::tag_of,
     view::{Control, RunStatus},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::start_machines;
 use crate::{
+    clients::insist,
     cluster::Cluster,
     data::{Arriving, DAYS},
     run::Run,
@@ -21,6 +22,7 @@ use crate::{
 
 const RULE: &str = "a run that crashes workers is paused after at most two, and no other run is";
 const LOOK_GAP: Duration = Duration::from_millis(100);
+const TIME_TO_REPORT: Duration = Duration::from_secs(5);
 const TIME_TO_BEGIN: Duration = Duration::from_secs(10);
 
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
@@ -75,6 +77,21 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     *world.runaway.lock() = None;
     in_time(&cluster, "the resume", culprit.control(Control::Resume)).await;
     in_time(&cluster, "the culprit, now harmless", culprit.follow()).await;
+    if in_time(&cluster, "a sink writer's wait", wait_of_new_sink_writer(&cluster, &culprit)).await < TIME_TO_REPORT {
+        world.violate(RULE, "a new sink writer would not wait for the last one to report its crash");
+    }
+}
+
+async fn wait_of_new_sink_writer(cluster: &Arc<Cluster>, run: &Run) -> Duration {
+    let uid = run.status().await.uid;
+    let waited = insist(cluster, |worker| {
+        let (uid, taken_over_at) = (uid.clone(), Instant::now());
+        Box::pin(async move {
+            worker.await_crash_report(&uid, taken_over_at).await;
+            Ok(taken_over_at.elapsed())
+        })
+    });
+    waited.await.expect("it refuses nothing")
 }
 
 fn is_quarantined(status: &RunStatus) -> bool {
