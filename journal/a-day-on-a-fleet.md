@@ -15,7 +15,7 @@ The others are about 400 workers with a core each, so they need 50 such machines
 
 ## The fleets
 
-A, B and C each had 50 virtual machines of 8 cores and 32 GiB, with 400 one-thread workers of 3 GiB. Their traffic goes through tunnels that use those cores, and their
+A, B, C and D each had 50 virtual machines of 8 cores and 32 GiB, with 400 one-thread workers of 3 GiB. Their traffic goes through tunnels that use those cores, and their
 processors differ by up to two times, so compare only within a fleet. **Every figure is one run.** [All are kept](../bench/results/fifty-machines).
 The 10 billion claims were a Delta table of 2,000 days, without `notes`, in a SeaweedFS on the same machines and cores. The day's deaths kill Baton's processes and spare
 the store. The disks had little more than the cache's reserve free, so little was cached on them. At this size answers are compared with a calm run's digest. On one host,
@@ -64,14 +64,51 @@ A was stopped after 450 s, with its last run still queued. C was not played agai
 | 5 | After the append `calibrate` shuffled all claims: a filter that pruned no partition was kept, and taken to drop rows. Medium runs expected 5 million rows of 200, by the whole table's keys. | Such a filter is dropped, and keys are guessed from the files that are left. | Alone: 125 s became 26 s, and warm 74 s became 10.7 s. |
 | 6 | With full memory, single workers went silent for 2 to 60 s. | Spilled bytes are freed off the network's thread, and eviction looks at fewer entries. | Both are guesses, as no stall was caught in the act. 5 also removed much spilling. |
 
-**What is left, worst first.**
-
-- **Small runs waited up to 88 s in the queue**, from the upgrade's end until a giant was cancelled. That is C's tail, and it is worse than A's. Two giants with different
-  tables were admitted at once, on as few as 240 workers. We take it that their reservations left no room, as a running run is counted whether it fits or not. It has no test yet.
-- **Giants hardly move during the upgrade.** One stayed at version 57 for over a minute. A machine drains every 2 s by the clock, so the longer grace has more of them away at once.
-- **A cold giant slows everything**, as the store and the tunnels take the same cores. While the first one loaded, small runs took 4.9 times as long at the median.
-  In the calm 40 s before the upgrade they took 1.3 times, and at worst 3.7.
-- Three epochs, and eight on A, ended because a file of the cache could not be read back. That was not traced.
-
 **The benchmark was changed once.** The catalog's members were on the first three machines, so the upgrade restarted two at a time, and on 6 machines closed the catalog for 28 s.
 They are now a third of the fleet apart.
+
+**Its upgrade is not the manual's,** which restarts one machine at a time. Here a machine begins to drain every 2 s, whether or not the last is back, so on C up to 160 workers
+were away at once. We kept that, so that the days can be compared.
+
+## What C showed
+
+Each change has a unit test. Those of 7 to 10 failed before it, and those of 11 and 12 test only the new rule. That these were the fleet's causes is inferred from its logs. **None was timed alone.**
+
+| | what was seen | cause | change |
+| --- | --- | --- | --- |
+| 7 | Two giants with different tables ran at once, although the scheduler was alive. | The next in line read the catalog only after a silence, and impatient small runs call it all the time. So it would admit a giant that strayed to it. | It also reads it for a run that has waited elsewhere. A large run that was let in without room goes back while it first prepares. |
+| 8 | Small runs waited for up to 100 s. | Large runs could count for more than a whole worker. One that had passed a waiting giant also used up the room for passing. | Against a small run they count for three quarters at most, and not as having passed. |
+| 9 | A giant waited beside another with the same tables. | Tables counted once only on the very same workers, and one machine had returned. | They are shared worker by worker. That is too kind to sharded tables, which differ with the number of workers. |
+| 10 | A giant yielded at version 69 of 100, and small runs yielded to no avail. | A turn took no account of the work that was left. | A run that is nearly done gets three turns. |
+| 11 | Three epochs, and eight on A, ended with a damaged cache. | A worker promised its files to the coordinator, and pinned only what was in memory. A nearly full disk evicted them before they were read. | They are held until then. |
+| 12 | A giant took about 10 s to recover from a death. | The empty worker that stood in was given half of its splits outright. | That half is now of the mean, and others take the rest. |
+
+We did not send back a run that is crowded by deaths. A coordinator may leave out workers that the scheduler counts on, so it would be admitted and sent back without end.
+
+**A cold giant slows small runs on three machines too.** With the same share for each worker, a small run of about 1.5 s took 8.0 and 7.2 s while the giant loaded, and 1.6 to 2.8 s later.
+With one request at a time from each worker, two in a row took 4.7 and 5.3 s, and the giant 29.7 s in place of 24.0 and 25.5. So the window is no cure, and it stays.
+
+## The day again
+
+D played it with changes 7 to 12, and 33 s of thinking, which offers about 68%. **Every aim was missed again, and the medians were worse.** Its machines were worse too:
+in the first five minutes their hosts took 13% of the processor time, against 6% on C, and over a fifth on 12 machines, against 3. Alone, a medium run took 7.8 s, against 4.8.
+So D cannot say whether the changes help or harm.
+
+**The clients' record was lost,** because we returned the machines before the last analyst had stopped thinking. So **no answer of this day was checked.** The times below are from the workers' logs,
+from the request until the run has finished. For the runs alone, the medians of those are within 0.2 s of the clients'.
+
+| | small | medium | all claims |
+| --- | --- | --- | --- |
+| against the time alone: the median; the 99th percentile | 4.7; 65 | 5.1; 64 | never |
+| not ended | 0 | 1 in 300 s | 5 in 300 s, and 4 that we cut short after 165 to 233 s |
+| from acceptance to the first epoch, 99th percentile (C's) | 12.5 s (98.5) | 157 s (191) | |
+
+No epoch ended with a damaged cache, and giants with different tables never ran together. **What is left, worst first:**
+
+- **Drains failed, so the upgrade was a series of deaths.** Of 400 requests, 324 timed out and 16 found no quorum. Each must win one entry of the catalog, and reads all members for each try, which is
+  our guess at the cause. The nine slowest small runs all began then, and had 7 to 10 epochs.
+- **A giant cannot outrun such an upgrade.** An empty worker needs 25 s for its share, and hardly an epoch lasts longer. The first giant had 27 epochs and saved nothing.
+- **Clients add to an overload.** One whose answer is slow asks ever more workers for their role in the run, up to all 400. That made 900,000 requests, and 8,000 a second at the peak.
+- **Medium runs still queue for minutes** beside a giant, once they are slow enough to fill the memory that it leaves. A giant then waits for them.
+- Four giants with the same tables ran at once, and the first gained 10 versions in a minute while the fleet was half idle. Change 9 may have a part in that.
+- Even after the 300th second, small runs took 3.4 times as long at the median, and 11 times at the 99th percentile.
