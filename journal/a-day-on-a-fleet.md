@@ -105,10 +105,23 @@ from the request until the run has finished. For the runs alone, the medians of 
 
 No epoch ended with a damaged cache, and giants with different tables never ran together. **What is left, worst first:**
 
-- **Drains failed, so the upgrade was a series of deaths.** Of 400 requests, 324 timed out and 16 found no quorum. Each must win one entry of the catalog, and reads all members for each try, which is
-  our guess at the cause. The nine slowest small runs all began then, and had 7 to 10 epochs.
+- **Drains failed, so the upgrade was a series of deaths.** Of 400 requests, 324 timed out and 16 found no quorum. The likely cause is mended
+  [below](#many-drains-at-once). The nine slowest small runs all began then, and had 7 to 10 epochs.
 - **A giant cannot outrun such an upgrade.** An empty worker needs 25 s for its share, and hardly an epoch lasts longer. The first giant had 27 epochs and saved nothing.
 - **Clients add to an overload.** One whose answer is slow asks ever more workers for their role in the run, up to all 400. That made 900,000 requests, and 8,000 a second at the peak.
 - **Medium runs still queue for minutes** beside a giant, once they are slow enough to fill the memory that it leaves. A giant then waits for them.
 - Four giants with the same tables ran at once, and the first gained 10 versions in a minute while the fleet was half idle. Change 9 may have a part in that.
 - Even after the 300th second, small runs took 3.4 times as long at the median, and 11 times at the 99th percentile.
+
+## Many drains at once
+
+So that two drains could not each count on the other's machine, all were listed in one entry of the catalog. Each request had to win that entry, and read all members
+for each try, so the tries grew as the square of the requests. That list dates from when the catalog could compare only one key.
+
+| option | verdict |
+| --- | --- |
+| Back off between tries | Not built. The requests still pass one by one. |
+| **Mark the member on the condition that two entries that stay are unchanged** | The two are drawn at random, so requests seldom meet. The list goes, and so does the calling off of a request that had died between its two writes. |
+
+On one host, 160 workers on 20 labels shared four cores, and 80 were asked to drain at once. In three turns the slowest request took 4.3, 6.4 and 3.8 s before, and 0.96, 1.4 and 0.71 s after.
+None failed either way, so **the fleet's failures were not reproduced, and the day has not been played since.** The story `all_drain` checks that two of twelve machines stay.

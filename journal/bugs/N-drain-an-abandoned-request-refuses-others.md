@@ -16,3 +16,5 @@ alive, its swap fails and it counts again (`cluster/drains.rs`).
 `twin_drains` checks that only one of two drains begins.
 
 **Cost.** Two drains at once, of which only one may begin, can each make the other start again.
+
+**Since then** the list and the calling off have gone, as [a drain is one write](../a-day-on-a-fleet.md#many-drains-at-once).

@@ -9,10 +9,10 @@ been damaged unnoticed.
 **Cause.** The check read the members and then wrote one member's entry, so nothing ordered two requests. Replicas
 answered from memory.
 
-**Fix.** All drains are listed in one entry of the catalog, which is changed by compare-and-swap, and forgotten machines
+**Fix.** A request writes [on the condition](../a-day-on-a-fleet.md#many-drains-at-once) that the entries that it counts on are unchanged, and forgotten machines
 do not count (`cluster/drains.rs`). The replicas read each file before a worker that drains removes its own.
 
 **Test.** The story `twin_drains`; `damage_that_no_one_has_found_yet_is_found_for_a_handover` in
 `crates/store/tests/vouching.rs`.
 
-**Cost.** A drain has the other replicas read all that it hands over. The catalog has one more entry.
+**Cost.** A drain has the other replicas read all that it hands over.

@@ -180,7 +180,7 @@ def test_a_drain_whose_request_has_died_halfway_does_not_keep_others_refused(tmp
         fleet.command("status")
         key = base64.b64encode(f"baton/value/members/{abandoned.name}".encode()).decode()
         record = base64.b64decode(call_etcd(fleet, "range", {"key": key})["kvs"][0]["value"])
-        # The first of that request's two writes.
+        # At fc3fce1 a request made two writes, and this was the first.
         write_entries(fleet, {"drains": json.dumps({abandoned.name: json.loads(record[8:-4])["life"]})})
 
         fleet.command("drain", leaver.name)

@@ -10,7 +10,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Range, Revision, Unavailable, Watch};
+use baton_catalog::{Catalog, Condition, Range, Revision, Unavailable, Watch, Write};
 use baton_host::{Host, Shared};
 use baton_net::{Cause, Link, NetError, Peers, peer_id};
 use baton_protocol::{
@@ -380,10 +380,17 @@ impl Fleet {
         Ok((listed.unwrap_or_else(|| member.clone()), entry.map(|entry| entry.revision)))
     }
 
-    /// Writes a member's entry, unless that has been written since it had this revision.
-    pub(crate) async fn swap_entry(&self, member: &Member, revision: Option<Revision>) -> Result<bool, Unavailable> {
+    /// Writes a member's entry, unless that has been written since it had this revision, or one of the `others` has.
+    pub(crate) async fn swap_entry(
+        &self,
+        member: &Member,
+        revision: Option<Revision>,
+        others: &[Condition],
+    ) -> Result<bool, Unavailable> {
         let value = serde_json::to_vec(member).expect("a member is plain data");
-        if self.catalog.swap(&member_key(&member.name), revision, value.into()).await?.is_none() {
+        let key = member_key(&member.name);
+        let write = Write::put(&key, value, self.catalog.new_revision());
+        if !self.catalog.transact(&[&[(key, revision)], others].concat(), &[write]).await? {
             return Ok(false);
         }
         self.change_roster().await.map(|()| true)

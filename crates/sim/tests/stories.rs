@@ -467,6 +467,11 @@ fn two_drains_at_once_leave_two_machines() {
 }
 
 #[test]
+fn drains_of_all_at_once_leave_two_machines() {
+    check("all_drain", 20, ("drains that were refused for another", 20));
+}
+
+#[test]
 fn a_run_goes_on_from_a_record_whose_writer_has_died() {
     check("stray_record", 5, ("runs that went on from a record that no worker had heard of", 5));
 }

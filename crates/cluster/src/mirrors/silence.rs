@@ -66,7 +66,8 @@ async fn strike_off(
         enrol(&*fleet.catalog, confirmer, &fleet.me.name).await?;
         for member in overdue {
             let (listed, revision) = fleet.entry(member).await?;
-            if listed.life == member.life && fleet.swap_entry(&Member { silent: true, ..listed }, revision).await? {
+            if listed.life == member.life && fleet.swap_entry(&Member { silent: true, ..listed }, revision, &[]).await?
+            {
                 tracing::info!(worker = member.name, "a worker has long been silent, and no longer counts");
                 unconfirmed.insert(member.name.clone());
             }

@@ -120,6 +120,7 @@ const STORIES: &[(&str, Story)] = &[
     ("reused_addresses", |cluster, seed| reused_addresses::story(cluster, seed).boxed()),
     ("bad_disk", |cluster, seed| bad_disk::story(cluster, seed).boxed()),
     ("twin_drains", |cluster, seed| twin_drains::story(cluster, seed).boxed()),
+    ("all_drain", |cluster, seed| twin_drains::of_all(cluster, seed).boxed()),
     ("lagging_copies", |cluster, seed| lagging_copies::story(cluster, seed).boxed()),
     ("old_witness", |cluster, seed| old_witness::story(cluster, seed).boxed()),
     ("shifting_witnesses", |cluster, seed| shifting_witnesses::story(cluster, seed).boxed()),

@@ -27,3 +27,13 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
         begun => world.violate(RULE, format!("{begun} drains have begun on three machines")),
     }
 }
+
+/// The same for all of twelve machines.
+pub async fn of_all(cluster: Arc<Cluster>, _: u64) {
+    start_machines(&cluster, 12).await;
+    let drain = |node| insist(&cluster, move |worker: Worker| async move { worker.drain(&name(node)).await });
+    match join_all((0..12).map(drain)).await.iter().flatten().count() {
+        10 => cluster.world.count("drains that were refused for another"),
+        begun => cluster.world.violate(RULE, format!("{begun} drains have begun on twelve machines")),
+    }
+}
