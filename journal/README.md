@@ -156,6 +156,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [why-the-promises-hold](why-the-promises-hold.md): The argument and the tests for each guarantee.
 - [promises](promises.md): Every promise as one checkable statement, with its state and its evidence.
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
+- [failures-by-chance](failures-by-chance.md): Rounds under load and random stops show a rare failure's cause, which is as often Baton's as the test's.
 - [the-gate](the-gate.md): Stages overlap, and what has no time limit takes only spare processor time.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
 - [checking-the-promises](checking-the-promises.md): The recorded checks behind that list, with their seeds and counts.
