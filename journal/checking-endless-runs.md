@@ -70,3 +70,32 @@ A change to one comparison in the logarithm is later.
 
 The times are those of the usual load, and not of the endless runs. After these plays, one demand of `endless.py` was narrowed, which someone else has checked:
 a run may say that its versions came out differently while all three machines with a cut are down.
+
+## Commit cfa14fe4
+
+Each scene ran once with seed 8, up to two at a time on three cores of a host whose load was 100 to 260. **None showed a breach.** No scene drains a worker, so that commit's own change was only read.
+
+| scene | faults | operations of the usual load | next saved version: median, worst |
+| --- | --- | --- | --- |
+| `wide` | 14 | 6,777 | 1.4 s, 27.2 s, for a stream while the fleet was cut in halves |
+| `slow` | 9 | 2,512 | 0.6 s, 1.2 s |
+| `endless` | 13 | 7,395 | 1.2 s, 4.1 s |
+| `power` | 10 | 3,017 | 0.7 s, 5.4 s |
+| `stragglers` | 9 | 3,879 | 1.0 s, 4.9 s |
+| `experiments` | 10 | 3,841 | 3.7 s, 4.1 s |
+| `s3` | 12 | 9,583 | 4.8 s, 23.7 s |
+
+Ten earlier plays, with seeds 4 to 7 on builds from 415610e5 on, included `secured`, `spilling` and `replanning`. None had a wrong or lost row. Two are worth noting:
+
+- **The checker failed `wide` with seed 4,** on 415610e5: followers waited 5.2 and 10.7 s, where it allows 5. A single request took a median of 5.0 and 2.3 s just then, so this was put down to the load, which is not proven.
+- `secured` with seed 6 passed, but its next save after the catalog was emptied took 41 s, which spans the next outage of 22 s. That was not traced. With seed 7 it took 1.2 s.
+
+These had never been tried. Each was compared with a model in Python, a plain consumer or DuckDB, and none gave a wrong row or hung. The last ran on cfa14fe4, and the others on 415610e5.
+
+| history | finding |
+| --- | --- |
+| Delta, Iceberg and Parquet inputs are refreshed, in a folder and in S3, while they are overwritten, vacuumed or made anew, and workers die | none |
+| A mock of a REST catalog, with a login, refuses or fails during a refresh | A refused login was told as an error in the workflow. Mended. |
+| 60 forks and previews of runs whose `retain` keeps dropping versions, with kills | none |
+| Three brokers: a leader is killed, stopped, frozen or emptied; two or all are down; partitions are added | Three runs had each of 13,181 committed records once. A killed leader cost about 12 s, and a frozen one 22 to 36 s. Even an orderly change of leader can end an epoch. |
+| 320 random loops at the limits of each width of integer, with AVX2 and with AVX-512 | none |
