@@ -61,6 +61,17 @@ workers with seven machine labels, and takes the coordinator's eight. Once each,
 Of 40 small runs of 0.13 s that came meanwhile, none noticed the kill, and two took 0.5 s after the freeze. The run has a million claims,
 so this leaves out the time to rebuild a large run's lost shards.
 
+## A third seed
+
+Did [the changes for giants](a-day-on-a-fleet.md#what-c-showed) harm the 235 mixed runs? They were played with a new seed on an idle machine, in three turns. All digests matched.
+
+| commit | the worst 99th percentile | with the kill | runs a second |
+| --- | --- | --- | --- |
+| 415610e5, before | 3.75, 3.98, 3.57 | 4.2, 4.3, 4.1 | 3.09 to 3.31 |
+| 3bfcf17e, after | 3.37, 3.85, **4.65** | 3.7, 4.2, 3.9 | 3.05 to 3.13 |
+
+That figure is the slowest of five long runs, so three turns neither show harm nor rule it out. One turn missed the aim of 4, and this seed is worse than the first two for both commits.
+
 ## What we got wrong
 
 - **Fixed placements forgot slow workers.** With 12 of 20 slow, nearly every cut of the fleet had one. The test for that had been replaced by an
