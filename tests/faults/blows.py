@@ -53,12 +53,17 @@ def frozen(others=0, coordinator=True):
     return blow
 
 
-def everyone_killed(trial):
-    kill(trial.fleet.nodes)
-    for member in trial.fleet.members:
-        member.back_up()
-    yield True
-    start(trial.fleet.nodes)
+def everyone_killed(backed_up):
+    """`backed_up`, the fleet's "members" or "nodes", keep copies of their disks, which later faults use as old ones."""
+
+    def blow(trial):
+        kill(trial.fleet.nodes)
+        for node in getattr(trial.fleet, backed_up):
+            node.back_up()
+        yield True
+        start(trial.fleet.nodes)
+
+    return blow
 
 
 def catalog_spoilt(disk):

@@ -22,7 +22,7 @@ import oracle
 from harness import baton
 from harness.data import made_once
 
-from . import access, backups, endless, experiments, inputs, orders, recovery
+from . import access, backups, drains, endless, experiments, inputs, orders, recovery
 from .history import History
 from .promises import PROMISES
 
@@ -84,6 +84,7 @@ def broken_beside_the_load(history):
     found |= {promise: promise(history.inputs) for promise in inputs.PROMISES}
     found |= {promise: promise(history.backups, history.experiments) for promise in backups.PROMISES}
     found |= {promise: promise(endless.Record(history.endless)) for promise in endless.PROMISES}
+    found |= {promise: promise(history.drains, history.runs) for promise in drains.PROMISES}
     lines = [_describe(promise, breaches) for promise in found if (breaches := list(found[promise]))]
     return broken_access(history) + broken_orders(history) + lines
 
@@ -110,7 +111,7 @@ def summary(history):
     if history.orders:
         acknowledged = Counter(event["op"] for event in history.orders if event.get("exit") == 0)
         lines.append(f"orders: {len(orders.by_run(history.orders))} runs; succeeded: {dict(acknowledged)}")
-    for name in ("experiments", "inputs", "backups", "endless"):
+    for name in ("experiments", "inputs", "backups", "endless", "drains"):
         if record := getattr(history, name):
             lines.append(f"{name}, answered: {dict(Counter(it['op'] for it in record if it['exit'] == 0))}")
     waits = [seconds for run in history.runs for seconds, _ in recovery.follower_waits(run)]

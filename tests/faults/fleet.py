@@ -32,13 +32,13 @@ class Node:
         self.address = f"{self.host}:{PORT}"
         self.dir = fleet.folder / name
         self.dir.mkdir()
-        self.arguments, self.variables, self.process, self.cwd = [], {}, None, None
+        self.arguments, self.variables, self.process, self.cwd, self.binary = [], {}, None, None, BATON
         self.log, self._stall_flag = fleet.folder / "logs" / f"{name}.log", fleet.folder / f"{name}.stalled"
 
     def start(self):
         if self.process:
             return
-        command = [*self.fleet.network.enter(self.host), BATON, *self.arguments, "--dir", self.dir]
+        command = [*self.fleet.network.enter(self.host), self.binary, *self.arguments, "--dir", self.dir]
         command += ["--listen", self.address, *self.fleet.protection(self)]
         environment = self.fleet.processes.env | self.variables | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
         with self.log.open("a") as log:
@@ -207,9 +207,9 @@ class Fleet(Client):
 
             wait_for(f"{worker.name} to answer", lists_all)
 
-    def wait_until_ready(self):
+    def wait_until_ready(self, workers=None):
         """Waits until the disk of each worker that is up counts. Before, a power cut would take it for a lost one."""
-        up = [worker for worker in self.others(self.members) if worker.process]
+        up = [worker for worker in workers or self.others(self.members) if worker.process]
         wait_for("the workers to be ready", lambda: self._get("ready", up, "--fail", "--fail-early").returncode == 0)
 
     def wait_for_member(self, member):

@@ -35,6 +35,7 @@ class History:
         self.inputs = read_lines(self.folder / "inputs.jsonl")
         self.backups = read_lines(self.folder / "backups.jsonl")
         self.endless = read_lines(self.folder / "endless.jsonl")
+        self.drains = read_lines(self.folder / "drains.jsonl")
         self.arrivals = {line["batch"]: line["at"] for line in read_lines(self.folder / "arrivals.jsonl")}
         self.read_file = lru_cache(2000)(
             lambda name: pq.ParquetFile(self.folder / "files" / name).read(use_threads=False)

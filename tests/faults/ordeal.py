@@ -38,8 +38,8 @@ TOKENS_BEGIN = "baton_ey"
 
 
 class Ordeal:
-    def __init__(self, scene, folder, cache, seed):
-        self.scene, self.folder, self.cache, self.seed = scene, folder, cache, seed
+    def __init__(self, scene, folder, cache, seed, earlier=BATON):
+        self.scene, self.folder, self.cache, self.seed, self.earlier = scene, folder, cache, seed, earlier
         self.history = folder / "history"
         self.data = claims_data(cache, scene.claims)
         made_once(self.data / "live", lambda live: list(arrivals.hand_out(self.data, arrivals.into(live), 0)))
@@ -63,6 +63,8 @@ class Ordeal:
             else:
                 fleet = Fleet(self.folder, scene.workers, **settings)
             fleet.bucket = bucket
+            for node in fleet.nodes:
+                node.binary = self.earlier
             for worker in fleet.workers:
                 worker.arguments += scene.options
                 if scene.small_disks:
@@ -113,7 +115,7 @@ class Ordeal:
         wait_for("the history", self.history.exists)
         if self.scene.secured:
             recorders.append(start("record_access.py", BATON, "--authority", fleet.authority))
-        return recorders + [start(script, BATON) for script in self.scene.recorders]
+        return recorders + [start(script, self.earlier) for script in self.scene.recorders]
 
     def _strike(self, trial):
         time.sleep(REST_S)
@@ -154,9 +156,12 @@ def main():
     parser.add_argument("scene", choices=SCENES)
     parser.add_argument("--folder", required=True, type=Path)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--earlier", type=Path, default=BATON, help="the binary of some clients, and of nodes until upgraded"
+    )
     options = parser.parse_args()
     folder, scene = options.folder.resolve(), SCENES[options.scene]
-    ordeal = Ordeal(scene, folder / options.scene, folder / "cache", options.seed)
+    ordeal = Ordeal(scene, folder / options.scene, folder / "cache", options.seed, options.earlier.resolve())
     with ThreadPoolExecutor(1) as pool, contextlib.closing(Namespaces()) as network:
         for workflow in scene.workflows + scene.standing:
             pool.submit(check.answer_without_failures, workflow, ordeal.data, ordeal.cache)

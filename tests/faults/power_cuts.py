@@ -12,7 +12,7 @@ from .fleet import kill, start
 def power_cut(catalog=None, dead=0, old=0, empty=0, flickers=0):
     """So many workers stay dead until `without_the_dead`, or have old or empty disks, a coordinator first.
 
-    `catalog` is "old" or "empty". Old disks are those of the last `all_backed_up`.
+    `catalog` is "old" or "empty". Old disks are those of the last `everyone_killed`.
     """
 
     def blow(trial):
@@ -31,14 +31,6 @@ def power_cut(catalog=None, dead=0, old=0, empty=0, flickers=0):
         start(fleet.others(victims[:dead]))
 
     return blow
-
-
-def all_backed_up(trial):
-    kill(trial.fleet.nodes)
-    for node in trial.fleet.nodes:
-        node.back_up()
-    yield True
-    start(trial.fleet.nodes)
 
 
 def without_the_dead(trial):

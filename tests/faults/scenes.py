@@ -5,11 +5,12 @@ from dataclasses import dataclass, field
 
 from harness import ROOT
 
-from . import blows
+from . import blows, upkeep
 from .blows import catalog_spoilt, cut, frozen, killed, slow_worker
 from .network import LARGE
-from .power_cuts import all_backed_up, dropped_from_the_list, old_catalog_behind, power_cut, without_the_dead
+from .power_cuts import dropped_from_the_list, old_catalog_behind, power_cut, without_the_dead
 from .trial import HERE
+from .upkeep import drained, upgraded
 
 WITNESS, OVERFLOWING, ARRIVING = (HERE / f"{name}.yaml" for name in ("witness", "overflowing", "arriving"))
 SHORT_S, LONG_S = 3, 22
@@ -52,14 +53,21 @@ KILLS = [
     ("damaged disk: a coordinator", killed(disk="damaged"), SHORT_S),
     ("kill: a coordinator and 2 workers", killed(2), SHORT_S),
 ]
-EVERYONE = ("kill: every node", blows.everyone_killed, SHORT_S)
+EVERYONE = ("kill: every node", blows.everyone_killed("members"), SHORT_S)
 HALVES = ("long partition: half the workers from the rest", cut(blows.halves), LONG_S)
 TWO_FROM_TWO = ("long partition: 2 workers from 2 others", cut(blows.two_from_two), LONG_S)
 ALL_FROM_ONE = ("long partition, one way: all from a worker", cut(blows.all_from_one, one_way=True), LONG_S)
 MINORITY = ("long partition: half the workers and a member from the rest", cut(blows.minority), LONG_S)
-BACKED_UP = ("power cut", all_backed_up, 1)
+BACKED_UP = ("power cut", blows.everyone_killed("nodes"), 1)
 AWAY = ("one machine is still away", without_the_dead, SHORT_S)
 BESIDE = ["record_orders.py", "record_experiments.py", "record_inputs.py", "record_backups.py"]
+RETURN = ("the drained machines are still away", without_the_dead, 1)
+
+
+def with_one_spare_machine(*faults):
+    workflows = [WITNESS, OVERFLOWING, *examples("rings", "daily")]
+    return Scene(6, 2, workflows, [BACKED_UP, *faults], shows=[], recorders=BESIDE, comeback_s=30)
+
 
 SCENES = {
     "brief": Scene(
@@ -76,44 +84,26 @@ SCENES = {
         recorders=BESIDE,
         comeback_s=30,
     ),
-    "power": Scene(
-        workers=6,
-        analysts=2,
-        workflows=[WITNESS, OVERFLOWING, *examples("rings", "daily")],
-        faults=[
-            BACKED_UP,
-            ("power cut: 1 dead", power_cut(dead=1), 1),
-            AWAY,
-            ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
-            AWAY,
-            ("power cut: an empty catalog, 1 dead, 1 old", power_cut("empty", dead=1, old=1), 1),
-            AWAY,
-            ("power cut: an old catalog, 1 old, 1 empty", power_cut("old", old=1, empty=1), 1),
-            ("4 power cuts in a row: an old catalog, 1 dead in each", power_cut("old", dead=1, flickers=3), 1),
-            AWAY,
-        ],
-        shows=[],
-        recorders=BESIDE,
-        comeback_s=30,
+    "power": with_one_spare_machine(
+        ("power cut: 1 dead", power_cut(dead=1), 1),
+        AWAY,
+        ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
+        AWAY,
+        ("power cut: an empty catalog, 1 dead, 1 old", power_cut("empty", dead=1, old=1), 1),
+        AWAY,
+        ("power cut: an old catalog, 1 old, 1 empty", power_cut("old", old=1, empty=1), 1),
+        ("4 power cuts in a row: an old catalog, 1 dead in each", power_cut("old", dead=1, flickers=3), 1),
+        AWAY,
     ),
-    "stragglers": Scene(
-        workers=6,
-        analysts=2,
-        workflows=[WITNESS, OVERFLOWING, *examples("rings", "daily")],
-        faults=[
-            BACKED_UP,
-            ("an old catalog, behind a frozen coordinator", old_catalog_behind("frozen"), 1),
-            AWAY,
-            ("an old catalog, cut off from a coordinator", old_catalog_behind("cut off"), 1),
-            AWAY,
-            ("kill, for long: a coordinator and 1 worker", dropped_from_the_list, 40),
-            ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
-            AWAY,
-            ("a storm", blows.storm, 0),
-        ],
-        shows=[],
-        recorders=BESIDE,
-        comeback_s=30,
+    "stragglers": with_one_spare_machine(
+        ("an old catalog, behind a frozen coordinator", old_catalog_behind("frozen"), 1),
+        AWAY,
+        ("an old catalog, cut off from a coordinator", old_catalog_behind("cut off"), 1),
+        AWAY,
+        ("kill, for long: a coordinator and 1 worker", dropped_from_the_list, 40),
+        ("power cut: an old catalog, 1 dead, 1 old", power_cut("old", dead=1, old=1), 1),
+        AWAY,
+        ("a storm", blows.storm, 0),
     ),
     "experiments": Scene(
         workers=5,
@@ -223,6 +213,51 @@ SCENES = {
         ],
         shows=["wide worker groups"],
         standing=[ARRIVING],
+    ),
+    "drains": Scene(
+        workers=9,
+        analysts=2,
+        workflows=[WITNESS, OVERFLOWING, *examples("rings", "daily")],
+        faults=[
+            BACKED_UP,
+            ("upgrade: every other worker", upkeep.half_upgraded, 0),
+            ("drain: 6 workers", drained(6), 0),
+            RETURN,
+            ("drain: 5 workers, and another dies", drained(5, upkeep.a_stayer_dies), 0),
+            RETURN,
+            ("drain: 4 workers, one of which restarts", drained(4, upkeep.a_leaver_restarts), 0),
+            RETURN,
+            ("drain: 4 workers, and another freezes", drained(4, upkeep.a_stayer_freezes), 0),
+            RETURN,
+            ("drain: 4 workers, and the catalog goes back", drained(4, upkeep.the_catalog_goes_back), 0),
+            RETURN,
+            ("drain: every worker", drained(9), 0),
+            RETURN,
+            ("upgrade: one at a time, with no drains", upgraded(1, drains=False), 0),
+        ],
+        shows=[],
+        standing=[ARRIVING],
+        recorders=BESIDE,
+        comeback_s=30,
+    ),
+    "upgrade": Scene(
+        workers=24,
+        analysts=2,
+        workflows=examples("rings", "calibrate", "bursts", "logistic"),
+        faults=[
+            ("upgrade: 6 workers at a time", upgraded(6, drains=True), 0),
+            ("drain: 16 workers, and another dies", drained(16, upkeep.a_stayer_dies), 0),
+            RETURN,
+            ("upgrade: 2 workers at a time", upgraded(2, drains=True), 0),
+            ("upgrade: one at a time, with no drains", upgraded(1, drains=False), 0),
+        ],
+        shows=[],
+        claims=1_000_000,
+        threads=1,
+        standing=[HERE / "heavy.yaml"],
+        recorders=["record_orders.py", "record_experiments.py"],
+        # So every run loads its tables, and does so again in each epoch.
+        variables={"BATON_CACHE_DISK": "0", "BATON_CACHE_MEMORY": "0"},
     ),
     "replanning": Scene(
         workers=5,
