@@ -64,6 +64,20 @@ finished the run's jobs, or have died and had 5 s to report.
 A delivery to PostgreSQL has the same race, as another worker takes it over 1.3 s after a death, or after 3 s of silence. So a new sink
 writer leaves the runs that a crash names alone for those 5 s. Other runs do not wait.
 
+## Two samples in a row
+
+A test with two busy neighbours lost a third worker once in 200 runs, as both deaths had named an innocent suspect. So we read the notes ten times a second through 64 runs under load.
+Once a suspect's jobs had given way, 2 of about 1,100 notes still named it, each for a single sample. That fits its tasks, which go on answering peers while it waits.
+
+| option | verdict |
+| --- | --- |
+| Name only jobs | A coordinator that fills its worker would have its neighbour paused. |
+| Leave out a run that waits for its turn | A run can wait with one job and work with another, so this needs a second ledger. |
+| **Name what two samples in a row have found** | In 64 more runs, none of about 800 such notes named it. |
+
+Those counts are too small to prove the gain, which rests on the square of a small chance. The price is that work which begins in the last 0.2 s is not named, where it was 0.1 s.
+A wrong guess on the way: most second notes name some neighbour, so the test seemed to pass by luck. Those are the neighbours that the first note had not named.
+
 ## What is not covered
 
 - **The first attempt of a wide run can crash many workers at once**, since they all plan the same workflow and evaluate
@@ -72,7 +86,7 @@ writer leaves the runs that a crash names alone for those 5 s. Other runs do not
   can happen once after a probation, if the crash takes over 10 s to come on one worker.
 - A kill for memory is reported only if the worker is restarted, and keeps to two workers only if that takes under 5 s and
   less than it takes the run to fill another machine.
-- A run that holds most of the memory, but is on no thread in the last sample, is not named. Its neighbour may be.
+- A run that holds most of the memory, but is not on a thread in both of the last two samples, is not named. Its neighbour may be.
 - Work that is not for an accepted run is not marked: checking a submission, and a client's reads. Nor is
   work on the threads that fetch from S3, or that help to go through a long list of files.
 - No test lets the real out-of-memory killer strike, as that would endanger the host. The test supplies the kernel's count.

@@ -35,5 +35,5 @@ We also expected a long tail of tests that each fail once. The same few failed a
 ## What is left
 
 - `test_busy_runs_that_are_on_the_same_workers_when_memory_runs_out_are_not_paused` lost a third worker once in 200 runs under load. By its logs both deaths named an innocent suspect as well.
-  Our guess is that a sample caught one of that run's short tasks, which do not take turns as its jobs do.
+  A sample can catch one of that run's short tasks, so it now takes [two in a row](a-run-that-crashes-workers.md#two-samples-in-a-row).
 - With stops of up to a second, three tests fail. A node that never gets 1.5 s without a stall gives up no silent peer.
