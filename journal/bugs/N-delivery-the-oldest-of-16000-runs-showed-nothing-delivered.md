@@ -10,8 +10,7 @@ So `status --follow` could never return. No row was lost or doubled.
 **Fix.** A report that leaves runs out is exactly full. A status asks the database about any run that a full report lacks (`frontend/src/deliveries.rs`).
 
 **Test.** `a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database` in that file. The whole case is
-`tests/faults/test_many_deliveries.py::test_the_oldest_run_still_shows_how_far_it_is_delivered`. It runs only with `MANY_RUNS=1`, as etcd
-needs gigabytes and [much time to list so many runs](N-catalog-all-runs-must-be-listed-within-five-seconds.md).
+`tests/faults/test_many_deliveries.py::test_the_oldest_run_still_shows_how_far_it_is_delivered`.
 
 **Cost.** While the database cannot be asked, such a run shows version 0 with the reason, and not its last number.
 

@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import json
-import os
 import socket
 import threading
 import time
@@ -41,7 +40,7 @@ def add_newer_runs(fleet, database, run, count):
     )
 
 
-@pytest.mark.skipif("MANY_RUNS" not in os.environ, reason="etcd needs gigabytes, and cores that are free")
+@pytest.mark.alone
 def test_the_oldest_run_still_shows_how_far_it_is_delivered(tmp_path):
     (workflow := tmp_path / "workflow.yaml").write_text(WORKFLOW)
     with Postgres() as database, Fleet(tmp_path, 2, members=1, BATON_POSTGRES_CLAIMS=database.url) as fleet:
