@@ -8,9 +8,13 @@
 //! A node may also pass its health checks and yet not answer for half a minute. So the hedges never run out while one of
 //! those is open: they go on slowly, also to nodes that were down, silent or unable when they were first asked. Such late
 //! hedges end with the last early attempt, or nodes that are slow to refuse would keep the request going for ever.
+//!
+//! A fleet that is only busy makes every client search at once. So a search asks a sample of the nodes, whatever their number,
+//! and a large one only now and then.
 
 use std::{
     cmp::Reverse,
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,6 +25,7 @@ use std::{
 use baton_protocol::view::Role;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use reqwest::Method;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -42,8 +47,12 @@ const PROBE_GAP: Duration = Duration::from_millis(500);
 /// Nodes are asked for their roles in waves, each twice as large as the one before.
 const WAVE_GAP: Duration = Duration::from_millis(100);
 const FIRST_WAVE: usize = 4;
-const LARGEST_WAVE: usize = 128;
-/// Once every node has been asked, those that have not answered are waited for only this long.
+/// A search asks so many nodes. One that gives no role is replaced by another.
+const SAMPLE: usize = 12;
+/// A client's search may ask so many, if none of its others has asked more than [`SAMPLE`] for so long.
+const WIDE_SAMPLE: usize = 60;
+const WIDE_SEARCH_GAP: Duration = Duration::from_secs(10);
+/// Once the whole sample has been asked, those that have not answered are waited for only this long.
 const LAST_WAVE_TIME: Duration = Duration::from_millis(300);
 
 /// A node's address, and the body of its answer.
@@ -153,7 +162,10 @@ struct RoleProbe<'a> {
     /// Without a run, any node that answers is as well placed as can be.
     id: Option<&'a str>,
     time_limit: Duration,
-    unasked: &'a [String],
+    unasked: VecDeque<&'a str>,
+    /// How many nodes the waves have asked, and how many they may.
+    sampled: usize,
+    sample: usize,
     asked: FuturesUnordered<BoxFuture<'a, Probed<'a>>>,
     /// How many of those are being asked for the first time.
     unheard: usize,
@@ -175,10 +187,27 @@ enum Turn {
 }
 
 impl<'a> RoleProbe<'a> {
-    fn new(transport: &'a Transport, id: Option<&'a str>, unasked: &'a [String], time_limit: Duration) -> Self {
-        let (asked, unheard, answered) = Default::default();
+    fn new(transport: &'a Transport, id: Option<&'a str>, others: &'a [String], time_limit: Duration) -> Self {
+        let mut unasked = VecDeque::from_iter(others.iter().map(String::as_str));
+        // Neighbours in the list are often on one machine.
+        if unasked.len() > SAMPLE {
+            unasked.make_contiguous().shuffle(&mut rand::rng());
+        }
+        let (sampled, asked, unheard, answered) = Default::default();
         let (wave, wave_ends_at) = (FIRST_WAVE, Instant::now());
-        Self { transport, id, time_limit, unasked, asked, unheard, answered, wave, wave_ends_at }
+        Self {
+            transport,
+            id,
+            time_limit,
+            unasked,
+            sampled,
+            sample: SAMPLE,
+            asked,
+            unheard,
+            answered,
+            wave,
+            wave_ends_at,
+        }
     }
 
     /// Takes in the answers of those that have been asked, and asks no others.
@@ -189,23 +218,23 @@ impl<'a> RoleProbe<'a> {
         sleep_until(end).await;
     }
 
-    /// A node with the `wanted` role or a better one; failing that, the best that answers. It gives up once each node has
+    /// A node with the `wanted` role or a better one; failing that, the best that answers. It gives up once the sample has
     /// been asked in vain, unless it `is_patient`.
     async fn take_best(&mut self, wanted: Role, is_patient: bool) -> Option<&'a str> {
         while self.answered.iter().all(|(role, _)| *role < wanted) {
             // With no one to fall back on, a late answer is better than none.
-            let is_last_hope = self.unasked.is_empty() && self.answered.is_empty();
-            match self.unasked {
+            let is_last_hope = self.has_asked_all() && self.answered.is_empty();
+            match self.has_asked_all() {
                 _ if self.unheard > 0 || (is_last_hope && is_patient) => {}
-                [] => break,
-                _ => self.ask_more(),
+                true => break,
+                false => self.ask_more(),
             }
             tokio::select! {
                 biased;
                 Some(probed) = self.asked.next() => self.note(probed),
-                () = sleep_until(self.wave_ends_at), if !is_last_hope => match self.unasked {
-                    [] => break,
-                    _ => self.ask_more(),
+                () = sleep_until(self.wave_ends_at), if !is_last_hope => match self.has_asked_all() {
+                    true => break,
+                    false => self.ask_more(),
                 },
                 else => break,
             }
@@ -219,16 +248,30 @@ impl<'a> RoleProbe<'a> {
         match (role, turn) {
             (Some(_), Turn::AfterAttempt) => self.answered.push((Role::None, address)),
             (Some(role), _) => self.answered.push((role, address)),
-            (None, Turn::First) => self.ask(address, Turn::AfterSilence),
-            (None, turn) => self.ask(address, turn),
+            (None, Turn::AfterAttempt) => self.ask(address, turn),
+            (None, _) => {
+                self.unasked.push_back(address);
+                let next = self.unasked.pop_front().expect("one was just added");
+                self.ask(next, Turn::AfterSilence);
+            }
         }
     }
 
+    fn has_asked_all(&self) -> bool {
+        self.unasked.is_empty() || self.sampled == self.sample
+    }
+
     fn ask_more(&mut self) {
-        let (wave, rest) = self.unasked.split_at(self.wave.min(self.unasked.len()));
-        wave.iter().for_each(|address| self.ask(address, Turn::First));
-        (self.unasked, self.wave) = (rest, LARGEST_WAVE.min(2 * self.wave));
-        self.wave_ends_at = Instant::now() + if rest.is_empty() { LAST_WAVE_TIME } else { WAVE_GAP };
+        let count = self.wave.min(self.unasked.len()).min(self.sample - self.sampled);
+        Vec::from_iter(self.unasked.drain(..count)).into_iter().for_each(|address| self.ask(address, Turn::First));
+        (self.sampled, self.wave) = (self.sampled + count, 2 * self.wave);
+        if self.sampled == SAMPLE {
+            let mut searched_at = self.transport.searched_widely_at.lock();
+            if searched_at.is_none_or(|at| at.elapsed() >= WIDE_SEARCH_GAP) {
+                (*searched_at, self.sample) = (Some(Instant::now()), WIDE_SAMPLE);
+            }
+        }
+        self.wave_ends_at = Instant::now() + if self.has_asked_all() { LAST_WAVE_TIME } else { WAVE_GAP };
     }
 
     fn ask(&mut self, address: &'a str, turn: Turn) {

@@ -65,6 +65,8 @@ pub struct Transport {
     scheme: &'static str,
     origins: Arc<Mutex<Origins>>,
     token_dates: Option<Range<u64>>,
+    /// When a [hedged](crate::hedge) request last asked many nodes for their roles.
+    pub(crate) searched_widely_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Transport {
@@ -85,7 +87,7 @@ impl Transport {
             None => (builder, "http"),
         };
         let http = builder.build().expect("all that TLS needs has been loaded");
-        Self { http, scheme, origins: Arc::default(), token_dates: access.dates }
+        Self { http, scheme, origins: Arc::default(), token_dates: access.dates, searched_widely_at: Arc::default() }
     }
 
     /// By this machine's clock.

@@ -70,16 +70,42 @@ async fn hedges_do_not_keep_each_other_going() {
     assert_eq!(ask(&[slow; 6]).await, None);
 }
 
+#[tokio::test]
+async fn a_client_asks_few_nodes_of_a_large_fleet_for_their_roles() {
+    // None coordinates the run, so no search finds what it wants.
+    let counts = Arc::<[AtomicUsize; 2]>::default();
+    let addresses = vec![start_counting(UNABLE, counts.clone()).await; 400];
+    let (transport, request) = (Transport::new(Access::default()), Request::new(Method::GET, &["page"]));
+    let (began, requests) = (Instant::now(), 3);
+    for _ in 0..requests {
+        let mut hedged = Hedged::new(&transport, &addresses, (Some("run"), &request), Duration::ZERO, NEVER);
+        while hedged.next().await.is_some() {}
+    }
+    let [roles, pages] = [0, 1].map(|kind| counts[kind].load(Relaxed));
+    let wide_searches = 1 + began.elapsed().div_duration_f64(WIDE_SEARCH_GAP) as usize;
+    assert!(roles <= wide_searches * WIDE_SAMPLE + requests * SAMPLE + pages, "{roles}");
+}
+
+#[tokio::test]
+async fn a_node_is_found_among_more_dead_ones_than_a_search_asks() {
+    let (stuck, down, sound) = (start(STUCK).await, start(DOWN).await, start((&[Gives], &[Gives])).await);
+    let addresses = [vec![stuck], vec![down; 3 * WIDE_SAMPLE], vec![sound]].concat();
+    assert_eq!(ask_at(&addresses).await, Some(addresses.len() - 1));
+}
+
 async fn assert_last_gives_the_page(scripts: &[Script]) {
     assert_eq!(ask(scripts).await, Some(scripts.len() - 1));
 }
 
 /// Which node gives the page, if any.
 async fn ask(scripts: &[Script]) -> Option<usize> {
-    let addresses = futures::future::join_all(scripts.iter().copied().map(start)).await;
+    ask_at(&futures::future::join_all(scripts.iter().copied().map(start)).await).await
+}
+
+async fn ask_at(addresses: &[String]) -> Option<usize> {
     let (transport, request) = (Transport::new(Access::default()), Request::new(Method::GET, &["page"]));
     let request = Request { limit: NEVER, ..request };
-    let mut hedged = Hedged::new(&transport, &addresses, (Some("run"), &request), Duration::ZERO, NEVER);
+    let mut hedged = Hedged::new(&transport, addresses, (Some("run"), &request), Duration::ZERO, NEVER);
     let first_success = async {
         loop {
             if let (address, Ok(_)) = hedged.next().await? {
@@ -91,8 +117,12 @@ async fn ask(scripts: &[Script]) -> Option<usize> {
 }
 
 async fn start(script: Script) -> String {
+    start_counting(script, Arc::default()).await
+}
+
+async fn start_counting(script: Script, counts: Arc<[AtomicUsize; 2]>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, counts) = (listener.local_addr().unwrap().to_string(), Arc::<[AtomicUsize; 2]>::default());
+    let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             tokio::spawn(serve(socket, script, counts.clone()));
