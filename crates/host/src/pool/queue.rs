@@ -12,6 +12,8 @@ use crate::Turn;
 const MEMORY: Duration = Duration::from_secs(4);
 /// A run is taken to have at least this part of its recent use still before it.
 const LEFT_OF_USED: f64 = 0.5;
+/// That is taken for no more seconds than these. Or wide runs that are nearly done would take turns, and all end late.
+const MOST_LEFT_BY_USE: f64 = 20.0;
 /// The part of the time that is shared equally. journal/one-queue.md compares it with others.
 const SHARED_PART: f64 = 0.2;
 /// A run gets what it is owed in stretches of this length, in seconds of all the threads.
@@ -89,7 +91,10 @@ impl<Job> JobQueue<Job> {
                 account.is_collecting = account.owed > if account.is_collecting { 0.0 } else { STRETCH };
                 let (is_collecting, lately) = (account.is_collecting, account.add_use(now, used));
                 let left = match line.turn.backlog {
-                    Some(backlog) => backlog.as_secs_f64().max(LEFT_OF_USED * lately * f64::from(line.turn.workers)),
+                    Some(backlog) => {
+                        let by_use = LEFT_OF_USED * lately * f64::from(line.turn.workers);
+                        backlog.as_secs_f64().max(by_use.min(MOST_LEFT_BY_USE))
+                    }
                     None => {
                         LEFT_OF_USED
                             * f64::midpoint(lately, self.accounts.entry((id.0, None)).or_default().add_use(now, used))
@@ -218,6 +223,13 @@ mod tests {
         queue.push(turn(2, 1, 10), 1);
         run_for(1, &mut queue);
         assert_eq!(run_for(5, &mut queue), [10, 90]);
+    }
+
+    #[test]
+    fn wide_runs_with_seconds_left_go_one_after_another() {
+        let mut queue = JobQueue::new(1);
+        (1..=4).for_each(|analyst| queue.push(Turn { workers: 400, ..turn(analyst, 1, 100 + 20 * analyst) }, 1));
+        assert_eq!(run_for(20, &mut queue), [85, 5, 5, 5]);
     }
 
     #[test]
