@@ -287,7 +287,8 @@ impl Coordinating<'_> {
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
-            if has_left || fan_out::must_leave(&service.fleet, self.worker_group.len(), began) {
+            if has_left || fan_out::must_leave(&service.fleet, &self.submission.demand, self.worker_group.len(), began)
+            {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
             if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)

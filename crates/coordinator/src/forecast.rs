@@ -15,7 +15,7 @@ use crate::{CoordinatorService, sharding};
 
 /// For a workflow whose dry run has compiled it, and is still planning.
 pub fn compile_ahead(service: &Arc<CoordinatorService>, request: &Submit, definition: &Definition) {
-    let demand = demand::guess(request, definition, &service.tuning);
+    let demand = demand::guess(request, definition, &service.tuning, &service.fleet.known());
     tell_likely(service, request, definition, (demand, (definition.rows(), 0)), Request::CompileAhead);
 }
 

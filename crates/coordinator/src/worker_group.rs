@@ -225,7 +225,7 @@ async fn ask_in_turn(
         answer
     };
     // The gaps in a placement are filled as the scheduler fills them, so that later runs find this one's tables.
-    let mut others = Vec::from_iter(WorkerRing::new(members, submission.demand.data).around(placement));
+    let mut others = Vec::from_iter(WorkerRing::new(members, &submission.demand).around(placement));
     others.retain(|member| !member.draining && member.name != fleet.me.name);
 
     let mut worker_group = vec![fleet.me.clone()];
@@ -284,7 +284,9 @@ async fn ask_in_turn(
         !is_store_down && worker_group.len() > 1 && definition.is_among(&service.inputs.outages());
 
     // With a second machine in the worker group, its loss is noticed at once, and so is the coordinator's.
-    if machines(&worker_group) < DURABLE_COPIES {
+    // A brief run does without, as long as there is one to save to.
+    let is_content = || worker_group.len() >= wanted && submission.demand.suits_one_machine(members);
+    if machines(&worker_group) < DURABLE_COPIES && !(is_content() && reaches_second_machine(fleet).await) {
         others.retain(|member| member.machine != fleet.me.machine);
         let blame = |member: &Member| (failures(member), blocklist.against(&member.name));
         let least_blame = others.iter().map(|member| blame(member)).min();

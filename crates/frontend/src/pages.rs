@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use baton_cluster::{Reply, Request, run_errors};
+use baton_cluster::{Reply, Request, machines, run_errors};
 use baton_coordinator::consider;
 use baton_protocol::{
     Version,
@@ -203,12 +203,15 @@ impl Worker {
                 let age = Duration::from_millis(parts.fleet.host.now_ms().abs_diff(record.facts.submitted_at_ms));
                 return sleep((age / POLL_AGE_DIVISOR).clamp(LEAST_POLL, POLL)).await;
             };
-            if !matches!(
-                parts.fleet.call_at(&coordinator.name, &coordinator.address, &watch).await,
-                Ok(Reply::Yes | Reply::No)
-            ) {
-                sleep(POLL).await;
+            // If all its workers were on one machine, none may be left to take the run over.
+            let is_on_one_machine =
+                || machines(&Vec::from_iter(record.workers.iter().filter_map(|name| parts.fleet.named(name)))) == 1;
+            match parts.fleet.call_at(&coordinator.name, &coordinator.address, &watch).await {
+                Ok(Reply::Yes | Reply::No) => return,
+                Err(_) if is_on_one_machine() => consider(&parts.coordinator, id),
+                _ => {}
             }
+            sleep(POLL).await;
         };
         tokio::select! {
             biased;

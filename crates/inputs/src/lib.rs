@@ -52,7 +52,8 @@ pub use crate::{
 /// One worker's view of the inputs.
 pub struct Inputs {
     host: Host,
-    fleet: Arc<Fleet>,
+    /// The workers that it asks.
+    pub fleet: Arc<Fleet>,
     /// The labels that the operator has named, if any.
     reference_machines: Vec<String>,
     outages: Mutex<BTreeSet<String>>,

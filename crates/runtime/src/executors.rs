@@ -169,8 +169,8 @@ impl Executors {
                 let executor = self.get(fence)?;
                 executor.set_backlog(backlog);
                 executor.hear_coordinator();
-                let workers = executor.start.worker_group.len();
-                Reply::Alive { draining: crate::fan_out::must_leave(&self.fleet, workers, executor.joined_at) }
+                let (demand, workers) = (&executor.start.demand, executor.start.worker_group.len());
+                Reply::Alive { draining: crate::fan_out::must_leave(&self.fleet, demand, workers, executor.joined_at) }
             }
             Request::IsRunning(fence) if self.planning.lock().contains(&fence) => Reply::Yes,
             Request::IsRunning(fence) => self.get(fence).map(|_| Reply::Yes)?,

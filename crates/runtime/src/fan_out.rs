@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_cluster::Fleet;
 use baton_plan::Count;
-use baton_protocol::{Fence, Rank, copies::Member};
+use baton_protocol::{Fence, Rank, admission::Demand, copies::Member};
 use baton_submission::Tuning;
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -19,10 +19,12 @@ const DRAIN_GRACE: Duration = Duration::from_secs(4);
 const DRAIN_GRACE_PER_WORKER: Duration = Duration::from_millis(200);
 const MOST_DRAIN_GRACE: Duration = Duration::from_secs(25);
 
-/// Whether this worker's drain ends an epoch of so many workers, which it has been in since then.
-pub fn must_leave(fleet: &Fleet, workers: usize, joined_at: Instant) -> bool {
-    fleet.is_draining()
-        && joined_at.elapsed() >= MOST_DRAIN_GRACE.min(DRAIN_GRACE + DRAIN_GRACE_PER_WORKER * workers as u32)
+/// Whether this worker's drain ends an epoch, which it has been in since then. A brief run is given all the time that any
+/// is: if it is late, the fleet is busy, and a new epoch would only add to that.
+pub fn must_leave(fleet: &Fleet, demand: &Demand, workers: usize, joined_at: Instant) -> bool {
+    let grace =
+        if demand.is_brief() { MOST_DRAIN_GRACE } else { DRAIN_GRACE + DRAIN_GRACE_PER_WORKER * workers as u32 };
+    fleet.is_draining() && joined_at.elapsed() >= MOST_DRAIN_GRACE.min(grace)
 }
 
 /// Those whom the coordinator calls itself.

@@ -10,23 +10,24 @@ use baton_cluster::{Fleet, Registry};
 use baton_host::Shared;
 use baton_protocol::{
     Epoch,
-    admission::{Application, Policy, RENEWAL_GAP, Scheduler, Standing, Verdict},
+    admission::{Application, CHOOSY_FROM_WORKERS, Policy, RENEWAL_GAP, Scheduler, Standing, Verdict},
     checkpoint::RunKey,
     copies::Member,
     record::RunRecord,
     view::Phase,
 };
 use baton_store::LocalStores;
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Reply, Request,
-    client::{is_passed_over, succession},
+    client::{candidates, is_passed_over, succession},
     speed_probe::report_speed_probes,
 };
 
 const TICK: Duration = Duration::from_millis(250);
+const MEMBERS_LOOK_GAP: Duration = Duration::from_secs(1);
 const DISK_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The scheduler's clock begins here, so that a run can have arrived before the process started.
 const CLOCK_START: Duration = Duration::from_secs(1 << 30);
@@ -53,7 +54,8 @@ impl AdmissionQueue {
     pub fn start(self: &Arc<Self>, on_expiry: impl Fn(&str) + Send + Sync + 'static) {
         let this = self.clone();
         self.fleet.host.spawn(async move {
-            _ = join4(keep_time(&this, on_expiry), clear_ended(&this), clear_suspects(&this), watch_disks(&this)).await
+            let time = keep_time(&this, on_expiry);
+            _ = join5(time, clear_ended(&this), follow_members(&this), clear_suspects(&this), watch_disks(&this)).await
         });
         self.fleet.host.spawn(report_speed_probes(self.fleet.clone()));
     }
@@ -121,7 +123,12 @@ impl AdmissionQueue {
 
     fn absent(&self, members: &[Member]) -> BTreeSet<String> {
         let others = members.iter().filter(|member| member.name != self.fleet.me.name);
-        let absent = others.filter(|member| member.gone || self.fleet.is_suspect(member));
+        // No coordinator would take these, so a placement with them would not be the one that the run gets.
+        let backed_off = self.fleet.backed_off();
+        let is_there = |member: &Member| !member.gone && !self.fleet.is_suspect(member);
+        let machines = members.iter().filter(|it| is_there(it) && !it.draining).map(|it| it.machine.as_str());
+        let tolerated = backed_off.tolerated(BTreeSet::from_iter(machines));
+        let absent = others.filter(|member| !is_there(member) || backed_off.failures(&member.machine) > tolerated);
         absent.map(|member| member.name.clone()).collect()
     }
 
@@ -161,6 +168,20 @@ async fn clear_ended(queue: &AdmissionQueue) {
             if entry.record.is_none_or(|record| record.run != run || !record.wants_coordinator()) {
                 queue.leave(&run, epoch);
             }
+        }
+    }
+}
+
+/// In a large fleet a worker's own rounds are most of a minute apart. Runs would be placed on machines that drain, and none on
+/// those that are back.
+async fn follow_members(queue: &AdmissionQueue) {
+    let fleet = &queue.fleet;
+    loop {
+        sleep(MEMBERS_LOOK_GAP).await;
+        let is_first = || candidates(fleet, &fleet.known()).next().is_some_and(|it| it.name == fleet.me.name);
+        let is_scheduler = || !queue.scheduler.peek(Scheduler::is_idle) || is_first();
+        if fleet.size() >= CHOOSY_FROM_WORKERS && is_scheduler() && fleet.until_changed().await.is_ok() {
+            let _ = fleet.refresh().await;
         }
     }
 }

@@ -520,3 +520,8 @@ fn a_worker_with_an_old_tag_is_not_taken_for_silent() {
 fn a_busy_worker_that_was_cut_off_from_another_comes_back() {
     check("busy_pair", 8, ("busy workers that came back after a cut", 8));
 }
+
+#[test]
+fn a_brief_run_gets_one_machine_that_does_not_drain_and_outlives_it() {
+    check("brief_runs", 6, ("brief runs that outlived their only machine", 6));
+}

@@ -6,7 +6,7 @@ use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
 use baton_protocol::{
     Digest, ENDLESS,
     admission::{Demand, Horizon, Work},
-    copies::DURABLE_COPIES,
+    copies::{DURABLE_COPIES, Member},
     view::Submit,
 };
 
@@ -22,28 +22,34 @@ const ITERATING_NS: u64 = 10;
 const EMPTY_ITERATION: Duration = Duration::from_millis(1);
 
 /// Of a run of the workflow with this summary.
-pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning) -> Demand {
-    Demand {
+pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning, members: &[Member]) -> Demand {
+    let demand = Demand {
         analyst: request.owner.clone(),
         data: summary.largest_input,
         tables: summary.prepared_tables,
         bytes: summary.rows.saturating_mul(ROW_BYTES),
         workers: workers(request, summary.rows, tuning),
         work: summary.work,
-    }
+    };
+    suited_to(members, request, demand)
 }
 
 /// The same, as far as the inputs alone tell.
-pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning) -> Demand {
+pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning, members: &[Member]) -> Demand {
     let (rows, largest) = (definition.rows(), definition.inputs.iter().max_by_key(|input| input.rows));
-    Demand {
+    let demand = Demand {
         analyst: request.owner.clone(),
         data: Digest(largest.map_or(0, |input| input.affinity)),
         tables: Digest(0),
         bytes: rows.saturating_mul(ROW_BYTES),
         workers: workers(request, rows, tuning),
         work: Work { preparing: Duration::from_nanos(rows.saturating_mul(PREPARING_NS)), ..Work::default() },
-    }
+    };
+    suited_to(members, request, demand)
+}
+
+fn suited_to(members: &[Member], request: &Submit, demand: Demand) -> Demand {
+    if request.workers.is_some() { demand } else { demand.narrowed(members) }
 }
 
 /// A first guess. It need only tell a giant from a small run, as the first iteration is measured.

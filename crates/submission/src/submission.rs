@@ -314,7 +314,7 @@ impl Submission {
         definition.drop_values(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;
-        let demand = demand::demand(request, &summary, tuning);
+        let demand = demand::demand(request, &summary, tuning, &root.inputs.fleet.known());
         let (columns, tables, nonce) = (summary.columns.clone(), summary.tables.clone(), host.runtime.random());
         let inheritance = Inheritance::default();
         let mut submission = Self {

@@ -42,6 +42,8 @@ pub const RETRY_GAP: Duration = Duration::from_millis(10);
 /// From this size on, a fleet has workers enough to pass over slow ones.
 pub const CHOOSY_FROM_WORKERS: usize = 16;
 
+const BRIEF_TIME: Duration = Duration::from_secs(3);
+
 /// What a run needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
@@ -58,6 +60,13 @@ pub struct Demand {
     /// What it has left to do.
     #[serde(default)]
     pub work: Work,
+}
+
+impl Demand {
+    /// Whether it is expected to be over in a few seconds.
+    pub fn is_brief(&self) -> bool {
+        self.work.after(0, self.work.iterations).ends_within(self.workers, BRIEF_TIME)
+    }
 }
 
 /// The names of a run's workers, in order.

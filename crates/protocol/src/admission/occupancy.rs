@@ -1,4 +1,8 @@
 //! The workers, what the admitted runs take of each, and where one more would go.
+//!
+//! A run is **transient** on a worker if it is small there, and will have ended within a turn. The others are **lasting**.
+//! Neither kind waits for the other: a giant takes longer to fill its room than transient runs take to leave theirs, and
+//! can spill for a while if they overlap.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,8 +20,10 @@ const MOST_RUNS: u64 = 64;
 /// A run must leave as much of a worker free as its analyst then has there, up to this part. So neither large runs nor
 /// one analyst's many can keep another analyst's small run out.
 const HEADROOM_DIVISOR: u64 = 8;
-/// Large runs leave this part of a worker to the small ones. They spill if they need more.
+/// No run counts for this last part of a worker. It spills if it needs more.
 const SMALL_RUNS_DIVISOR: u64 = 4;
+/// Against a transient run, the lasting ones count for this part of a worker at most.
+const LASTING_DIVISOR: u64 = 2;
 /// A run weighs so much more on its coordinator than on its other workers.
 const COORDINATOR_WEIGHT: f64 = 1.5;
 
@@ -56,10 +62,8 @@ pub(super) struct Occupancy<'a> {
 struct Worker {
     is_available: bool,
     slowness: usize,
-    small: Taken,
-    large: Taken,
-    /// What the promised run will need.
-    promised_bytes: u64,
+    transient: Taken,
+    lasting: Taken,
     /// The [`share_key`] of each run.
     shares: BTreeSet<(Digest, usize)>,
     /// For each run, the seconds for which it will keep the worker busy, and its weight.
@@ -72,6 +76,8 @@ struct Taken {
     bytes: u64,
     /// By those of them that were let past the promised run.
     passed_bytes: u64,
+    /// What the promised run will need, if it is of their kind.
+    promised_bytes: u64,
 }
 
 impl<'a> Occupancy<'a> {
@@ -95,12 +101,11 @@ impl<'a> Occupancy<'a> {
         for position in positions {
             let is_shared = !self.workers[position].shares.insert(share_key(demand));
             let bytes = self.charge(demand, placement.len(), is_shared, position);
-            let is_large = self.is_large(demand, placement.len(), position);
-            let (worker, coordinates) = (&mut self.workers[position], self.members[position].name == coordinator);
             own[position] += bytes;
-            let taken = if is_large { &mut worker.large } else { &mut worker.small };
+            let taken = self.taken_by_kind(demand, placement.len(), position);
             taken.bytes += bytes;
             taken.passed_bytes += if has_passed { bytes } else { 0 };
+            let (worker, coordinates) = (&mut self.workers[position], self.members[position].name == coordinator);
             delay = f64::max(delay, worker.runs.iter().map(|(seconds, _)| seconds).sum());
             worker.runs.push((seconds, if coordinates { COORDINATOR_WEIGHT } else { 1.0 }));
         }
@@ -112,7 +117,8 @@ impl<'a> Occupancy<'a> {
     pub fn promise(&mut self, demand: &Demand, placement: &[String]) {
         for position in self.positions(placement) {
             let bytes = self.charge(demand, placement.len(), false, position);
-            self.workers[position].promised_bytes = bytes + self.members[position].table_bytes / HEADROOM_DIVISOR;
+            self.taken_by_kind(demand, placement.len(), position).promised_bytes =
+                bytes + self.members[position].table_bytes / HEADROOM_DIVISOR;
         }
     }
 
@@ -128,23 +134,25 @@ impl<'a> Occupancy<'a> {
             let seconds = demand.work.time_on(threads).as_secs_f64();
             let (mut choice, mut cost, mut fullness) = (Choice { placement, ..Choice::default() }, 0.0, (0, 0));
             for &position in &positions {
-                let Worker { small, mut large, promised_bytes, ref shares, .. } = self.workers[position];
+                let Worker { transient, lasting, ref shares, .. } = self.workers[position];
                 let bytes = self.charge(demand, positions.len(), shares.contains(&share_key(demand)), position);
                 let room = self.members[position].table_bytes;
-                if !self.is_large(demand, positions.len(), position) {
-                    large = Taken { bytes: large.bytes.min(room - room / SMALL_RUNS_DIVISOR), passed_bytes: 0 };
-                }
-                let (taken_bytes, passed_bytes) = (small.bytes + large.bytes, small.passed_bytes + large.passed_bytes);
+                let (Taken { bytes: taken_bytes, passed_bytes, promised_bytes }, other_bytes) =
+                    match self.is_transient(demand, positions.len(), position) {
+                        true => (transient, lasting.bytes.min(room / LASTING_DIVISOR)),
+                        false => (lasting, 0),
+                    };
                 let headroom = (bytes + own.map_or(0, |own| own[position])).min(room / HEADROOM_DIVISOR);
-                choice.lacks_room |= bytes + u64::max(taken_bytes + headroom, passed_bytes + promised_bytes) > room;
+                choice.lacks_room |=
+                    bytes + other_bytes + u64::max(taken_bytes + headroom, passed_bytes + promised_bytes) > room;
                 choice.is_large |= bytes > room / HEADROOM_DIVISOR;
-                fullness = fullness.max((passed_bytes, taken_bytes));
+                fullness = fullness.max((passed_bytes, taken_bytes + other_bytes));
                 // Squared, as a run goes at the pace of its slowest worker.
                 cost += self.cost(position, seconds, warming).powi(2);
             }
             ((choice.lacks_room.then_some(fullness), cost, cold), choice)
         };
-        let ring = WorkerRing::new(self.members, demand.data);
+        let ring = WorkerRing::new(self.members, demand);
         // Where many workers are slow, nearly every cut of the whole fleet has one. So the fast ones are also cut apart.
         let all = Vec::from_iter(0..self.workers.len());
         let fast = Vec::from_iter(all.iter().copied().filter(|&it| self.workers[it].slowness == FAST));
@@ -155,10 +163,10 @@ impl<'a> Occupancy<'a> {
         best.map(|(_, choice)| choice).unwrap_or_default()
     }
 
-    /// Whether a run that is counted is large, and the large ones together have more than all of one of its workers.
+    /// Whether a run that is counted is large, and the lasting ones together have more than all of one of its workers.
     pub fn is_overbooked(&self, demand: &Demand, placement: &[String]) -> bool {
         self.positions(placement).into_iter().any(|at| {
-            self.workers[at].large.bytes > self.members[at].table_bytes && self.is_large(demand, placement.len(), at)
+            self.workers[at].lasting.bytes > self.members[at].table_bytes && self.is_large(demand, placement.len(), at)
         })
     }
 
@@ -204,6 +212,15 @@ impl<'a> Occupancy<'a> {
 
     fn is_large(&self, demand: &Demand, workers: usize, position: usize) -> bool {
         self.charge(demand, workers, false, position) > self.members[position].table_bytes / HEADROOM_DIVISOR
+    }
+
+    fn is_transient(&self, demand: &Demand, workers: usize, position: usize) -> bool {
+        !self.is_large(demand, workers, position) && demand.work.ends_within(workers, self.policy.turn)
+    }
+
+    fn taken_by_kind(&mut self, demand: &Demand, workers: usize, position: usize) -> &mut Taken {
+        let (is_transient, worker) = (self.is_transient(demand, workers, position), &mut self.workers[position]);
+        if is_transient { &mut worker.transient } else { &mut worker.lasting }
     }
 
     fn positions(&self, placement: &[String]) -> Vec<usize> {

@@ -19,6 +19,8 @@ struct Hall {
     runs: BTreeMap<String, (Application, Duration)>,
     catalog: BTreeSet<RunKey>,
     prepares_at_once: bool,
+    /// Of the runs that are submitted.
+    horizon: Horizon,
     /// What must hold after every step.
     check: fn(&Hall),
     yields: usize,
@@ -50,6 +52,7 @@ impl Hall {
             runs: BTreeMap::new(),
             catalog: BTreeSet::new(),
             prepares_at_once: true,
+            horizon: Horizon::LastIteration,
             check: |_| {},
             yields: 0,
             stuck: "",
@@ -60,7 +63,7 @@ impl Hall {
     fn submit(&mut self, id: &str, data: u128, mib_each: u64, workers: usize) {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
         let half = Duration::from_millis(500) * (bytes / MIB) as u32;
-        let work = Work { preparing: half, iteration: half, iterations: 1, ..Work::default() };
+        let work = Work { preparing: half, iteration: half, iterations: 1, horizon: self.horizon };
         let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, work };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
         self.catalog.insert(run.clone());
@@ -278,6 +281,7 @@ fn an_operator_can_limit_the_large_runs() {
 #[test]
 fn smaller_runs_that_keep_coming_do_not_keep_a_large_one_out() {
     let mut hall = Hall::new(2);
+    hall.horizon = Horizon::Endless;
     (0..4).for_each(|number| hall.submit(&format!("{number}"), number, 20, 2));
     hall.submit("giant", 99, 5000, 2);
     for number in 4..8 {
@@ -440,6 +444,44 @@ fn a_small_run_begins_between_a_large_one_and_the_one_that_it_has_passed() {
 }
 
 #[test]
+fn short_runs_and_giants_do_not_wait_for_each_other() {
+    let mut hall = Hall::new(2);
+    hall.submit("g", 10, 300, 2);
+    hall.submit("h", 11, 300, 2);
+    (0..8).for_each(|number| hall.submit(&number.to_string(), number, 20, 2));
+    assert_eq!((&*hall.running(), &*hall.queue()), ("0 1 2 3 4 5 6 g", "h 7"));
+    hall.end("g");
+    assert!(hall.worker_group("h").is_some());
+}
+
+#[test]
+fn brief_runs_get_a_machine_each_and_go_back_to_it() {
+    let mut hall = Hall::new(48);
+    hall.members.iter_mut().enumerate().for_each(|(at, member)| member.machine = format!("m{}", at / 8));
+    hall.absent.insert("w020".into());
+    let mut machines_of = |id: &str, data| {
+        hall.submit(id, data, 1, 8);
+        let workers = hall.worker_group(id).unwrap();
+        BTreeSet::from_iter(workers.iter().map(|name| name[1..].parse::<usize>().unwrap() / 8))
+    };
+    let mut machines =
+        Vec::from_iter(["a", "b", "c", "d"].into_iter().zip(1..).flat_map(|(id, data)| machines_of(id, data)));
+    machines.sort_unstable();
+    assert_eq!(machines, [1, 3, 4, 5], "the first has the scheduler, and the third lacks a worker");
+
+    hall.wait(1);
+    let (warm, demand) = (hall.worker_group("d"), hall.runs["d"].0.demand.clone());
+    ["a", "b", "c", "d"].into_iter().for_each(|id| hall.end(id));
+    hall.submit("e", 4, 1, 8);
+    assert_eq!(hall.worker_group("e"), warm);
+
+    let width = |workers, work, members| Demand { workers, work, ..demand.clone() }.narrowed(members).workers;
+    assert_eq!([5, 14, 17].map(|workers| width(workers, demand.work, &hall.members)), [5, 8, 17]);
+    assert_eq!(width(14, Work { iterations: 100, ..demand.work }, &hall.members), 14);
+    assert_eq!(width(14, demand.work, &hall.members[..24]), 14);
+}
+
+#[test]
 fn runs_share_their_tables_although_a_worker_has_returned_between_them() {
     let mut hall = Hall::new(20);
     (hall.absent, hall.prepares_at_once) = (["w007".into()].into(), false);
@@ -538,7 +580,9 @@ fn a_placement_is_foreseen_from_the_data_alone() {
 fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements() {
     let mut members = Hall::new(400).members;
     members.iter_mut().enumerate().for_each(|(at, member)| member.machine = format!("m{}", at / 8));
-    let ring = WorkerRing::new(&members, Digest(7));
+    let (data, work) = (Digest(7), Work { horizon: Horizon::Endless, ..Work::default() });
+    let ring =
+        WorkerRing::new(&members, &Demand { analyst: "a".into(), data, tables: data, bytes: 0, workers: 2, work });
     for (width, most_machines) in [(2, 2), (14, 4), (110, 16)] {
         let cut = |dead: usize| ring.placements(Vec::from_iter(0..400), width, |worker| worker / 8 != dead);
         let (calm, after_a_death) = (cut(usize::MAX), cut(20));

@@ -59,8 +59,17 @@ impl Work {
         self.total().div_f64(threads.max(1) as f64)
     }
 
+    /// Whether so many threads are expected to end the run within `time`.
+    pub fn ends_within(&self, threads: usize, time: Duration) -> bool {
+        self.has_end() && self.time_on(threads) < time
+    }
+
     /// When the run ends, if this takes so long. No one knows when a stream's batches will come.
     pub fn end_ms(&self, now_ms: u64, time_left: Duration) -> Option<u64> {
-        matches!(self.horizon, Horizon::LastIteration | Horizon::Until).then(|| now_ms + time_left.as_millis() as u64)
+        self.has_end().then(|| now_ms + time_left.as_millis() as u64)
+    }
+
+    fn has_end(&self) -> bool {
+        matches!(self.horizon, Horizon::LastIteration | Horizon::Until)
     }
 }

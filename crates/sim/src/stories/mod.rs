@@ -7,6 +7,7 @@ mod absent_replicas;
 mod bad_disk;
 mod bad_mounts;
 mod blank_workers;
+mod brief_runs;
 mod busy_pair;
 mod cancelled_planning;
 mod congestion;
@@ -188,6 +189,7 @@ const STORIES: &[(&str, Story)] = &[
     ("stale_copy", |cluster, seed| old_files::beside_a_stale_copy(cluster, seed).boxed()),
     ("old_tag", |cluster, seed| unjoined_worker::with_an_old_tag(cluster, seed).boxed()),
     ("busy_pair", |cluster, seed| busy_pair::story(cluster, seed).boxed()),
+    ("brief_runs", |cluster, seed| brief_runs::story(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.
