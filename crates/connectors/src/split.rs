@@ -44,7 +44,7 @@ pub(crate) struct Piece {
     pub file: File,
     pub start: u64,
     pub end: u64,
-    /// How many pieces the file has.
+    /// How many pieces the file was cut into, before any was halved.
     pub count: u64,
 }
 
@@ -62,9 +62,30 @@ impl Split {
         Digest::of_value(Vec::from_iter(pieces))
     }
 
+    /// Two splits that hold its rows between them, unless it is as small as its format allows. They have its cut.
+    pub fn halves(&self) -> Option<[Self; 2]> {
+        let halves = match &self.pieces[..] {
+            [piece] => piece.halves()?.map(|half| vec![half]),
+            pieces => <[_; 2]>::from(pieces.split_at(pieces.len() / 2)).map(Vec::from),
+        };
+        Some(halves.map(|pieces| Self { pieces, cut: self.cut }))
+    }
+
     /// Of a column's own bytes, in each of the files that are pinned column by column.
     pub fn column_digests(&self, column: &str) -> impl Iterator<Item = Digest> {
         self.pieces.iter().filter_map(move |piece| piece.file.by_column()?.columns.get(column).copied())
+    }
+}
+
+impl Piece {
+    /// They keep its `count`, so they agree with the file's other pieces on where rows can be parted.
+    fn halves(&self) -> Option<[Self; 2]> {
+        let bytes = self.end.saturating_sub(self.start);
+        let units =
+            row_groups(&self.file).map_or(bytes, |all| scale(all, bytes + 1, self.file.read_bytes()).min(bytes));
+        let middle = self.start.midpoint(self.end);
+        (units >= 2 && !matches!(self.file.layout, Layout::Records { .. }))
+            .then(|| [Self { end: middle, ..self.clone() }, Self { start: middle, ..self.clone() }])
     }
 }
 
@@ -135,13 +156,18 @@ fn tag(file: &File) -> u32 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((&file.path, file.read_bytes())) as u32
 }
 
+/// How many of them are read, if that is known.
+fn row_groups(file: &File) -> Option<u64> {
+    match (&file.part.selection, &file.layout) {
+        (Selection::Groups(kept), _) => Some(kept.positions.len() as u64),
+        (_, Layout::RowGroups { count, .. }) => *count,
+        _ => None,
+    }
+}
+
 fn piece_count(file: &File, target_bytes: u64) -> u64 {
     let wanted = ((file.read_bytes() + target_bytes / 2) / target_bytes).max(1);
-    let groups = match (&file.part.selection, &file.layout) {
-        (Selection::Groups(kept), _) => kept.positions.len() as u64,
-        (_, Layout::RowGroups { count: Some(groups), .. }) => *groups,
-        _ => return wanted,
-    };
+    let Some(groups) = row_groups(file) else { return wanted };
     match wanted >= groups {
         true if file.is_object() => groups,
         // Each piece of a row group decompresses much of what the others do, so it is cut only if it is far too large.

@@ -10,7 +10,6 @@ use baton_cluster::Entry;
 use baton_host::crash::attribute_future;
 use baton_protocol::{
     Epoch,
-    bounds::MAX_RUN_WORKERS,
     crashes::CrashLog,
     pause::Condition,
     record::{Coordinator, RunRecord},
@@ -26,9 +25,9 @@ use crate::{
     epoch::{self, Outcome},
     failures, fallback,
     lease::Lease,
-    offer, pauses, probation,
-    scale_out::PreparationTime,
-    sharding, stalled_disks, unreadable,
+    offer, pauses, probation, scale_out, sharding, stalled_disks,
+    timings::Timings,
+    unreadable,
     worker_group::{self, Blocklist, ONE_MACHINE},
 };
 
@@ -51,7 +50,7 @@ pub(crate) async fn coordinate(
     let mut steps = 0;
     let (mut awaited_epoch, mut holds_since, mut crowd) = (None, None, pauses::Crowd::default());
     let (mut reservation, mut placement, mut replayed) = (None, None, None);
-    let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
+    let (timings, mut has_handed_over) = (Timings::default(), false);
     loop {
         let (entry, crashes) = match fresh.take() {
             Some(entry) => (entry, CrashLog::default()),
@@ -107,7 +106,7 @@ pub(crate) async fn coordinate(
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
         let names = placement.as_ref().unwrap_or(&record.workers);
-        let wanted = submission.demand.workers.min(MAX_RUN_WORKERS);
+        let wanted = scale_out::wanted_workers(&service.fleet, &record, &submission);
         let Ok(mut gathered) = worker_group::gather(service, names, wanted, &submission, &blocklist).await else {
             if accuser.is_some() {
                 record.retry_status.note_cut_off(&service.fleet.me.name);
@@ -196,8 +195,7 @@ pub(crate) async fn coordinate(
         );
 
         let crash_scope = CrashScope::of_epoch(&record, &crashes);
-        let coordinating =
-            epoch::run(&lease, &submission, &gathered, &blocklist, &preparation, crash_scope, lack_of_disks);
+        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &timings, crash_scope, lack_of_disks);
         let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
             service.readings.archive(id);
             return Ok(());
@@ -251,11 +249,14 @@ pub(crate) async fn coordinate(
         worker_group::look_for_partial_partitions(&service.fleet, worker_group, reporter, &cause).await;
         accuser =
             matches!(cause, RetryableFailure::Lost { is_dead: false, .. }).then(|| worker_group[reporter].name.clone());
+        // Waiting does not make the next death less likely.
+        let most_steps =
+            if matches!(cause, RetryableFailure::Lost { is_dead: true, .. }) { 1 } else { MAX_BACKOFF_STEPS };
         retryable_failure = Some(cause);
         replayed = lease.replayed.lock().take();
         let has_saved = replayed.is_some() || lease.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };
-        sleep(BACKOFF_STEP * steps).await;
+        sleep(BACKOFF_STEP * steps.min(most_steps)).await;
         steps = MAX_BACKOFF_STEPS.min(steps + 1);
     }
 }

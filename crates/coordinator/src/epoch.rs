@@ -22,9 +22,9 @@ use crate::{
     replay::{Replay, checkpoint_of, load_head},
     retention::Retention,
     saver::Saver,
-    scale_out::{self, PreparationTime},
-    sharding, stalled_disks, stragglers,
+    scale_out, sharding, stalled_disks, stragglers,
     streams::AbsentBatch,
+    timings::Timings,
     unreadable,
     worker_group::{Blocklist, Gathered, Shortage},
 };
@@ -70,7 +70,7 @@ pub(crate) async fn run(
     submission: &Submission,
     gathered: &Gathered,
     blocklist: &Blocklist,
-    preparation: &PreparationTime,
+    timings: &Timings,
     crash_scope: CrashScope,
     lack_of_disks: Option<String>,
 ) -> Outcome {
@@ -90,9 +90,10 @@ pub(crate) async fn run(
     // Of more than 30, `try_join_all` gives no error before the earlier ones have ended, and these never do.
     let heartbeats = coordinating.called().into_iter().map(|other| coordinating.heartbeat(other));
     let heartbeats = FuturesUnordered::from_iter(heartbeats).try_collect::<Vec<_>>();
+    let began = Instant::now();
     let outcome = tokio::select! {
         biased;
-        Err(outcome) = coordinating.work(gathered, blocklist, preparation) => outcome,
+        Err(outcome) = coordinating.work(gathered, blocklist, timings) => outcome,
         (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
         Err(retryable_failure) = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
         never = stalled_disks::watch(lease, &coordinating.loop_end, worker_group) => match never {},
@@ -104,17 +105,13 @@ pub(crate) async fn run(
     if let Some(executor) = executor {
         coordinating.called().into_iter().for_each(|other| executor.send(other, Body::Stop));
         executor.leave();
+        timings.note_epoch(&executor, began.elapsed());
     }
     outcome
 }
 
 impl Coordinating<'_> {
-    async fn work(
-        &self,
-        gathered: &Gathered,
-        blocklist: &Blocklist,
-        preparation: &PreparationTime,
-    ) -> Result<Infallible, Outcome> {
+    async fn work(&self, gathered: &Gathered, blocklist: &Blocklist, timings: &Timings) -> Result<Infallible, Outcome> {
         let (service, record) = (&self.lease.service, self.lease.record());
         let Beginning { head, replay, replacements, has_amended_rules, submission } =
             self.await_beginning(&record).await;
@@ -132,7 +129,7 @@ impl Coordinating<'_> {
         let sizing = sharding::sizing_of_run(service, &record, fallback, self.worker_group);
         let layout = sharding::layout_of_run(&record, fallback);
         let is_piecemeal = fallback == Some(Fallback::Piecemeal);
-        let is_tight = is_piecemeal || sharding::overflow(service, submission, self.worker_group) > 0;
+        let is_tight = is_piecemeal || sharding::is_tight(service, submission, &layout, self.worker_group);
         let start = Start {
             run: record.run.clone(),
             crash_scope: self.crash_scope.clone(),
@@ -167,13 +164,28 @@ impl Coordinating<'_> {
         let began = Instant::now();
         let (executor, holdings) = self.start_worker_group(start).await?;
         let start_time = began.elapsed();
-        let work = preparation::share_out(&executor, submission, &holdings, &head, &self.loop_end.split_pool);
+        let (recovery, split_pool) = (timings.recovery(&executor), &self.loop_end.split_pool);
+        let work =
+            preparation::share_out(&service.fleet, &executor, submission, holdings, &head, recovery, split_pool).await;
+        if record.epoch > 1 {
+            let (sharing_time, (splits, most_splits_each)) = (began.elapsed() - start_time, split_pool.to_read());
+            let (run, epoch) = (&record.run.id, record.epoch);
+            tracing::info!(
+                run,
+                epoch,
+                ?start_time,
+                ?sharing_time,
+                splits,
+                most_splits_each,
+                "what was lost is read again"
+            );
+        }
         // What is computed again stops at the saved version, where it must match what clients may have seen.
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         *self.loop_end.outdated_first.lock() = Some(head.version + 1).filter(|&first| submission.is_outdated_in(first));
         self.loop_end.begin(&executor, &head, replacements, work);
         let more_workers =
-            scale_out::look_for_workers(self.lease, &self.loop_end, submission, gathered, blocklist, preparation);
+            scale_out::look_for_workers(self.lease, &self.loop_end, submission, gathered, blocklist, timings);
         let has_stream = submission.has_stream();
         let retained_versions = executor.plan.graph.retained_versions.filter(|_| self.lease.stops_after.is_none());
         let retention = Retention::new(retained_versions, &head);

@@ -9,6 +9,7 @@
 //! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
 //! | `preparation`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
+//! | `replicas`, `timings` | copying a replicated table to the workers that lack it; what it costs to read rows again |
 //! | `loop_end`, `batch_log`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `given` | the checkpoint that a fork begins with, and amendments |
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
@@ -45,6 +46,7 @@ mod reconciler;
 mod refresh;
 mod replan;
 mod replay;
+mod replicas;
 mod retention;
 mod saver;
 mod scale_out;
@@ -54,6 +56,7 @@ mod stalled_disks;
 mod stragglers;
 mod streams;
 mod takeover;
+mod timings;
 mod topics;
 mod unreadable;
 mod work_stealing;

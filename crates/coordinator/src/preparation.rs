@@ -3,26 +3,49 @@
 
 use std::collections::BTreeSet;
 
+use baton_cluster::Fleet;
 use baton_plan::{Edge, Placement, Plan, Route, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{Rank, checkpoint::Head};
 use baton_runtime::{Executor, Holding, Holdings, Piece, Start, Supply, Work, is_split_wise};
 use baton_submission::Submission;
 
-use crate::{splits::Scan, work_stealing::SplitPool};
+use crate::{replicas, splits::Scan, timings::Recovery, work_stealing::SplitPool};
 
 /// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
 /// The splits that are held back go into `split_pool`.
-pub(crate) fn share_out(
+pub(crate) async fn share_out(
+    fleet: &Fleet,
+    executor: &Executor,
+    submission: &Submission,
+    mut holdings: Vec<Holdings>,
+    head: &Head,
+    recovery: Option<Recovery>,
+    split_pool: &SplitPool,
+) -> (Work, Vec<Work>) {
+    let mut copies = replicas::promise(&executor.plan, &mut holdings);
+    loop {
+        let work = decide(executor, submission, &holdings, head, recovery, split_pool);
+        let needed =
+            Vec::from_iter(copies.extract_if(.., |copy| work.0.tables.get(&copy.table) == Some(&Supply::Held)));
+        if replicas::copy(fleet, executor, needed, &mut holdings).await {
+            return work;
+        }
+    }
+}
+
+fn decide(
     executor: &Executor,
     submission: &Submission,
     holdings: &[Holdings],
     head: &Head,
+    recovery: Option<Recovery>,
     split_pool: &SplitPool,
 ) -> (Work, Vec<Work>) {
     let (plan, start) = (&*executor.plan, &executor.start);
     let own = vec![Work::default(); holdings.len()];
     let common = Work { plan: Some(executor.plan_digest()), ..Work::default() };
-    let mut preparation = Preparation { plan, start, submission, holdings, split_pool, common, own };
+    let mut preparation =
+        Preparation { executor, plan, start, submission, holdings, recovery, split_pool, common, own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     plan.tables_read_in_loop().for_each(|table| preparation.need(table, &all_shards));
     for id in (0..plan.tables.len()).filter(|&id| start.begins_with(plan.tables[id].role)) {
@@ -36,10 +59,12 @@ pub(crate) fn share_out(
 }
 
 struct Preparation<'a> {
+    executor: &'a Executor,
     plan: &'a Plan,
     start: &'a Start,
     submission: &'a Submission,
     holdings: &'a [Holdings],
+    recovery: Option<Recovery>,
     split_pool: &'a SplitPool,
     /// What is the same for every worker.
     common: Work,
@@ -112,9 +137,20 @@ impl Preparation<'_> {
 
     /// Gives whether the stage has to run, which it does not if the worker group has kept all that is wanted of it.
     fn share_out_splits(&mut self, stage: StageId, inputs: &[usize], wanted: &[Target]) -> bool {
-        let Self { plan, start, submission, holdings, .. } = *self;
-        let assignment =
-            Scan { plan, start, submission, holdings, stage, inputs, wanted, shards: &self.common.shards }.assign();
+        let Self { executor, plan, start, submission, holdings, recovery, .. } = *self;
+        let assignment = Scan {
+            executor,
+            plan,
+            start,
+            submission,
+            holdings,
+            stage,
+            inputs,
+            wanted,
+            shards: &self.common.shards,
+            recovery,
+        }
+        .assign();
         for split in &assignment.splits {
             for &(table, key) in &split.kept_in {
                 let supply = self.own[split.rank].tables.entry(table).or_insert(Supply::Splits(Vec::new()));

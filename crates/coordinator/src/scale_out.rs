@@ -3,10 +3,12 @@
 
 use std::time::Duration;
 
-use baton_cluster::machines;
+use baton_cluster::{Fleet, machines};
 use baton_protocol::{
     Version,
+    bounds::MAX_RUN_WORKERS,
     copies::DURABLE_COPIES,
+    record::RunRecord,
     scale_out::{Progress, is_worthwhile},
 };
 use baton_submission::Submission;
@@ -16,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     lease::Lease,
     loop_end::LoopEnd,
+    timings::Timings,
     worker_group::{self, Alone, Blocklist, Gathered, Shortage},
 };
 
@@ -26,10 +29,11 @@ const MIN_AGE: Duration = Duration::from_secs(5);
 /// An epoch on one machine gives the run up after so many looks in a row at which no other machine answered.
 const LOOKS_ALONE: u32 = 4;
 
-/// The longest that the work before the loop has taken in this coordinator's epochs of a run. The current epoch alone
-/// would mislead, as it may have found all its tables made.
-#[derive(Default)]
-pub(crate) struct PreparationTime(Mutex<Duration>);
+/// How many workers the run's next epoch should have. A few more than it was laid out for would cost it all its shards.
+pub(crate) fn wanted_workers(fleet: &Fleet, record: &RunRecord, submission: &Submission) -> usize {
+    let (wanted, homes) = (submission.demand.workers.min(MAX_RUN_WORKERS), record.layout.homes.len());
+    if (homes + 1..homes + homes / 4).contains(&wanted.min(fleet.size())) { homes } else { wanted }
+}
 
 /// Returns once the epoch should end for a larger one, and has saved every version that it has begun; or once
 /// it seems to be cut off from machines that could go on without it.
@@ -39,20 +43,23 @@ pub(crate) async fn look_for_workers(
     submission: &Submission,
     gathered: &Gathered,
     blocklist: &Blocklist,
-    preparation: &PreparationTime,
+    timings: &Timings,
 ) {
     let (service, began, before) = (&lease.service, Instant::now(), lease.record().saved_version());
     let first_saved = Mutex::new(None::<(Instant, Version)>);
     let time_preparation = async {
         loop_end.ledger.until(|ledger| ledger.saved_through() > before).await;
         *first_saved.lock() = Some((Instant::now(), lease.record().saved_version()));
-        let mut longest = preparation.0.lock();
+        if lease.epoch > 1 {
+            tracing::info!(run = lease.run.id, epoch = lease.epoch, after = ?began.elapsed(), "the run saves again");
+        }
+        let mut longest = timings.preparation.lock();
         *longest = longest.max(began.elapsed());
     };
     let progress = || {
         let (record, first_saved) = (lease.record(), *first_saved.lock());
         first_saved.map_or(Progress::Preparing, |(then, first)| Progress::Iterating {
-            preparation: *preparation.0.lock(),
+            preparation: *timings.preparation.lock(),
             iteration: then.elapsed() / (record.saved_version() - first + 1) as u32,
             iterations_left: record.facts.iterations.saturating_sub(record.saved_version()),
         })
@@ -65,7 +72,7 @@ pub(crate) async fn look_for_workers(
         loop {
             sleep(LOOK_GAP).await;
             let record = lease.record();
-            let wanted = submission.demand.workers;
+            let wanted = wanted_workers(&service.fleet, &record, submission);
             let may_grow = wanted.min(service.fleet.known().len()) >= gathered.worth_growing_to;
             if !(may_grow || is_on_one_machine || loop_end.shortage.lock().is_some()) {
                 continue;

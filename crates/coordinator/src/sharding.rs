@@ -100,9 +100,14 @@ fn threads(worker_group: &[Member]) -> usize {
     worker_group.iter().map(|member| member.threads).min().unwrap_or(1).max(1)
 }
 
-/// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.
-pub(crate) fn overflow(service: &CoordinatorService, submission: &Submission, worker_group: &[Member]) -> u64 {
-    submission.demand.bytes.max(submission.footprint_bytes)
-        / worker_group.len() as u64
-        / service.fleet.me.table_bytes.max(1)
+/// Whether the run's rows may not fit in memory. Its demand is a generous guess, and a tight run is far slower. So the
+/// loss of some workers makes it tight only for the sake of its largest operator.
+pub(crate) fn is_tight(
+    service: &CoordinatorService,
+    submission: &Submission,
+    layout: &Layout,
+    worker_group: &[Member],
+) -> bool {
+    let guess = submission.demand.bytes / layout.homes.len() as u64;
+    guess.max(submission.footprint_bytes / worker_group.len() as u64) >= service.fleet.me.table_bytes.max(1)
 }

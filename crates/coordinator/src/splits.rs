@@ -1,5 +1,8 @@
 //! Cuts the inputs of one stage into splits before the loop, and decides which worker reads which: as far as an even
 //! share allows, the one that has kept the split's prepared rows, or else its columns.
+//!
+//! What is lost with a machine is a few splits, and most workers of a wide run would have none of them to read. So such
+//! splits are halved until there are about as many as threads. Later epochs and runs find the halves.
 
 use std::{
     cmp::Reverse,
@@ -10,10 +13,12 @@ use baton_connectors::{Cut, File, Split, split_like};
 use baton_plan::{Plan, Route, Scope, Source, Stage, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Rank,
-    balance::{Job, Slack, balance},
+    balance::{Job, Slack, balance, cheapest},
 };
-use baton_runtime::{Holding, Holdings, SplitKey, Start, Waves, is_resumable, is_split_wise};
+use baton_runtime::{Executor, Holding, Holdings, SplitKey, Start, Waves, is_resumable, is_split_wise};
 use baton_submission::Submission;
+
+use crate::timings::Recovery;
 
 /// An input is cut into at least this many splits, and into so many for each worker; if its size allows. One split more
 /// then slows a worker by a sixteenth, so a dead worker's splits can be spread without holding every iteration up.
@@ -26,11 +31,16 @@ const FETCHING_BYTES_EACH: u64 = 128 << 10;
 pub(crate) const MAX_SPLIT_BYTES: u64 = 64 << 20;
 /// The coordinator lists the splits of all inputs at once. Rather than be more than about so many, they grow.
 pub(crate) const MOST_SPLITS: u64 = 128 << 10;
+/// A worker gets more than is even of one stage's rows only while they take at most this part of its memory for tables.
+const TABLE_PART: f64 = 0.75;
+/// A split is halved at most so many times.
+const MOST_HALVINGS: u32 = 3;
 /// A wave is about three of the largest splits for each thread.
 const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
 
 /// One stage that reads inputs, and what the worker group has kept.
 pub(crate) struct Scan<'a> {
+    pub executor: &'a Executor,
     pub plan: &'a Plan,
     pub start: &'a Start,
     pub submission: &'a Submission,
@@ -41,6 +51,16 @@ pub(crate) struct Scan<'a> {
     pub wanted: &'a [Target],
     /// For those that are sharded, the shards that do.
     pub shards: &'a BTreeMap<Target, BTreeSet<usize>>,
+    pub recovery: Option<Recovery>,
+}
+
+/// Who has what of one stage's splits.
+#[derive(Default)]
+struct Holders {
+    /// The workers that have a split's rows in a table.
+    rows: BTreeMap<(TableId, SplitKey), Vec<Rank>>,
+    /// Those that have so many of its columns.
+    columns: BTreeMap<SplitKey, BTreeMap<Rank, usize>>,
 }
 
 /// A split, and the worker that it goes to.
@@ -56,6 +76,7 @@ pub(crate) struct Assigned {
     pub kept_in: Vec<(TableId, SplitKey)>,
     /// Whether the worker has anything of it, so that no other should read it.
     pub is_cached: bool,
+    halvings: u32,
 }
 
 /// See [`Scan::assign`].
@@ -83,17 +104,78 @@ impl Scan<'_> {
             let files = &self.submission.inputs[input].files;
             let split_bytes = self.ideal_split_bytes(files.iter().map(File::read_bytes).sum(), !tables.is_empty());
             for split in split_like(files, split_bytes.max(least_bytes), &self.known_cuts(input, &tables)) {
-                let (key, kept_in) = (SplitKey::of(&split), Vec::new());
-                let in_table = |&table: &TableId| Some((table, key.in_table(self.plan, table, input, &split)?));
-                let in_tables = tables.iter().filter_map(in_table).collect();
-                splits.push(Assigned { input, split, key, in_tables, wave: 0, rank: 0, kept_in, is_cached: false });
+                splits.push(self.unassigned(input, split, &tables, 0));
             }
+        }
+        let holders = self.holders(&tables);
+        if stays {
+            splits = self.with_kept_halves(splits, &tables, &holders);
+            splits = self.with_unread_halved(splits, &tables, &holders);
         }
         let waves = if stays { BTreeMap::new() } else { self.divide_into_waves(&mut splits) };
         let wanted_waves = Vec::from_iter((0..Waves::MOST).map(|wave| self.wants_wave(&waves, wave)));
         splits.retain(|split| wanted_waves[split.wave]);
-        self.place(&mut splits, &tables, if stays { Slack::Small } else { Slack::Large });
+        self.place(&mut splits, &holders, stays);
         Assignment { splits, waves, stays }
+    }
+
+    fn unassigned(&self, input: usize, split: Split, tables: &[TableId], halvings: u32) -> Assigned {
+        let (key, kept_in) = (SplitKey::of(&split), Vec::new());
+        let in_table = |&table: &TableId| Some((table, key.in_table(self.plan, table, input, &split)?));
+        let in_tables = tables.iter().filter_map(in_table).collect();
+        Assigned { input, split, key, in_tables, wave: 0, rank: 0, kept_in, is_cached: false, halvings }
+    }
+
+    fn halves(&self, whole: &Assigned, tables: &[TableId]) -> Option<[Assigned; 2]> {
+        let halves = (whole.halvings < MOST_HALVINGS).then(|| whole.split.halves())??;
+        Some(halves.map(|half| self.unassigned(whole.input, half, tables, whole.halvings + 1)))
+    }
+
+    /// Halves are looked for only in the cuts of which something is held that is none of these splits.
+    fn with_kept_halves(&self, splits: Vec<Assigned>, tables: &[TableId], holders: &Holders) -> Vec<Assigned> {
+        let mut others = BTreeSet::from_iter(holders.rows.keys().map(|(_, key)| key).chain(holders.columns.keys()));
+        for split in &splits {
+            split.in_tables.iter().map(|(_, key)| key).chain([&split.key]).for_each(|key| _ = others.remove(key));
+        }
+        let (cuts, mut found) = (BTreeSet::from_iter(others.iter().map(|key| key.cut)), Vec::new());
+        for split in splits {
+            if cuts.contains(&split.key.cut) {
+                found.extend(self.best_kept(split, tables, holders));
+            } else {
+                found.push(split);
+            }
+        }
+        found
+    }
+
+    /// The split, or its parts if more is kept of those. A worker that returns may have on its disk what its heirs have in
+    /// parts. It gets that back in a first epoch, and holds up no recovery.
+    fn best_kept(&self, whole: Assigned, tables: &[TableId], holders: &Holders) -> Vec<Assigned> {
+        let halves = self.halves(&whole, tables).into_iter().flatten();
+        let parts = Vec::from_iter(halves.flat_map(|half| self.best_kept(half, tables, holders)));
+        let (of_parts, of_whole) = (parts.iter().map(|part| holders.worth(part)).sum::<u64>(), holders.worth(&whole));
+        let is_recovery = self.recovery.is_some();
+        if of_parts > of_whole || (of_parts == of_whole && of_parts > 0 && is_recovery) { parts } else { vec![whole] }
+    }
+
+    fn with_unread_halved(&self, splits: Vec<Assigned>, tables: &[TableId], holders: &Holders) -> Vec<Assigned> {
+        let (mut done, mut unread): (Vec<_>, Vec<_>) = splits.into_iter().partition(|split| holders.worth(split) > 0);
+        let is_hurried = self.recovery.is_some_and(|it| it.is_hurried) && !tables.is_empty();
+        if done.is_empty() && !is_hurried {
+            return unread;
+        }
+        let threads: usize = self.start.worker_group.iter().map(|member| member.threads).sum();
+        let bytes_each = unread.iter().map(|split| split.split.bytes()).sum::<u64>() / threads.max(1) as u64;
+        let most_bytes =
+            if is_hurried { 0 } else { bytes_each + bytes_each / 2 }.max(2 * self.start.tuning.min_split_bytes);
+        unread.reverse();
+        while let Some(split) = unread.pop() {
+            match (split.split.bytes() > most_bytes).then(|| self.halves(&split, tables)).flatten() {
+                Some(halves) => unread.extend(halves.into_iter().rev()),
+                None => done.push(split),
+            }
+        }
+        done
     }
 
     /// What all stages read before the loop.
@@ -108,15 +190,18 @@ impl Scan<'_> {
             .fold(0, |all, file| all.saturating_add(file.read_bytes()))
     }
 
-    fn place(&self, splits: &mut [Assigned], tables: &[TableId], slack: Slack) {
-        // The workers that have a split's rows in a table, and those that have so many of its columns.
-        let (mut rows, mut columns) = (BTreeMap::<_, Vec<Rank>>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+    fn holders(&self, tables: &[TableId]) -> Holders {
+        let Holders { mut rows, mut columns } = Holders::default();
         for (rank, holdings) in self.holdings.iter().enumerate() {
             kept_splits(holdings, tables).for_each(|(table, &key)| rows.entry((table, key)).or_default().push(rank));
             for (&key, &count) in self.inputs.iter().filter_map(|input| holdings.columns.get(input)).flatten() {
                 columns.entry(key).or_default().insert(rank, count);
             }
         }
+        Holders { rows, columns }
+    }
+
+    fn place(&self, splits: &mut [Assigned], Holders { rows, columns }: &Holders, stays: bool) {
         let worth_of_holders = |split: &Assigned| {
             let of_columns = columns.get(&split.key).into_iter().flatten();
             let mut worth = BTreeMap::from_iter(of_columns.map(|(&rank, &count)| (rank, (0, count))));
@@ -131,13 +216,32 @@ impl Scan<'_> {
             let holders = worth.iter().filter(|(_, worth)| Some(*worth) == best).map(|(&rank, _)| rank).collect();
             Job { weight: split.split.bytes(), holders }
         };
-        let chosen = balance(&Vec::from_iter(splits.iter().zip(&worths).map(job)), &self.start.capacities, slack);
+        let (jobs, capacities) = (Vec::from_iter(splits.iter().zip(&worths).map(job)), &self.start.capacities);
+        let chosen = match self.recovery {
+            _ if !stays => balance(&jobs, capacities, Slack::LARGE),
+            Some(Recovery { prices, .. }) => cheapest(&jobs, capacities, prices, self.shares_that_fit(splits)),
+            None => balance(&jobs, capacities, Slack::SMALL),
+        };
         for ((split, worth), rank) in splits.iter_mut().zip(worths).zip(chosen) {
             split.rank = rank;
             let is_kept = |key: &(TableId, SplitKey)| rows.get(key).is_some_and(|holders| holders.contains(&rank));
             split.kept_in = split.in_tables.iter().copied().filter(is_kept).collect();
             split.is_cached = worth.get(&rank).is_some_and(|&worth| worth > (0, 0));
         }
+    }
+
+    /// How many fair shares of these splits a worker has memory for, going by those that the coordinator has kept.
+    fn shares_that_fit(&self, splits: &[Assigned]) -> f64 {
+        let (mut all_bytes, mut read_bytes, mut kept_bytes) = (0.0, 0.0, 0.0);
+        for split in splits {
+            all_bytes += split.split.bytes() as f64;
+            let kept = split.in_tables.iter().map(|&(table, key)| self.executor.kept_bytes(table, key));
+            if let Some(bytes @ 1..) = kept.sum::<Option<u64>>() {
+                (read_bytes, kept_bytes) = (read_bytes + split.split.bytes() as f64, kept_bytes + bytes as f64);
+            }
+        }
+        let bytes = if read_bytes > 0.0 { all_bytes * kept_bytes / read_bytes } else { self.start.demand.bytes as f64 };
+        TABLE_PART * self.plan.sizing.table_bytes as f64 * self.holdings.len() as f64 / bytes
     }
 
     /// Those of the splits whose prepared rows are kept, and of those whose columns are.
@@ -200,6 +304,15 @@ impl Scan<'_> {
     fn wants_wave(&self, waves: &BTreeMap<Target, Waves>, wave: usize) -> bool {
         let lacks = |target, waves: &Waves| self.shards[target].iter().any(|&shard| !waves.is_kept(shard, wave));
         self.wanted.iter().any(|target| waves.get(target).is_none_or(|waves| lacks(target, waves)))
+    }
+}
+
+impl Holders {
+    /// How much reading is spared by what they have of it. Prepared rows count twice.
+    fn worth(&self, split: &Assigned) -> u64 {
+        let has_columns = self.columns.get(&split.key).is_some_and(|counts| counts.values().any(|&count| count > 0));
+        let has_rows = split.in_tables.iter().any(|key| self.rows.contains_key(key));
+        split.split.bytes().max(1) * if has_rows { 2 } else { has_columns.into() }
     }
 }
 

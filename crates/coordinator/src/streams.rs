@@ -377,7 +377,7 @@ pub(crate) fn share_out_batches(
         };
         let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
-        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities, Slack::Small)) {
+        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities, Slack::SMALL)) {
             // The largest split goes to another worker in each version, so versions that overlap even each other out.
             let rank = sole_reader.unwrap_or((rank + version as usize) % worker_group.len());
             work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));

@@ -27,6 +27,8 @@ struct Pool {
     splits: Vec<Owned>,
     /// By wave and rank, each with its position in `splits`. The next is the last.
     held_back: BTreeMap<(usize, Rank), Vec<(usize, Piece)>>,
+    /// By rank, how many splits it was dealt to read from the source.
+    to_read: Vec<usize>,
     /// By rank, if rows stay where they are read.
     shares: Option<Vec<Share>>,
 }
@@ -34,11 +36,18 @@ struct Pool {
 /// Rows that stay are worked on in every iteration, so an uneven share costs more than the wait that it saves. Only a
 /// worker that is clearly behind is stolen from, and a thief takes no more than a later epoch would leave it.
 struct Share {
-    /// It is stolen from while more than so many of its splits are held back.
+    /// It is stolen from once another is done while more than so many of its splits are held back.
     tolerated: usize,
-    /// It steals no split that would take it beyond this.
-    most_bytes: u64,
+    fair_bytes: u64,
     bytes: u64,
+}
+
+impl Share {
+    /// With few splits to a worker, a single one is more than the slack.
+    fn has_room_for(&self, bytes: u64) -> bool {
+        self.bytes <= self.fair_bytes + self.fair_bytes / 32
+            || u128::from(self.bytes + bytes) <= Slack::SMALL.added_to(self.fair_bytes.into())
+    }
 }
 
 impl SplitPool {
@@ -62,12 +71,14 @@ impl SplitPool {
             if split.is_cached { cached.push(piece) } else { uncached.push((position, piece)) }
         }
 
-        let (percent, mut held_back) = (start.tuning.given_percent * if stays { 2 } else { 1 }, BTreeMap::new());
+        let (percent, mut held_back) = (start.tuning.given_percent, BTreeMap::new());
+        let mut to_read = vec![0; own.len()];
         for wave in 0..waves.values().next().map_or(1, |waves| waves.count) {
             let unread = lists.range((wave, 0)..(wave + 1, 0)).map(|(_, (_, uncached))| uncached.len());
             let mean = unread.sum::<usize>().div_ceil(own.len());
             for (rank, (work, member)) in own.iter_mut().zip(&start.worker_group).enumerate() {
                 let (cached, mut uncached) = lists.remove(&(wave, rank)).unwrap_or_default();
+                to_read[rank] += uncached.len();
                 let given = given(uncached.len(), mean, percent, member.threads);
                 let rest = Vec::from_iter(uncached.drain(given..).rev());
                 held_back.extend((!rest.is_empty()).then_some(((wave, rank), rest)));
@@ -79,8 +90,15 @@ impl SplitPool {
             }
         }
         let (is_holding_back, shares) = (!held_back.is_empty(), stays.then(|| shares(start, &owners)));
-        self.0.lock().insert(stage, Pool { splits: owners, held_back, shares });
+        self.0.lock().insert(stage, Pool { splits: owners, held_back, to_read, shares });
         is_holding_back
+    }
+
+    /// How many splits were dealt to be read from the source: in all, and at most to one worker in one stage.
+    pub fn to_read(&self) -> (usize, usize) {
+        let pools = self.0.lock();
+        let counts = pools.values().flat_map(|pool| &pool.to_read).copied();
+        (counts.clone().sum(), counts.max().unwrap_or(0))
     }
 
     /// Each split is given out once. A worker is told that a wave has no more only when none of its own is left.
@@ -94,7 +112,7 @@ impl SplitPool {
         for pool in self.0.lock().values() {
             let jobs = pool.splits.iter().map(|&(owner, _, weight)| Job { weight, holders: vec![owner] });
             for ((from, keys, _), to) in
-                pool.splits.iter().zip(balance(&Vec::from_iter(jobs), capacities, Slack::Small))
+                pool.splits.iter().zip(balance(&Vec::from_iter(jobs), capacities, Slack::SMALL))
             {
                 let moved = keys.iter().filter(|(table, _)| *from != to && tables.contains(table));
                 moves.extend(moved.map(|&(table, key)| (*from, to, Movable::Split(table, key))));
@@ -114,17 +132,15 @@ impl Pool {
         if let Some(shares) = &mut self.shares {
             shares[from].bytes -= *bytes;
             shares[rank].bytes += *bytes;
+            shares[from].tolerated *= usize::from(has_own);
         }
         Some(piece)
     }
 
     fn victim(&self, wave: usize, thief: Rank) -> Option<Rank> {
         let share = |rank: Rank| self.shares.as_ref().and_then(|shares| shares.get(rank));
-        let room = match &self.shares {
-            Some(shares) => shares.get(thief).map_or(0, |share| share.most_bytes.saturating_sub(share.bytes)),
-            None => u64::MAX,
-        };
-        let fits = |left: &[(usize, Piece)]| left.last().is_some_and(|(next, _)| self.splits[*next].2 <= room);
+        let has_room = |bytes| self.shares.is_none() || share(thief).is_some_and(|share| share.has_room_for(bytes));
+        let fits = |left: &[(usize, Piece)]| left.last().is_some_and(|(next, _)| has_room(self.splits[*next].2));
         let all = self.held_back.range((wave, 0)..(wave + 1, 0)).filter(|(_, left)| fits(left));
         let behind = all.map(|(&(_, rank), left)| (left.len(), rank));
         behind.filter(|&(left, rank)| left > share(rank).map_or(0, |share| share.tolerated)).max().map(|(_, rank)| rank)
@@ -143,7 +159,7 @@ fn shares(start: &Start, splits: &[Owned]) -> Vec<Share> {
     let share = |&capacity: &u64| {
         let fair = |all: u64| (u128::from(all) * u128::from(capacity) / u128::from(all_capacity)) as u64;
         let tolerated = (fair(splits.len() as u64) as usize / 8).max(1);
-        Share { tolerated, most_bytes: Slack::Small.added_to(fair(all_bytes).into()) as u64, bytes: 0 }
+        Share { tolerated, fair_bytes: fair(all_bytes), bytes: 0 }
     };
     let mut shares = Vec::from_iter(start.capacities.iter().map(share));
     splits.iter().for_each(|&(owner, _, bytes)| shares[owner].bytes += bytes);
@@ -154,13 +170,14 @@ fn shares(start: &Start, splits: &[Owned]) -> Vec<Share> {
 mod tests {
     use super::*;
 
-    /// Three workers of 16 splits, of which the first has so many held back. Gives how many each then has, after the
-    /// others have taken all that they can.
-    fn after_stealing(held_back: usize, stays: bool) -> [usize; 3] {
-        let share = |_| Share { tolerated: 2, most_bytes: 18, bytes: 16 };
+    /// Three workers of so many splits `each`, of which the first has so many held back. Gives how many each then has,
+    /// after the others have taken all that they can.
+    fn after_stealing(each: usize, held_back: usize, stays: bool) -> [usize; 3] {
+        let share = |_| Share { tolerated: 2, fair_bytes: each as u64, bytes: each as u64 };
         let mut pool = Pool {
-            splits: (0..48).map(|split| (split / 16, Vec::new(), 1)).collect(),
+            splits: (0..3 * each).map(|split| (split / each, Vec::new(), 1)).collect(),
             held_back: [((0, 0), (0..held_back).map(|split| (split, Piece::EndOfWave)).collect())].into(),
+            to_read: Vec::new(),
             shares: stays.then(|| (0..3).map(share).collect()),
         };
         while pool.take(0, 1).is_some() | pool.take(0, 2).is_some() {}
@@ -169,8 +186,13 @@ mod tests {
 
     #[test]
     fn rows_that_stay_are_stolen_only_from_a_slow_worker_and_within_a_bound() {
-        assert_eq!([after_stealing(2, true), after_stealing(8, true)], [[16, 16, 16], [12, 18, 18]]);
-        assert_eq!(after_stealing(8, false), [8, 20, 20]);
+        assert_eq!([after_stealing(16, 2, true), after_stealing(16, 8, true)], [[16, 16, 16], [12, 18, 18]]);
+        assert_eq!(after_stealing(16, 8, false), [8, 20, 20]);
+    }
+
+    #[test]
+    fn a_slow_worker_is_relieved_of_all_that_it_has_not_begun_however_few_the_splits() {
+        assert_eq!([after_stealing(16, 3, true), after_stealing(7, 3, true)], [[13, 18, 17], [5, 8, 8]]);
     }
 
     #[test]

@@ -40,8 +40,7 @@ pub struct Tuning {
     pub rows_per_piece: u64,
     /// The workers' pace is measured over no less time, and shards move only to gain more.
     pub pace_time: Duration,
-    /// Before a shuffle, a worker is given this many hundredths of the splits that it must read from the source, and asks
-    /// for more as it goes. It is given twice as many if their rows stay where they are read.
+    /// A worker is given this many hundredths of the splits that it must read from the source, and asks for more as it goes.
     pub given_percent: usize,
     /// A wave of a shuffle has about this much input for each thread. `None` leaves it to the kind of network.
     pub wave_bytes: Option<u64>,

@@ -166,6 +166,8 @@ fn small_files_share_a_split() {
     (100..200).for_each(|id| drop(data.write(&format!("t/{id}.csv"), format!("a\n{id}\n"))));
     let snapshot = data.pin("t").unwrap();
     assert_eq!(split(&snapshot.files, 60).iter().map(|split| split.bytes()).collect::<Vec<_>>(), [60; 10]);
+    let (halved, parts) = crate::rows_of_halves(data.root(), &snapshot.files, &snapshot.schema(), 60);
+    assert!(parts > 10 && halved == crate::rows(data.root(), &snapshot.files, &snapshot.schema(), 60).unwrap());
     assert_eq!(data.rows("t", 60).unwrap(), (100..200).map(|id| id.to_string()).collect::<Vec<_>>());
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&snapshot).unwrap()), Ok(snapshot));
 }

@@ -72,6 +72,15 @@ fn mapped_rows(
     Ok(rows)
 }
 
+/// The rows of the same splits, each halved up to three times; and how many parts that makes.
+fn rows_of_halves(root: &str, files: &[File], schema: &SchemaRef, target_bytes: u64) -> (Vec<String>, usize) {
+    let halve = |split: baton_connectors::Split| split.halves().map_or(vec![split], Vec::from);
+    let parts = Vec::from_iter(split(files, target_bytes).into_iter().flat_map(halve).flat_map(halve).flat_map(halve));
+    let columns = Vec::from_iter(0..schema.fields().len());
+    let read = |part| read(root, part, &Default::default(), &Default::default(), schema, &columns).unwrap();
+    (parts.iter().flat_map(read).flat_map(|batch| render(&batch.unwrap())).collect(), parts.len())
+}
+
 fn render(batch: &RecordBatch) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
     let columns: Vec<_> =

@@ -57,6 +57,8 @@ fn every_row_is_read_once_however_a_file_is_cut() {
         for files in [snapshot.files.clone(), pin_batch(data.root(), "s/{iteration}", 1).unwrap().unwrap()] {
             for target_bytes in [900, 7001, 30_000, 70_000, 1 << 30] {
                 assert!(rows(data.root(), &files, &snapshot.schema(), target_bytes).unwrap() == wanted);
+                let (halved, parts) = crate::rows_of_halves(data.root(), &files, &snapshot.schema(), target_bytes);
+                assert!(halved == wanted && (group_rows > 70 || parts >= 8));
                 let batches = split(&files, target_bytes).into_iter();
                 let batches = batches.flat_map(|split| {
                     read(data.root(), &split, &Default::default(), &Default::default(), &snapshot.schema(), &[])

@@ -300,7 +300,7 @@ impl Executor {
         self.over.cancel();
         self.sandboxes.cancel();
         let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
-        self.memory.cache.drop_older_indexes();
+        self.memory.cache.end_epoch(&self.start.run);
         // Work that was stopped for lack of memory may have left the rules half changed.
         if was_in && self.account.shortage().is_none() {
             self.memory.leave_rules(&self.start, &self.rules);

@@ -1,10 +1,11 @@
 //! A stage that reads an input before the loop: hands its splits to lanes, one wave after another.
 //!
-//! A worker begins with the splits that its `Open` lists. It then asks the coordinator for more, always one ahead, so
-//! that no lane waits for the answer.
+//! A worker begins with the splits that its `Open` lists. It then asks the coordinator for more. It asks one ahead, so that
+//! no thread waits for the answer; unless it has spare lanes for that, as what a slow worker has taken no other can.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    pin::pin,
     sync::Arc,
 };
 
@@ -28,15 +29,19 @@ struct Waiting {
     pieces: VecDeque<Piece>,
     /// Whether the coordinator may have more.
     is_open: bool,
+    /// How many splits are awaited.
+    wanted: usize,
 }
 
 pub(super) async fn run(slot: &Slot, lanes: usize) -> Result<(), Fault> {
     let (opened, executor) = (&slot.opened, &slot.opened.executor);
     let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
     let is_open = opened.work.may_steal.contains(&slot.stage);
+    let wanted = usize::from(lanes <= executor.host.runtime.threads());
     let target = |edge: EdgeId| executor.plan.edges[edge].to;
     for (wave, own) in pieces.split(|piece| *piece == Piece::EndOfWave).enumerate() {
-        let queue = Arc::new(SplitQueue(Shared::new(Waiting { pieces: own.iter().cloned().collect(), is_open })));
+        let queue =
+            Arc::new(SplitQueue(Shared::new(Waiting { pieces: own.iter().cloned().collect(), is_open, wanted })));
         let of_wave = Arc::new(Slot { wave, ..slot.without(|edge| !opened.wants_wave(target(edge), wave)) });
         try_join(read(&of_wave, &queue, lanes), queue.refill(&of_wave)).await?;
         if slot.piecemeal.only_counts() {
@@ -66,10 +71,11 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
             running.try_next().await?;
         }
         // The lanes that are running must go on while the next split is awaited.
+        let mut next = pin!(queue.next());
         let next = loop {
             tokio::select! {
                 biased;
-                next = queue.next() => break next,
+                next = &mut next => break next,
                 Some(ended) = running.next() => ended?,
             }
         };
@@ -93,8 +99,9 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
 impl SplitQueue {
     /// The next split, unless the wave has no more for this worker.
     pub async fn next(&self) -> Option<Piece> {
+        self.0.update(|waiting| waiting.wanted += 1);
         let next = self.0.wait(|it| (!it.is_open || !it.pieces.is_empty()).then(|| it.pieces.pop_front())).await;
-        self.0.update(|_| {});
+        self.0.update(|waiting| waiting.wanted -= 1);
         next
     }
 
@@ -104,7 +111,7 @@ impl SplitQueue {
         let (start, rank) = (&executor.start, executor.topology.rank);
         let request = Request::NextSplit { fence: start.fence, stage: slot.stage, wave: slot.wave, rank };
         while self.0.peek(|waiting| waiting.is_open) {
-            self.0.until(|waiting| waiting.pieces.is_empty()).await;
+            self.0.until(|waiting| waiting.pieces.is_empty() && waiting.wanted > 0).await;
             let piece = match executor.fleet.call(&start.worker_group[start.coordinator], &request).await {
                 Ok(Reply::Split(piece)) => piece,
                 Ok(_) => return Err(Fault::RetryableFailure(RetryableFailure::Regroup)),

@@ -52,7 +52,7 @@ pub enum Request {
         /// The caller.
         rank: Rank,
     },
-    /// Copy these rows from their owner, so as to own them in the next epoch. Gets [`Reply::Yes`] once that is done.
+    /// Copy these rows from their owner, and keep them. Gets [`Reply::Yes`] once that is done.
     Adopt(Fence, Rank, Movable),
     /// Gets [`Reply::Rows`]: the next batches of one part of a prepared table.
     Rows {
@@ -77,13 +77,15 @@ pub enum Request {
     File(Fence, FileName),
 }
 
-/// Prepared rows that can change hands while the loop goes on.
+/// Prepared rows that one worker can copy from another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Movable {
     /// This shard of every table.
     Shard(usize),
     /// This split of one.
     Split(TableId, SplitKey),
+    /// Before the work before the loop: all of the table with this fingerprint, of which every worker needs a copy.
+    Whole(u128),
 }
 
 /// The answer to a [`Request`].

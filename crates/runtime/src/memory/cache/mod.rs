@@ -200,14 +200,16 @@ impl Cache {
         entries.evict(|key, entry| entry.last_use < clock && may_go(key)).is_some()
     }
 
-    /// An epoch has ended. An entry is counted as its rows and about one index, however many keys its runs had.
-    pub fn drop_older_indexes(&self) {
-        let entries = self.entries.lock();
-        let tables = entries.by_key.iter().filter(|(key, _)| !matches!(key.extent, Extent::Column(..)));
-        tables
-            .flat_map(|(_, entry)| &entry.parts)
-            .filter_map(|part| part.resident())
-            .for_each(|part| part.drop_older_indexes());
+    /// An epoch of this run has ended. Its tables were in use until now, so they are not the first to make room before the next.
+    /// An entry is counted as its rows and about one index, however many keys its runs had.
+    pub fn end_epoch(&self, run: &RunKey) {
+        let Entries { by_key, clock, .. } = &mut *self.entries.lock();
+        for (_, entry) in by_key.iter_mut().filter(|(key, _)| !key.is_column()) {
+            if entry.run.as_ref() == Some(run) {
+                entry.last_use = entry.last_use.max(clock.saturating_sub(1));
+            }
+            entry.parts.iter().filter_map(|part| part.resident()).for_each(|part| part.drop_older_indexes());
+        }
     }
 
     /// No column is awaited any longer.

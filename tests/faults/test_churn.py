@@ -1,0 +1,46 @@
+"""A run that keeps losing workers reads only what each took with it, and an empty worker costs the others nothing."""
+
+import oracle
+from harness.data import write_data
+
+from .fleet import Fleet
+
+SALES, SHOPS, WIDTH = 128_000, 500, 6
+TABLES = {
+    "sales/": f"SELECT i AS id, i * 7 % {SHOPS} AS shop, i * 37 % 10007 AS cents FROM range({SALES}) t(i)",
+    "shops.parquet": f"SELECT i AS shop, i % 7 AS region FROM range({SHOPS}) t(i)",
+}
+WORKFLOW = """
+inputs: {{sales: sales/, shops: shops.parquet}}
+loop: {{iterations: {iterations}}}
+steps:
+  totals: >
+    SELECT region, count(*) AS n, sum((id + cents * region) % (100 + $iteration)) AS total
+    FROM sales JOIN shops USING (shop) GROUP BY region
+sinks:
+  totals: {{from: totals, order_by: [region]}}
+"""
+
+
+def test_the_heirs_read_a_lost_share_once_and_a_stand_in_copies_the_small_table(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "long.yaml"
+    # Each split has two files, and a worker has fewer splits than the fleet has threads. So lost ones are halved.
+    write_data(data, TABLES, files=320)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    variables = {"BATON_SPLIT_BYTES": "1KiB", "BATON_PACE_MS": "9999999", "BATON_REPLAN": "never"}
+    with Fleet(tmp_path, WIDTH + 2, members=1, threads=12, **variables) as fleet:
+        run = fleet.command("submit", workflow, "--data", data, "--workers", WIDTH).stdout.strip()
+        status = fleet.wait_for_version(run, 1)
+        for is_coordinator in (False, True):
+            at_work = [worker for worker in fleet.workers if worker.name in status["workers"]]
+            next(worker for worker in at_work if (worker.name == status["coordinator"]) == is_coordinator).kill()
+            status = fleet.wait_for_status(run, "a new epoch", lambda now, old=status: now["epoch"] > old["epoch"])
+            status = fleet.wait_for_version(run, status["saved_version"] + 1)
+            assert len(status["workers"]) == WIDTH
+            assert 3 * SALES <= fleet.metric("baton_scan_source_values_total") <= 3 * SALES + 2 * SHOPS
+            assert fleet.metric("baton_scan_memory_values_total") == 0
+        fleet.command("cancel", run)
+        saved = fleet.status(run)["saved_version"]
+        fleet.command("results", run, "--out", tmp_path / "got", check=False)
+    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
+    oracle.compare(tmp_path / "want", tmp_path / "got")
