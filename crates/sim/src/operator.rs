@@ -96,7 +96,9 @@ pub fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
 fn necessity(cluster: &Cluster, node: NodeId, absent: &[NodeId]) -> Option<&'static str> {
     let state = cluster.world.catalog.lock().state()?;
     let is_absent = |mirror: &String| absent.iter().any(|&node| name(node) == *mirror);
-    let rosters = rosters(cluster);
+    // A newcomer counts from the batch that names it, also if it is lost before that is confirmed.
+    let pending = state.control.pending.as_ref().map(|batch| batch.roster.clone());
+    let rosters = Vec::from_iter(rosters(cluster).into_iter().chain(pending));
     let mut own = rosters
         .iter()
         .filter(|it| it.machine_of(&name(node)).is_some() && !state.control.forgotten.contains(&name(node)));
