@@ -94,7 +94,9 @@ def main() -> None:
         s3.upload(Path(scratch, "data"), bucket := s3.new_bucket(), "data")
         variables = {"BATON_SPLIT_BYTES": "1KiB", "BATON_S3_WINDOW": "1MiB", "BATON_CACHE_DISK": "0"}
         variables |= proxy.environment
-        with Fleet(scratch, 2 * options.machines, machines=options.machines, members=1, threads=1, **variables) as fleet:
+        with Fleet(
+            scratch, 2 * options.machines, machines=options.machines, members=1, threads=1, **variables
+        ) as fleet:
             play(fleet, proxy, f"s3://{bucket}/data", options)
 
 

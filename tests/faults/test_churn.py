@@ -1,6 +1,11 @@
 """A run that keeps losing workers reads only what each took with it, and an empty worker costs the others nothing."""
 
+import signal
+import time
+
 import oracle
+from harness import wait_for
+from harness.command import TIMEOUT_S
 from harness.data import write_data
 
 from .fleet import Fleet
@@ -44,3 +49,22 @@ def test_the_heirs_read_a_lost_share_once_and_a_stand_in_copies_the_small_table(
         fleet.command("results", run, "--out", tmp_path / "got", check=False)
     oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
     oracle.compare(tmp_path / "want", tmp_path / "got")
+
+
+def test_a_worker_that_is_told_to_stop_stays_in_its_epoch_for_a_while_and_joins_no_other(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "long.yaml"
+    write_data(data, TABLES)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    with Fleet(tmp_path, 4, members=1, BATON_REPLAN="never") as fleet:
+        run = fleet.submit(workflow, data)
+        leaver = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
+        fleet.addresses = ",".join(worker.address for worker in fleet.workers if worker is not leaver)
+        began = time.monotonic()
+        leaver.signal(signal.SIGTERM)
+        wait_for("the worker to hear it", lambda: fleet.logged("worker stops"))
+        workflow.write_text(WORKFLOW.format(iterations=2))
+        assert leaver.name not in fleet.wait_for_phase(fleet.submit(workflow, data), "finished")["workers"]
+        assert leaver.process.wait(TIMEOUT_S) == -signal.SIGTERM and time.monotonic() - began >= 8
+        leaver.process = None
+        status = fleet.wait_for_status(run, "a new epoch", lambda status: leaver.name not in status["workers"])
+        fleet.wait_for_version(run, status["saved_version"] + 1)

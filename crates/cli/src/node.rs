@@ -14,7 +14,10 @@ use baton_protocol::{
     bounds::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES},
     text::{Text, escape},
 };
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
 
 use crate::{
     args::{parse_count, parse_size},
@@ -182,7 +185,13 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
             None => None,
         };
         baton_delivery::start(&worker, &catalog, connections);
+        let mut terminate = signal(SignalKind::terminate())?;
+        let stop = async {
+            terminate.recv().await;
+            worker.prepare_to_stop().await;
+        };
         tokio::select! {
+            () = stop => die_by(libc::SIGTERM),
             served = tokio::spawn(baton_api::serve(worker.clone(), guard, host_names, clients)) => Ok(served?),
             reason = worker.until_unfit() => anyhow::bail!(reason),
         }

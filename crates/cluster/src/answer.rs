@@ -91,7 +91,7 @@ impl Cluster {
     }
 
     fn alive(&self, Health { is_working, outages }: Health) -> Reply {
-        let (fleet, draining) = (&self.fleet, self.fleet.is_draining());
+        let (fleet, draining) = (&self.fleet, !self.fleet.takes_work());
         let idle = fleet.has_retired() && !is_working && self.local_store.is_empty();
         let has_stalled_disk = fleet.host.disk.is_stalled();
         let partial_partitions = fleet.partial_partitions.names();

@@ -80,6 +80,7 @@ pub struct Fleet {
     is_listed: Shared<bool>,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
+    is_stopping: AtomicBool,
     /// Whether it has handed everything over.
     is_leaving: AtomicBool,
     /// Whether it has been listed as having left, though it had not.
@@ -132,6 +133,7 @@ impl Fleet {
             partial_partitions: PartialPartitions::default(),
             is_listed: Shared::default(),
             is_draining: false.into(),
+            is_stopping: false.into(),
             is_leaving: false.into(),
             was_struck_off: false.into(),
             must_enrol: Shared::default(),
@@ -426,6 +428,16 @@ impl Fleet {
     /// Whether this worker has been asked to hand over.
     pub fn is_draining(&self) -> bool {
         self.is_draining.load(Relaxed)
+    }
+
+    /// This process is about to end, so no new epoch should have it. Unlike one that drains, it keeps its files.
+    pub fn begin_to_stop(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    /// Whether this worker neither drains nor stops.
+    pub fn takes_work(&self) -> bool {
+        !self.is_draining() && !self.is_stopping.load(Relaxed)
     }
 
     /// Notes the failures that these entries show, for the back-off of their machines.

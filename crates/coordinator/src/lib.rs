@@ -152,7 +152,7 @@ impl CoordinatorService {
     /// Answers another worker.
     pub async fn answer(self: &Arc<Self>, request: Request) -> bool {
         match request {
-            Request::Coordinate(..) | Request::Begin(..) if self.fleet.is_draining() => false,
+            Request::Coordinate(..) | Request::Begin(..) if !self.fleet.takes_work() => false,
             Request::Coordinate(id, offer) => {
                 takeover::accept(self, &id, offer);
                 true

@@ -136,7 +136,7 @@ pub(crate) struct Gathered {
     pub absent: Vec<Member>,
     /// What to tell the user, if there are too few workers and some machines were left out for their failures.
     pub left_out: Option<String>,
-    /// Who should rather coordinate, if this worker's machine keeps failing or its disk does not answer.
+    /// Who should rather coordinate, if this worker stops, its machine keeps failing or its disk does not answer.
     pub successor: Option<Member>,
 }
 
@@ -308,7 +308,8 @@ async fn ask_in_turn(
     stalled.retain(|member| !worker_group.contains(member));
     let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).or_else(|| stalled_reason(&stalled));
     let left_out = left_out.filter(|_| worker_group.len() < wanted);
-    let unfitness = |member: &Member| (fleet.has_stalled_disk(member), failures(member));
+    let is_stopping = |member: &Member| member.name == fleet.me.name && !fleet.takes_work() && !fleet.is_draining();
+    let unfitness = |member: &Member| (is_stopping(member), fleet.has_stalled_disk(member), failures(member));
     let steadiest = worker_group.iter().min_by_key(|member| unfitness(member));
     let successor = steadiest.filter(|member| unfitness(member) < unfitness(&fleet.me)).cloned();
     // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one

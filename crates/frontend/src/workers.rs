@@ -1,18 +1,40 @@
 //! What clients ask about the workers.
 
+use std::time::Duration;
+
 use baton_cluster::{Reply, Request};
 use baton_protocol::{
     copies::Member,
     view::{Refusal, WorkerAddress, WorkerStatus},
 };
 use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use crate::{Worker, unavailable};
 
 const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the runs that the catalog has lost. Start those that \
                              are down, or give this one an empty --dir";
 
+/// A worker that is told to stop gives its epochs this long. Docker waits for ten seconds.
+const STOP_GRACE: Duration = Duration::from_secs(8);
+/// Also the time for an epoch to arrive that has just chosen this worker.
+const STOP_LOOK_GAP: Duration = Duration::from_millis(100);
+
 impl Worker {
+    /// Takes no new work, and returns when this worker is in no epoch, or has waited long enough. So in a rolling restart
+    /// short runs end undisturbed, and long ones have time to advance between two losses.
+    pub async fn prepare_to_stop(&self) {
+        self.parts.fleet.begin_to_stop();
+        tracing::info!("worker stops, once its runs have had a few seconds to end");
+        let until_idle = async {
+            sleep(STOP_LOOK_GAP).await;
+            while self.parts.executors.count() > 0 {
+                sleep(STOP_LOOK_GAP).await;
+            }
+        };
+        let _ = timeout(STOP_GRACE, until_idle).await;
+    }
+
     /// Its name in the cluster.
     pub fn name(&self) -> &str {
         &self.parts.fleet.me.name

@@ -100,6 +100,8 @@ fn confine() {
     unsafe {
         // A core file would hold claim data.
         libc::setrlimit(libc::RLIMIT_CORE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 });
+        // That may be sent to the whole group, and the parent still has work to finish.
+        libc::signal(libc::SIGTERM, libc::SIG_IGN);
         // The parent's threads that answer its peers go first.
         let parent = libc::getpriority(libc::PRIO_PROCESS, libc::getppid() as libc::id_t);
         libc::setpriority(libc::PRIO_PROCESS, 0, parent + 5);
