@@ -10,6 +10,8 @@ One host cannot answer these, because its workers share a few cores, one page ca
 4. Does a catalog on 4 cores survive the start of 400 and of 1,000 workers, and a real loss of power?
 5. Does a cold giant slow small runs through what it asks of the store and the network, so that a narrower window would spare them? Three machines answer that.
 6. What is left of the day's tail, once the queue is mended?
+7. Why is even the median small run several times slower than alone, while workers are a third busy? On one host every worker shares its core, so that cannot be told from a queue. Eight machines answer that.
+8. What is left of the tail once drains, admission and clients are mended, under the manual's upgrade and under a hasty one?
 
 The others are about 400 workers with a core each, so they need 50 such machines.
 

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import oracle
 
+from . import causes, gauges
 from .books import book
 from .client import Client
-from .fleet import Meter
 from .jobs import Job, runs_before_the_append, schedule
 from .lake import Lake
 from .options import Options
@@ -25,6 +25,7 @@ class Baseline:
     digest: str | None
     seconds: list[float]
     processor_seconds: list[float]
+    parts: list[causes.Parts]
     has_met_the_oracle: bool = False
 
 
@@ -50,15 +51,18 @@ def read(options: Options) -> dict[Job, Baseline]:
 
 
 def _measure_job(options: Options, client: Client, job: Job, times: int) -> Baseline:
-    baseline, meter = Baseline(None, [], []), Meter(options)
+    baseline = Baseline(None, [], [], [])
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         for number in range(times):
+            before = gauges.read(options.hosts)
             outcome = client.run(job, inspect=partial(shutil.move, dst=Path(folder, f"got-{number}")))
             if outcome.error or baseline.digest not in (None, outcome.digest):
                 raise SystemExit(outcome.error or f"WRONG ANSWER: two calm runs of {job} differ")
             baseline.digest = outcome.digest
             baseline.seconds.append(outcome.seconds)
-            baseline.processor_seconds.append(meter.read())
+            baseline.processor_seconds.append(gauges.workers_seconds(before, gauges.read(options.hosts)))
+            client.explain(outcome)
+            baseline.parts.append(outcome.parts | {"submitting": outcome.submitting})
         if len(job.days) * (options.claims // options.days) <= options.oracle_up_to:
             _ask_the_oracle(options, job, Path(folder))
             baseline.has_met_the_oracle = True

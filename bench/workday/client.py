@@ -1,5 +1,6 @@
 """One run through the `baton` command, timed from its submission until its last row is on the analyst's disk."""
 
+import contextlib
 import json
 import math
 import os
@@ -9,9 +10,10 @@ import tempfile
 import time
 import uuid
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
+from . import causes
 from .fleet import addresses
 from .jobs import Job
 from .options import Options
@@ -31,10 +33,13 @@ class Outcome:
     digest: str | None = None
     epochs: int | None = None
     error: str | None = None
+    parts: causes.Parts = field(default_factory=dict)
 
 
 class Client:
-    def __init__(self, options: Options, owner: str) -> None:
+    def __init__(self, options: Options, owner: str, note: Callable[[Outcome], object] = lambda outcome: None) -> None:
+        """`note` is told of a run when it begins, and whenever more is known."""
+        self._note = note
         self._options, self._environment = options, os.environ | {"BATON_OWNER": owner}
         known = addresses(options)
         self._cluster = ",".join(random.Random(owner).sample(known, min(len(known), 2 * options.workers + 1)))
@@ -61,6 +66,7 @@ class Client:
             file, out, run = Path(folder, "workflow.yaml"), Path(folder, "out"), f"{job}-{uuid.uuid4().hex[:8]}"
             file.write_text(job.text())
             outcome = Outcome(job, run, time.time())
+            self._note(outcome)
             try:
                 try:
                     self._ask("submit", file, "--data", self._options.data, "--id", run)
@@ -70,14 +76,28 @@ class Client:
                 self._ask("results", run, "--follow", "--out", out)
                 outcome.seconds = time.time() - outcome.began
                 outcome.digest = self._command("digest", out)
-                outcome.epochs = json.loads(self._ask("status", run, "--json"))["epoch"]
+                self._read_status(outcome)
                 inspect(out)
             except subprocess.TimeoutExpired:
                 outcome.error = f"{run} did not end"
+                with contextlib.suppress(subprocess.SubprocessError):
+                    self._read_status(outcome)
                 self._ask("cancel", run, check=False)
             except subprocess.CalledProcessError as failure:
                 outcome.error = f"{run}: {failure.stderr[-500:]}"
+        self._note(outcome)
         return outcome
+
+    def explain(self, outcome: Outcome) -> None:
+        """Its figures may have died with a machine."""
+        with contextlib.suppress(subprocess.SubprocessError):
+            text = self._command("explain", outcome.id, "--json", "--cluster", self._cluster)
+            outcome.parts |= causes.of_explanation(json.loads(text))
+            self._note(outcome)
+
+    def _read_status(self, outcome: Outcome) -> None:
+        status = json.loads(self._ask("status", outcome.id, "--json"))
+        outcome.epochs, outcome.parts = status["epoch"], causes.of_status(status)
 
     def _ask(self, *words: object, check: bool = True) -> str:
         return self._command(*words, "--cluster", self._cluster, "--timeout", RETRY_S, check=check)

@@ -37,11 +37,13 @@ def main() -> None:
         case "download" if options.start:
             download.measure(options, options.start)
         case "machine":
-            Machine(options, options.host).serve(options.start, threading.Event())
+            Machine(options, options.host, threading.Event()).serve(options.start)
         case "alone":
             alone.measure(options)
         case "analysts" if options.start:
             reports = [_play(options, options.start)]
+        case "report":
+            reports = [_report(options)]
         case "here":
             reports = _everything(options)
     if not all(report.is_right for report in reports):
@@ -49,9 +51,13 @@ def main() -> None:
 
 
 def _play(options: Options, start: float) -> Report:
-    baselines, day = alone.read(options), Day(options)
-    day.play(start)
-    report = Report(options, day, baselines)
+    alone.read(options)  # A day is too dear to find only afterwards that these are missing.
+    Day(options).play(start)
+    return _report(options)
+
+
+def _report(options: Options) -> Report:
+    report = Report(options, alone.read(options))
     report.write()
     return report
 
@@ -84,7 +90,7 @@ def _play_here(options: Options) -> Report:
 def _machines(options: Options, start: float | None) -> Iterator[None]:
     over = threading.Event()
     with ThreadPoolExecutor(len(options.hosts)) as pool:
-        machines = [pool.submit(Machine(options, host).serve, start, over) for host in options.hosts]
+        machines = [pool.submit(Machine(options, host, over).serve, start) for host in options.hosts]
         try:
             yield
         finally:

@@ -30,6 +30,7 @@ class Options(argparse.Namespace):
     memory: str
     start: float | None
     death_every: float
+    upgrade: str
     upgrade_at: float
     upgrade_takes: float
 
@@ -41,7 +42,7 @@ def _words(text: str) -> list[str]:
 def parse(description: str | None) -> Options:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("part", choices=["here", "table", "machine", "alone", "analysts", "commit", "append", "download"])
+    add("part", choices=["here", "table", "machine", "alone", "analysts", "report", "commit", "append", "download"])
     add("--dir", type=Path, default=Path("/var/tmp/baton-day"), help="for nodes, logs, and a line for each run")
     add("--baton", type=Path, default=ROOT / "target/release/baton")
     add("--seed", type=int, default=1)
@@ -74,12 +75,20 @@ def parse(description: str | None) -> Options:
     add("--memory", default="3GiB", help="for each worker [%(default)s]")
     add("--start", type=float, metavar="T")
     add("--death-every", type=float, default=60, help="seconds; each lasts half of that. 0 for none [%(default)s]")
+    add(
+        "--upgrade",
+        choices=["restart", "drain", "hasty"],
+        default="restart",
+        help="`restart` is the manual's: a machine restarts once the one before is back. `drain` also drains it first. "
+        "`hasty` drains and kills each by the clock, however many are still away [%(default)s]",
+    )
     add("--upgrade-at", type=float, default=100, help="seconds into the day [%(default)s]")
-    add("--upgrade-takes", type=float, default=100, help="seconds from the first machine to the last [%(default)s]")
+    add("--upgrade-takes", type=float, default=100, help="least seconds for all machines [%(default)s]")
     add("--upgrade-to", type=Path, metavar="BINARY", help="[the same]")
 
     options = parser.parse_args(namespace=Options())
     needs = {"machine": ["hosts", "host"], "alone": ["hosts"], "analysts": ["hosts", "start"], "download": ["start"]}
+    needs["report"] = ["hosts"]
     if missing := [name for name in needs.get(options.part, []) if getattr(options, name) is None]:
         parser.error(f"`{options.part}` needs --{missing[0]}")
     return options

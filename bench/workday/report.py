@@ -3,14 +3,15 @@
 import json
 import math
 import statistics
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from . import causes, gauges, record
 from .alone import Baseline
-from .analysts import Day
 from .client import Outcome
 from .fleet import addresses
-from .jobs import SHARES, Job
+from .jobs import SHARES, Job, schedule
 from .options import Options
 
 FAIR_LOAD = 0.7
@@ -26,11 +27,16 @@ class Judged:
 
 
 class Report:
-    def __init__(self, options: Options, day: Day, baselines: dict[Job, Baseline]) -> None:
-        self._options, self._day, self._threads = options, day, len(addresses(options))
-        self._runs = [_judge(it, day.outcomes, baselines[it.job]) for it in day.outcomes]
-        self._met_the_oracle = sum(baselines[it.job].has_met_the_oracle for it in day.outcomes)
-        self.is_right = not any(run.is_wrong or run.outcome.error for run in self._runs)
+    def __init__(self, options: Options, baselines: dict[Job, Baseline]) -> None:
+        self._options, self._threads = options, len(addresses(options))
+        outcomes, self._readings = record.read(options)
+        self._lost_epochs = causes.of_lost_epochs(options.dir / "logs")
+        self._runs = [_judge(it, outcomes, baselines[it.job]) for it in outcomes]
+        self._met_the_oracle = sum(baselines[it.job].has_met_the_oracle for it in outcomes)
+        self._not_begun = len(schedule(options)) - len(outcomes)
+        self.is_right = not self._not_begun and not any(
+            run.is_wrong or run.outcome.error or not run.outcome.digest for run in self._runs
+        )
 
         # The share of the threads that the analysts would use if no run delayed another.
         alone_s = statistics.mean(run.seconds_alone for run in self._runs)
@@ -40,28 +46,48 @@ class Report:
 
     def write(self) -> None:
         """Prints the summary, and keeps it in a file after a line for each run."""
-        lines = [
-            vars(run.outcome) | {"size": run.outcome.job.size, "warm": run.is_warm, "alone": run.seconds_alone}
-            for run in self._runs
+        summary = self._summary()
+        text = "".join(json.dumps(line, default=str) + "\n" for line in [*map(self._line, self._runs), summary])
+        record.path(self._options, "day").write_text(text)
+        print(json.dumps(summary), flush=True)
+
+    def _line(self, run: Judged) -> dict[str, object]:
+        outcome = run.outcome
+        line = vars(outcome) | {"size": outcome.job.size, "warm": run.is_warm, "alone": run.seconds_alone}
+        stolen = max(self._cores("stolen", outcome.began, outcome.began + outcome.seconds), default=0)
+        return line | {"lost_epochs": self._lost_epochs.get(outcome.id, {}), "most_cores_stolen": round(stolen, 1)}
+
+    def _cores(self, gauge: str, began: float = 0, ended: float = math.inf) -> list[float]:
+        """That gauge's rate on each machine, between the readings that enclose those times."""
+        first = next((it for it in reversed(self._readings) if it.at <= began), self._readings[0])
+        last = next((it for it in self._readings if it.at >= ended), self._readings[-1])
+        return [
+            (getattr(last.machines[host], gauge) - getattr(before, gauge)) / (last.at - first.at)
+            for host, before in first.machines.items()
+            if last.at > first.at
         ]
-        text = "".join(json.dumps(line, default=str) + "\n" for line in [*lines, self._summary()])
-        (self._options.dir / f"day-think-{self._options.think:g}.jsonl").write_text(text)
-        print(json.dumps(self._summary()), flush=True)
 
     def _summary(self) -> dict[str, object]:
-        day, ended = self._day, sum(math.isfinite(run.outcome.seconds) for run in self._runs)
+        first, last = self._readings[0], self._readings[-1]
+        seconds, ended = last.at - first.at, sum(math.isfinite(run.outcome.seconds) for run in self._runs)
+        by_size = {size: [run for run in self._runs if run.outcome.job.size == size] for size in SHARES}
         return {
+            "upgrade": self._options.upgrade,
+            "machines_upgraded": sum(it.is_upgraded for it in last.machines.values()),
             "think": self._options.think,
-            "seconds": round(day.seconds),
+            "seconds": round(seconds),
+            "not_begun": self._not_begun,
             "wrong": sum(run.is_wrong for run in self._runs),
             "failed_or_not_ended": len(self._runs) - ended,
             "checked_by_the_oracle": self._met_the_oracle,
             "restarted": sum((run.outcome.epochs or 1) > 1 for run in self._runs),
-            "runs_an_hour": round(ended / day.seconds * 3600),
+            "lost_epochs": sum((self._lost_epochs.get(run.outcome.id, Counter()) for run in self._runs), Counter()),
+            "runs_an_hour": round(ended / seconds * 3600),
             "offered": round(self._offered, 2),
-            "busy": round(day.processor_seconds / day.seconds / self._threads, 2),
+            "busy": round(gauges.workers_seconds(first.machines, last.machines) / seconds / self._threads, 2),
+            "cores_of_a_machine": {gauge: _quantiles(self._cores(gauge)) for gauge in ("busy", "stolen")},
             "think_for_70_percent": self.fair_think,
-            **{size: _figures([run for run in self._runs if run.outcome.job.size == size]) for size in SHARES},
+            **{size: _figures(runs) for size, runs in by_size.items() if runs},
         }
 
 

@@ -1,6 +1,5 @@
-"""When each machine dies, returns and is upgraded. Each works that out for itself, so none has to reach another."""
+"""When each machine dies, returns and is upgraded, in seconds into the day. Each works that out for itself."""
 
-import heapq
 import itertools
 import random
 from collections.abc import Iterator
@@ -8,17 +7,13 @@ from typing import Literal
 
 from .options import Options
 
-Event = tuple[float, Literal["die", "return", "upgrade"]]
+
+def upgrade(options: Options, host: str) -> float:
+    """The earliest time. Only a hasty upgrade does not also wait for the machine before."""
+    return options.upgrade_at + options.hosts.index(host) / len(options.hosts) * options.upgrade_takes
 
 
-def events(options: Options, host: str) -> Iterator[Event]:
-    """In order, by seconds into the day."""
-    turn = options.hosts.index(host) / len(options.hosts)
-    upgrade: Event = (options.upgrade_at + turn * options.upgrade_takes, "upgrade")
-    yield from heapq.merge([upgrade], _deaths(options, host))
-
-
-def _deaths(options: Options, host: str) -> Iterator[Event]:
+def deaths(options: Options, host: str) -> Iterator[tuple[float, Literal["die", "return"]]]:
     chance = random.Random(options.seed)
     for number in itertools.count() if options.death_every else ():
         if chance.choice(options.hosts) == host:
