@@ -109,7 +109,10 @@ class Machine:
     def _spawn(self, name: str, address: str, *words: str) -> None:
         command = [str(self._binary), *words, "--insecure", "--listen", address, "--dir", str(self._dir / name)]
         with self._log(name).open("a") as log:
-            self._nodes[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            # Linux can share the processor by session. In one, all nodes would weigh as much as one part of the store.
+            self._nodes[name] = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
 
     def _kill(self) -> None:
         self._end(subprocess.Popen.kill)
