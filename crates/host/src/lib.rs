@@ -264,7 +264,7 @@ pub trait Disk: Send + Sync {
 /// The room on a file system, which other nodes and programs may share.
 #[derive(Clone, Copy, Debug)]
 pub struct Space {
-    /// In all.
+    /// What is in use, and what is free for this user.
     pub size_bytes: u64,
     /// What this user may still write.
     pub free_bytes: u64,

@@ -85,8 +85,15 @@ pub(crate) fn space(file: &File) -> io::Result<Option<Space>> {
     else {
         return Err(io::Error::last_os_error());
     };
+    Ok(space_of(&disk))
+}
+
+fn space_of(disk: &libc::statvfs) -> Option<Space> {
+    // A small virtual disk can be a large file system of which most blocks are withheld.
+    let withheld = disk.f_bfree.saturating_sub(disk.f_bavail);
     let bytes = |blocks| u64::try_from(u128::from(blocks) * u128::from(disk.f_frsize)).unwrap_or(u64::MAX);
-    Ok((disk.f_blocks > 0).then(|| Space { size_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) }))
+    let size_bytes = bytes(disk.f_blocks.saturating_sub(withheld));
+    (disk.f_blocks > 0).then(|| Space { size_bytes, free_bytes: bytes(disk.f_bavail) })
 }
 
 impl Spilled for Extent {
@@ -133,6 +140,15 @@ impl Drop for Extent {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_that_are_withheld_are_no_part_of_a_disks_size() {
+        // SAFETY: it has only integers.
+        let mut disk: libc::statvfs = unsafe { std::mem::zeroed() };
+        (disk.f_frsize, disk.f_blocks, disk.f_bfree, disk.f_bavail) = (10, 252, 231, 23);
+        let Space { size_bytes, free_bytes } = space_of(&disk).unwrap();
+        assert_eq!((size_bytes, free_bytes), (440, 230));
+    }
 
     #[test]
     fn dropping_one_leaves_its_neighbours_whole() {
