@@ -262,6 +262,9 @@ impl Executor {
         });
         memory.begin_epoch(executor.start.is_tight, executors.running.lock().is_empty());
         executors.running.lock().insert(executor.start.fence, executor.clone());
+        if executors.running.lock().values().any(|other| other.start.run != executor.start.run) {
+            baton_connectors::spare_the_network(executors.host.runtime.threads());
+        }
         executor.report_shortage();
         if executor.loop_end.is_none() {
             executor.spawn(executor.clone().watch_coordinator());

@@ -27,7 +27,7 @@ pub(crate) use self::{
 };
 pub use self::{
     http::{S3Traffic, s3_traffic},
-    window::{limit_bucket_reads, share_buckets},
+    window::{limit_bucket_reads, share_buckets, spare_the_network},
 };
 use self::{object::Object, refusal::Refusal, silence::Silence, window::Window};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};

@@ -97,7 +97,7 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let _permit = self.window.admit(self.reader, range.end - range.start).await;
+        let permit = self.window.admit(self.reader, range.end - range.start).await;
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
             Error::NotFound { .. } if is_absent(&error) => {
@@ -123,6 +123,7 @@ impl Pin {
             }
             answer => answer?,
         };
+        permit.note_answer();
         // Not every store heeds `If-Match`.
         if (self.tag.is_some() && answer.meta.e_tag != self.tag) || answer.meta.size != self.bytes {
             return Err(overwritten());

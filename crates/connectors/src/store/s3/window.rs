@@ -2,6 +2,9 @@
 //!
 //! The fleet may have so many bytes on request, and each worker has an equal share. Within that share it keeps a congestion
 //! window, as TCP does. So the workers give way to a store that is overloaded, without a word between them.
+//!
+//! What is on request beyond the store's delay times the rate of decoding only stands in the network's queues, and every
+//! message of a short run waits behind it. So while runs share a worker, a bulk reader gets no more than that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 /// A request counts for at least so much, as a store works about as hard for a smaller one.
@@ -20,9 +24,17 @@ const ANSWERS_PER_REFUSAL: u64 = 16;
 /// The requests of a reader that has asked for so much let those of others pass for so long, and in proportion before that.
 const BULK_BYTES: u64 = 128 << 20;
 const MOST_DELAY: Duration = Duration::from_secs(4);
+/// A reader is a bulk one once it has asked for so much.
+const BRIEF_BYTES: u64 = 8 << 20;
+/// A thread decodes less than this.
+const DECODED_BYTES_PER_S: f64 = 256e6;
+/// Where runs have met, more are expected for so long.
+const SHARED_TIME: Duration = Duration::from_secs(60);
 
 static FLEET_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 static WORKERS: AtomicU64 = AtomicU64::new(1);
+/// Until when runs are taken to share this worker, and its threads.
+static SHARED: Mutex<Option<(Instant, u64)>> = Mutex::new(None);
 
 /// Sets how much all workers together may have on request from one bucket.
 pub fn limit_bucket_reads(bytes: u64) {
@@ -32,6 +44,15 @@ pub fn limit_bucket_reads(bytes: u64) {
 /// Says how many workers share that.
 pub fn share_buckets(workers: usize) {
     WORKERS.store(workers.max(1) as u64, Relaxed);
+}
+
+/// Says that a run has begun beside another on this worker, which has so many threads.
+pub fn spare_the_network(threads: usize) {
+    *SHARED.lock() = Some((Instant::now() + SHARED_TIME, threads as u64));
+}
+
+fn threads_if_shared() -> Option<u64> {
+    SHARED.lock().and_then(|(until, threads)| (Instant::now() < until).then_some(threads))
 }
 
 fn share_bytes() -> u64 {
@@ -44,12 +65,16 @@ pub(super) struct Window {
     state: watch::Sender<State>,
 }
 
-/// When a request is due, and its number.
-type Ticket = (Instant, u64);
+/// When a request is due, its number, and its reader if that is a bulk one.
+type Ticket = (Instant, u64, Option<u64>);
 
 #[derive(Debug, Default)]
 struct State {
     requested_bytes: u64,
+    /// The requests in the window, with their bytes.
+    entered: BTreeMap<Ticket, u64>,
+    /// The shortest time that an answer has taken to begin.
+    least_delay: Option<Duration>,
     /// How much less than its share the window is.
     yielded_bytes: u64,
     queue: BTreeSet<Ticket>,
@@ -66,8 +91,27 @@ impl State {
         let (asked_bytes, last) = self.readers.entry(reader).or_insert((0, now));
         (*asked_bytes, *last, self.tickets) = (*asked_bytes + bytes, now, self.tickets + 1);
         let delay = MOST_DELAY.mul_f64((*asked_bytes as f64 / BULK_BYTES as f64).min(1.0));
-        self.queue.insert((now + delay, self.tickets));
-        (now + delay, self.tickets)
+        let ticket = (now + delay, self.tickets, (*asked_bytes > BRIEF_BYTES).then_some(reader));
+        self.queue.insert(ticket);
+        ticket
+    }
+
+    /// Moves the request from the queue into the window, if it is its turn and there is room.
+    fn enter(&mut self, ticket: Ticket, bytes: u64, threads_if_shared: Option<u64>) -> bool {
+        let pipe_bytes = (self.least_delay.unwrap_or_default().as_secs_f64() * DECODED_BYTES_PER_S) as u64;
+        let is_pipe_full = |(reader, threads)| {
+            let own = || self.entered.iter().filter(|(it, _)| it.2 == Some(reader)).map(|(_, bytes)| bytes);
+            own().count() as u64 >= threads && own().sum::<u64>() >= threads * pipe_bytes
+        };
+        let next = self.queue.iter().find(|it| !it.2.zip(threads_if_shared).is_some_and(is_pipe_full));
+        let fits = self.entered.is_empty() || self.requested_bytes + self.yielded_bytes + bytes <= share_bytes();
+        let may_go = next == Some(&ticket) && fits;
+        if may_go {
+            self.queue.remove(&ticket);
+            self.entered.insert(ticket, bytes);
+            self.requested_bytes += bytes;
+        }
+        may_go
     }
 }
 
@@ -75,7 +119,7 @@ impl State {
 pub(super) struct Permit<'a> {
     window: &'a Window,
     ticket: Ticket,
-    bytes: u64,
+    entered_at: Option<Instant>,
 }
 
 impl Window {
@@ -83,23 +127,14 @@ impl Window {
     pub async fn admit(&self, reader: u64, bytes: u64) -> Permit<'_> {
         let mut ticket = None;
         self.state.send_if_modified(|state| ticket.replace(state.enqueue(reader, bytes)).is_some());
-        let mut permit = Permit { window: self, ticket: ticket.expect("it was just drawn"), bytes: 0 };
+        let mut permit = Permit { window: self, ticket: ticket.expect("it was just drawn"), entered_at: None };
         let bytes = bytes.max(REQUEST_BYTES);
-        let fits =
-            |it: &State| it.requested_bytes == 0 || it.requested_bytes + it.yielded_bytes + bytes <= share_bytes();
         let mut changes = self.state.subscribe();
-        let enter = |state: &mut State| {
-            let may_go = state.queue.first() == Some(&permit.ticket) && fits(state);
-            if may_go {
-                state.queue.pop_first();
-                state.requested_bytes += bytes;
-            }
-            may_go
-        };
+        let enter = |state: &mut State| state.enter(permit.ticket, bytes, threads_if_shared());
         while !self.state.send_if_modified(enter) {
             changes.changed().await.expect("the sender is this window's");
         }
-        permit.bytes = bytes;
+        permit.entered_at = Some(Instant::now());
         permit
     }
 
@@ -112,11 +147,22 @@ impl Window {
     }
 }
 
+impl Permit<'_> {
+    /// Notes that the object's bytes have begun to come.
+    pub fn note_answer(&self) {
+        let delay = self.entered_at.map(|at| at.elapsed());
+        self.window.state.send_if_modified(|state| {
+            state.least_delay = state.least_delay.into_iter().chain(delay).min();
+            false
+        });
+    }
+}
+
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         self.window.state.send_modify(|state| {
             state.queue.remove(&self.ticket);
-            state.requested_bytes -= self.bytes;
+            state.requested_bytes -= state.entered.remove(&self.ticket).unwrap_or(0);
         });
     }
 }
@@ -128,6 +174,25 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn on_a_shared_worker_a_bulk_reader_asks_for_no_more_than_the_stores_delay_needs() {
+        const BYTES: u64 = 2 << 20;
+        for (threads, delay_ms, at_once) in [(None, 2, 16), (Some(1), 2, 1), (Some(4), 2, 4), (Some(1), 30, 4)] {
+            let window = Window::default();
+            for delay_ms in [delay_ms, 500] {
+                let permit = window.admit(1, BULK_BYTES).await;
+                tokio::time::advance(Duration::from_millis(delay_ms)).await;
+                permit.note_answer();
+            }
+            let mut state = window.state.send_replace(State::default());
+            let bulk = [(); 16].map(|()| state.enqueue(1, BYTES));
+            assert_eq!(bulk.iter().filter(|ticket| state.enter(**ticket, BYTES, threads)).count(), at_once);
+            tokio::time::advance(MOST_DELAY).await;
+            let brief = state.enqueue(2, BYTES);
+            assert!(state.enter(brief, BYTES, threads), "it need not wait for those that are held back");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_small_reader_passes_a_bulk_one_but_not_for_ever() {
