@@ -34,8 +34,9 @@ impl Builder {
         if !(1..=MAX_FEATURES).contains(&features.len()) {
             return Err(format!("must have from 1 to {MAX_FEATURES} features"));
         }
-        let (digest, splits, nodes, leaves) = Default::default();
-        let forest = Forest { digest, features, library, splits, nodes, leaves, base: 0.0, divisor: 1.0, link };
+        let (digest, splits, nodes, leaves, prepared) = Default::default();
+        let forest =
+            Forest { digest, features, library, splits, nodes, leaves, base: 0.0, divisor: 1.0, link, prepared };
         Ok(Self { forest, positions: HashMap::new(), categories: 0 })
     }
 

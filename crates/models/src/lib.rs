@@ -6,7 +6,10 @@
 mod builder;
 mod lightgbm;
 mod predict;
+mod splits;
 mod xgboost;
+
+use std::sync::OnceLock;
 
 use baton_digest::Digest;
 use serde::{Deserialize, Serialize};
@@ -35,6 +38,8 @@ pub struct Forest {
     base: f64,
     divisor: f64,
     link: Link,
+    #[serde(skip)]
+    prepared: OnceLock<predict::Prepared>,
 }
 
 const LEAF: u32 = u32::MAX;

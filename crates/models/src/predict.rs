@@ -1,11 +1,11 @@
-//! Takes a block of rows through the trees as sets of bits, so that no branch depends on a row.
+//! Takes a block of rows through the trees as sets of bits, so that no branch depends on a row or on a tree's shape.
 //!
-//! Each split is tested once for the block. A walk of a tree then divides the block's rows until each leaf has its own, and
-//! notes the leaves' numbers one bit at a time. Last, each row adds the leaf with its number.
+//! A tree's leaves are numbered from left to right. Each node gives, in one step, the rows whose leaf is on its right side
+//! or beyond. Those sets make up the bits of each row's number. Last, each row adds the leaf with its number.
 
 use std::array::from_fn;
 
-use crate::{Forest, LEAF, Library, Link, Split, Test};
+use crate::{Forest, LEAF, Library, Link, splits::Splits};
 
 const WORDS: usize = 8;
 const BLOCK: usize = 64 * WORDS;
@@ -13,41 +13,72 @@ const BLOCK: usize = 64 * WORDS;
 const TINY: f64 = 1e-35_f32 as f64;
 
 /// Some of a block's rows.
-type Rows = [u64; WORDS];
+pub(crate) type Rows = [u64; WORDS];
+pub(crate) const NONE: Rows = [0; WORDS];
 
-/// The eight bits of each byte, as the lowest of eight 16-bit numbers.
-static SPREAD: [u128; 256] = {
-    let (mut table, mut at) = ([0; 256], 0);
-    while at < 256 * 8 {
-        table[at / 8] |= ((at as u128 / 8) >> (at % 8) & 1) << (16 * (at % 8));
-        at += 1;
+/// A forest as it is run.
+#[derive(Clone)]
+pub(crate) struct Prepared {
+    by_feature: Vec<Splits>,
+    /// A node comes before those below it.
+    trees: Vec<Vec<Node>>,
+}
+
+/// It has the leaves from `first` up to `end`, of which those from `middle` on are on its right.
+#[derive(Clone, Copy)]
+struct Node {
+    split: u32,
+    first: u32,
+    middle: u32,
+    end: u32,
+}
+
+impl Prepared {
+    fn new(forest: &Forest) -> Self {
+        let (mut trees, mut nodes, mut open, mut leaves) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        for &split in &forest.nodes {
+            if split != LEAF {
+                open.push(nodes.len());
+                nodes.push(Node { split, first: leaves, middle: 0, end: 0 });
+                continue;
+            }
+            leaves += 1;
+            while let Some(node) = open.pop_if(|node| nodes[*node].middle > 0) {
+                nodes[node].end = leaves;
+            }
+            if let Some(&node) = open.last() {
+                nodes[node].middle = leaves;
+            } else {
+                trees.push(std::mem::take(&mut nodes));
+                leaves = 0;
+            }
+        }
+        Self { by_feature: Splits::by_feature(forest), trees }
     }
-    table
-};
+}
 
 impl Forest {
     /// The prediction for each row. There is a column for each feature, with codes for categories and NaN for what is missing.
     pub fn predict(&self, columns: &[impl AsRef<[f64]>]) -> Vec<f64> {
+        let Prepared { by_feature, trees } = self.prepared.get_or_init(|| Prepared::new(self));
         let rows = columns[0].as_ref().len();
-        let (mut predictions, mut block) = (Vec::with_capacity(rows), vec![[0.0; BLOCK]; columns.len()]);
-        let mut lefts = Vec::with_capacity(self.splits.len());
+        let (mut predictions, mut lefts) = (Vec::with_capacity(rows), vec![NONE; self.splits.len()]);
+        let (mut values, mut sets) = (Vec::new(), Vec::new());
         for first in (0..rows).step_by(BLOCK) {
             let count = BLOCK.min(rows - first);
-            for (values, column) in block.iter_mut().zip(columns) {
-                for (value, &given) in values.iter_mut().zip(&column.as_ref()[first..]) {
-                    *value = match self.library {
-                        Library::LightGbm if given.abs() <= TINY => 0.0,
-                        Library::LightGbm => given,
-                        Library::XgBoost => f64::from(given as f32),
-                    };
-                }
+            for (splits, column) in by_feature.iter().zip(columns) {
+                values.clear();
+                values.extend(column.as_ref()[first..][..count].iter().map(|&given| match self.library {
+                    Library::LightGbm if given.abs() <= TINY => 0.0,
+                    Library::LightGbm => given,
+                    Library::XgBoost => f64::from(given as f32),
+                }));
+                splits.find_lefts(&self.splits, &values, &mut sets, &mut lefts);
             }
-            lefts.clear();
-            lefts.extend(self.splits.iter().map(|split| split.lefts(&block[split.feature as usize][..count])));
             let sums = match self.library {
-                Library::LightGbm => self.sums(&lefts, count, self.base, |sum, leaf| sum + leaf),
+                Library::LightGbm => self.sums(trees, &lefts, count, self.base, |sum, leaf| sum + leaf),
                 Library::XgBoost => {
-                    self.sums(&lefts, count, self.base as f32, |sum, leaf| sum + leaf as f32).map(f64::from)
+                    self.sums(trees, &lefts, count, self.base as f32, |sum, leaf| sum + leaf as f32).map(f64::from)
                 }
             };
             predictions.extend(sums[..count].iter().map(|sum| self.output(sum / self.divisor)));
@@ -55,34 +86,41 @@ impl Forest {
         predictions
     }
 
-    fn sums<T: Copy>(&self, lefts: &[Rows], count: usize, base: T, add: impl Fn(T, f64) -> T) -> [T; BLOCK] {
-        let (mut sums, mut leaves, mut waiting) = ([base; BLOCK], &self.leaves[..], Vec::new());
-        // For each bit of a leaf's number, the rows whose leaf has it.
-        let (mut planes, mut leaf, mut rows) = ([[0; WORDS]; 16], 0_usize, [u64::MAX; WORDS]);
-        for &node in &self.nodes {
-            if node != LEAF {
-                let left = &lefts[node as usize];
-                waiting.push(from_fn(|word| rows[word] & !left[word]));
-                rows = from_fn(|word| rows[word] & left[word]);
-                continue;
+    fn sums<T: Copy>(
+        &self,
+        trees: &[Vec<Node>],
+        lefts: &[Rows],
+        count: usize,
+        base: T,
+        add: impl Fn(T, f64) -> T,
+    ) -> [T; BLOCK] {
+        let (mut sums, mut rest) = ([base; BLOCK], &self.leaves[..]);
+        // For each leaf, the rows that have it or a later one.
+        let mut from = vec![[u64::MAX; WORDS]; trees.iter().map(Vec::len).max().unwrap_or(0) + 2];
+        for nodes in trees {
+            let leaves = rest.split_off(..nodes.len() + 1).expect("a tree has one more leaf than nodes");
+            from[leaves.len()] = NONE;
+            // For each bit, the rows whose leaf has it. At first that is in the Gray code, where neighbours differ in one.
+            let mut planes = [NONE; 16];
+            for &Node { split, first, middle, end } in nodes {
+                let (within, after, left) = (from[first as usize], from[end as usize], lefts[split as usize]);
+                let right: Rows = from_fn(|word| after[word] | within[word] & !left[word]);
+                let plane = &mut planes[middle.trailing_zeros() as usize];
+                (from[middle as usize], *plane) = (right, from_fn(|word| plane[word] ^ right[word]));
             }
-            let mut bits = leaf;
-            while bits != 0 {
-                let plane: &mut Rows = &mut planes[bits.trailing_zeros() as usize];
-                (*plane, bits) = (from_fn(|word| plane[word] | rows[word]), bits & (bits - 1));
+            for bit in (0..nodes.len().checked_ilog2().unwrap_or(0) as usize).rev() {
+                planes[bit] = from_fn(|word| planes[bit][word] ^ planes[bit + 1][word]);
             }
-            if let Some(next) = waiting.pop() {
-                (rows, leaf) = (next, leaf + 1);
-                continue;
+            let ([low, high], sums) = (planes.as_chunks().0, &mut sums[..count.next_multiple_of(64)]) else {
+                unreachable!("a leaf's number has two bytes")
+            };
+            let low = bytes_of(low);
+            if leaves.len() <= 256 {
+                each_row(sums, |sum, row| add(sum, leaves[row.of(&low)]));
+            } else {
+                let high = bytes_of(high);
+                each_row(sums, |sum, row| add(sum, leaves[row.of(&high) << 8 | row.of(&low)]));
             }
-            let used = &mut planes[..(usize::BITS - leaf.leading_zeros()) as usize];
-            for (byte, sums) in sums.as_chunks_mut::<8>().0[..count.div_ceil(8)].iter_mut().enumerate() {
-                let spread = |plane: &Rows| SPREAD[usize::from((plane[byte / 8] >> (byte % 8 * 8)) as u8)];
-                let numbers = used.iter().rfold(0, |numbers, plane| numbers << 1 | spread(plane));
-                *sums = from_fn(|row| add(sums[row], leaves[usize::from((numbers >> (16 * row)) as u16)]));
-            }
-            used.fill([0; WORDS]);
-            (leaves, leaf, rows) = (&leaves[leaf + 1..], 0, [u64::MAX; WORDS]);
         }
         sums
     }
@@ -100,34 +138,52 @@ impl Forest {
     }
 }
 
-impl Split {
-    fn lefts(&self, values: &[f64]) -> Rows {
-        let is_missing = |value: f64| value.is_nan() || (self.is_zero_missing && value == 0.0);
-        let unless_missing = |value, holds| if is_missing(value) { self.takes_missing } else { holds };
-        match &self.test {
-            &Test::AtMost(bits) => match (f64::from_bits(bits), self.is_zero_missing, self.takes_missing) {
-                (most, false, false) => rows_where(values, |value| value <= most),
-                (most, false, true) => rows_where(values, |value| value > most).map(|rights| !rights),
-                (most, true, _) => rows_where(values, |value| unless_missing(value, value <= most)),
-            },
-            Test::Among(codes) => {
-                let small = codes.iter().take_while(|&&code| code < 128).fold(0_u128, |bits, code| bits | 1 << code);
-                let has =
-                    |code: u32| if code < 128 { small >> code & 1 == 1 } else { codes.binary_search(&code).is_ok() };
-                rows_where(values, |value| unless_missing(value, (value > -1.0) & has(value as u32)))
-            }
-        }
+/// A byte for each row, by the three parts of a [`Row`].
+type Bytes = [[[u8; 8]; WORDS]; 8];
+
+/// Where a row is in a set.
+#[derive(Clone, Copy)]
+struct Row {
+    bit: usize,
+    word: usize,
+    byte: usize,
+}
+
+impl Row {
+    #[inline(always)]
+    fn of(self, bytes: &Bytes) -> usize {
+        bytes[self.bit][self.word][self.byte].into()
     }
 }
 
 #[inline(always)]
-fn rows_where(values: &[f64], holds: impl Fn(f64) -> bool) -> Rows {
-    // The product has the lowest bit of each of eight bytes in its top byte.
-    const GATHER: u64 = 0x0102_0408_1020_4080;
-    let mut bytes = [0_u8; BLOCK];
-    bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = holds(value).into());
-    let eights = bytes.as_chunks::<8>().0;
-    from_fn(|word| {
-        u64::from_le_bytes(from_fn(|at| (u64::from_le_bytes(eights[8 * word + at]).wrapping_mul(GATHER) >> 56) as u8))
-    })
+fn each_row<T: Copy>(sums: &mut [T], step: impl Fn(T, Row) -> T) {
+    for (word, sums) in (0..WORDS).zip(sums.as_chunks_mut::<64>().0) {
+        for (byte, sums) in sums.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+            *sums = from_fn(|bit| step(sums[bit], Row { bit, word, byte }));
+        }
+    }
+}
+
+/// From the rows that have each bit of their byte. It transposes squares of eight bits by eight.
+#[inline(never)]
+fn bytes_of(planes: &[Rows; 8]) -> Bytes {
+    let mut bytes = [[[0; 8]; WORDS]; 8];
+    for word in 0..WORDS {
+        let mut words: [u64; 8] = from_fn(|bit| planes[bit][word]);
+        swap_bits(&mut words, 1, 0x5555_5555_5555_5555, [0, 2, 4, 6]);
+        swap_bits(&mut words, 2, 0x3333_3333_3333_3333, [0, 1, 4, 5]);
+        swap_bits(&mut words, 4, 0x0f0f_0f0f_0f0f_0f0f, [0, 1, 2, 3]);
+        (0..8).for_each(|bit| bytes[bit][word] = words[bit].to_le_bytes());
+    }
+    bytes
+}
+
+#[inline(always)]
+fn swap_bits(words: &mut [u64; 8], distance: usize, mask: u64, lows: [usize; 4]) {
+    for low in lows {
+        let moved = (words[low] >> distance ^ words[low + distance]) & mask;
+        words[low] ^= moved << distance;
+        words[low + distance] ^= moved;
+    }
 }
