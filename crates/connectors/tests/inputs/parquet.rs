@@ -71,6 +71,22 @@ fn every_row_is_read_once_however_a_file_is_cut() {
 }
 
 #[test]
+fn the_pieces_of_a_large_row_group_have_its_rows_whatever_the_size_of_its_pages() {
+    let (data, count) = (Data::new(), 150_000);
+    let columns = [("id", longs(0..count)), ("other", longs(count..2 * count))];
+    let wanted = render(&RecordBatch::try_from_iter(columns.clone()).unwrap());
+    // Within a block, across a few, and across many.
+    for page_rows in [1000, 20_000, 70_000] {
+        let properties =
+            WriterProperties::builder().set_dictionary_enabled(false).set_data_page_row_count_limit(page_rows);
+        data.write("t.parquet", encode(&columns, Some(properties.build())));
+        let snapshot = data.pin("t.parquet").unwrap();
+        assert!(split(&snapshot.files, 500_000).len() > 2);
+        assert!(rows(data.root(), &snapshot.files, &snapshot.schema(), 500_000).unwrap() == wanted);
+    }
+}
+
+#[test]
 fn integers_and_texts_come_as_they_were_written_and_the_integers_narrow() {
     let data = Data::new();
     let scrambled = |id: i64| id.wrapping_mul(0x2545_F491_4F6C_DD1D) ^ id << 40;

@@ -16,6 +16,8 @@ use crate::{
 const GROUP_BYTES: u64 = 16 << 20;
 /// A request should be worth its fixed cost, and yet leave others to run beside it.
 const REQUEST_BYTES: Range<u64> = 128 << 10..4 << 20;
+/// A smaller chunk has too few pages to skip any.
+const PAGED_BYTES: u64 = 1 << 20;
 /// So many parts of a large chunk are requested ahead.
 const PARTS_AHEAD: u64 = 2;
 
@@ -40,11 +42,13 @@ pub(super) struct Stream {
 }
 
 impl Fetch {
-    /// Does not wait. In a folder it does not read either.
-    pub fn start(file: &OpenFile, mut chunks: Vec<Range<u64>>) -> Result<Self> {
+    /// Does not wait. In a folder it does not read either, and unless `is_most` of the rows are wanted, it leaves large chunks
+    /// to be read by the page.
+    pub fn start(file: &OpenFile, mut chunks: Vec<Range<u64>>, is_most: bool) -> Result<Self> {
         chunks.iter().try_for_each(|chunk| file.check_range(chunk.start, chunk.end - chunk.start))?;
         chunks.sort_unstable_by_key(|chunk| chunk.start);
         if !file.is_remote() {
+            chunks.retain(|chunk| is_most || length(chunk) < PAGED_BYTES);
             let mut whole = coalesced(chunks, file.gap_bytes(), u64::MAX);
             if whole.iter().map(length).sum::<u64>() > GROUP_BYTES {
                 whole.clear();

@@ -72,7 +72,7 @@ impl Reading {
     pub fn begin(
         file: &OpenFile,
         footer: &Footer,
-        group: usize,
+        span: &Span,
         positions: &[usize],
         may_be_flat: bool,
     ) -> Result<Option<Self>> {
@@ -81,7 +81,8 @@ impl Reading {
         let mut columns = Vec::from_iter(positions.iter().map(|&position| (position, None)));
         let (mut leaves, mut ranges, mut dictionaries) = (Vec::new(), Vec::new(), Vec::new());
         let mut is_plain = positions.len() <= screen::MOST_COLUMNS;
-        for (leaf, chunk) in footer.metadata.row_group(group).columns().iter().enumerate() {
+        let group = footer.metadata.row_group(span.group);
+        for (leaf, chunk) in group.columns().iter().enumerate() {
             let position = schema.get_column_root_idx(leaf);
             let Ok(place) = positions.binary_search(&position) else { continue };
             let ((start, length), decoded) = (chunk.byte_range(), footer.decoded.field(position).data_type());
@@ -102,7 +103,8 @@ impl Reading {
         if screen.is_some() && !is_plain {
             return Ok(None);
         }
-        Ok(Some(Self { fields, columns, leaves, screen, fetch: Fetch::start(file, ranges)? }))
+        let is_most = 2 * (span.rows.end - span.rows.start) > group.num_rows() as u64;
+        Ok(Some(Self { fields, columns, leaves, screen, fetch: Fetch::start(file, ranges, is_most)? }))
     }
 
     /// Waits for the first bytes.

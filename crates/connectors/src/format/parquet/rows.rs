@@ -111,7 +111,7 @@ impl Rows {
                     let (rows, decoded) = match group.decode()? {
                         Decoded::Rows(rows, decoded) => (rows, decoded),
                         Decoded::Unusual => {
-                            let reading = Reading::begin(&self.file, &self.footer, rest.group, &self.decoded, false)?;
+                            let reading = Reading::begin(&self.file, &self.footer, &rest, &self.decoded, false)?;
                             self.current = Some(self.open(rest, reading)?);
                             continue;
                         }
@@ -168,7 +168,7 @@ impl Rows {
         while self.next.iter().map(bytes).sum::<u64>() < AHEAD_BYTES
             && let Some(span) = self.spans.pop_front()
         {
-            let reading = Reading::begin(&self.file, &self.footer, span.group, &self.decoded, !self.is_retyped)?;
+            let reading = Reading::begin(&self.file, &self.footer, &span, &self.decoded, !self.is_retyped)?;
             self.next.push_back((span, reading));
         }
         Ok(())

@@ -17,8 +17,12 @@ use parking_lot::Mutex;
 use super::{Digests, mount};
 use crate::{File, InputError, confine, error::Result, file::Revision, store::Handle};
 
-/// A large row group is read a page at a time, at one place for each column.
-const MAX_WINDOWS: usize = 16;
+/// A large row group is read a page at a time, at one place for each column. So many blocks are kept, or as many
+/// as have so many bytes.
+const LEAST_KEPT_BLOCKS: usize = 16;
+const KEPT_BYTES: usize = 4 << 20;
+/// To copy so many blocks costs about as much as to read and digest one.
+const MOST_COPIED_BLOCKS: u64 = 6;
 
 /// A pinned file, open for reading.
 pub(crate) struct LocalFile {
@@ -27,8 +31,8 @@ pub(crate) struct LocalFile {
     bytes: u64,
     digests: Option<Digests>,
     handle: Arc<fs::File>,
-    /// The blocks of the latest short reads, with their offsets, as the next read is likely to be in them too.
-    windows: Mutex<VecDeque<(u64, Bytes)>>,
+    /// The last block of each of the latest reads, with its offset, as another read is likely to begin there.
+    kept: Mutex<VecDeque<(u64, Bytes)>>,
 }
 
 impl LocalFile {
@@ -66,7 +70,7 @@ impl LocalFile {
             bytes,
             digests,
             handle: handle.into(),
-            windows: Mutex::default(),
+            kept: Mutex::default(),
         })
     }
 
@@ -106,18 +110,25 @@ impl LocalFile {
 
 impl Handle for LocalFile {
     fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        let (offset, length) = (range.start, range.end - range.start);
-        let mut windows = self.windows.lock();
-        let covers = |(start, bytes): &(u64, Bytes)| *start <= offset && offset + length <= start + bytes.len() as u64;
-        let (start, bytes) = match windows.iter().position(covers).and_then(|at| windows.remove(at)) {
-            Some(window) => window,
-            None => self.read_blocks(range)?,
+        let (size, mut kept) = (self.gap_bytes(), self.kept.lock());
+        let part = |(start, bytes): &(u64, Bytes)| {
+            bytes.slice(range.start.saturating_sub(*start) as usize..bytes.len().min((range.end - start) as usize))
         };
-        if length <= self.gap_bytes() {
-            windows.truncate(MAX_WINDOWS - 1);
-            windows.push_front((start, bytes.clone()));
+        let first = kept.iter().position(|(start, _)| *start == range.start / size * size);
+        let first =
+            first.and_then(|at| kept.remove(at)).filter(|(start, _)| range.end <= start + MOST_COPIED_BLOCKS * size);
+        if let Some(block) = first.as_ref().filter(|(start, _)| range.end <= start + size) {
+            kept.push_front(block.clone());
+            return Ok(part(block));
         }
-        Ok(bytes.slice((offset - start) as usize..(offset - start + length) as usize))
+        let rest = self.read_blocks(first.as_ref().map_or(range.start, |(start, _)| start + size)..range.end)?;
+        if let Some(last) = rest.1.chunks(size as usize).last() {
+            // A slice would hold on to all the others.
+            let block = if last.len() == rest.1.len() { rest.1.clone() } else { Bytes::copy_from_slice(last) };
+            kept.truncate(LEAST_KEPT_BLOCKS.max(KEPT_BYTES / size as usize) - 1);
+            kept.push_front((rest.0 + (rest.1.len() - last.len()) as u64, block));
+        }
+        Ok(first.map_or_else(|| part(&rest), |first| [part(&first), part(&rest)].concat().into()))
     }
 
     fn gap_bytes(&self) -> u64 {
