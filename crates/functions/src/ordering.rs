@@ -9,7 +9,7 @@ use arrow::{
     datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float16Type, Float32Type, Float64Type},
 };
 use baton_columns::{
-    Column, Ints, Values,
+    Column, Ints, Values, is_stored_as_ints,
     simd::{self, Side},
 };
 use baton_expr::has_floats;
@@ -56,6 +56,11 @@ pub fn ordinal_to_float(ordinal: i64) -> f64 {
 #[inline(always)]
 fn flip_negative(bits: i64) -> i64 {
     bits ^ ((bits >> 63) as u64 >> 1) as i64
+}
+
+/// Whether every column of this type has [`fixed_ordinals`], from which its values can be had again.
+pub fn has_ordinals(data_type: &DataType) -> bool {
+    is_stored_as_ints(data_type) || matches!(data_type, DataType::Float64 | DataType::Boolean)
 }
 
 /// Integers that ascend with the values, and mean the same in every batch, if the column has such.

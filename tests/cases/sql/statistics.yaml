@@ -20,12 +20,20 @@ steps:
       quantile_cont(x, 0.9) AS i, quantile_cont(-d, 0.25) AS j, quantile_disc(x, 0.9) AS l, quantile_disc(word, 1) AS m,
       quantile_disc(x, 0) AS o, median(DISTINCT n) AS of_distinct, median(x) FILTER (WHERE n > 3) AS filtered, sum(n) AS total
     FROM scaled GROUP BY ROLLUP (g)
+  quartiles: |
+    SELECT g, quantile_cont(x - 6, 0.25) AS a, median(x - 6) AS b, quantile_disc(x - 6, 0.75) AS c, quantile_disc(x - 6, 1) AS e
+    FROM scaled GROUP BY g
+  lone_median: SELECT n, median(x) FILTER (WHERE n IS DISTINCT FROM 4) AS m FROM scaled GROUP BY n
   exact_share: SELECT quantile_disc(id + 1, $share) AS q FROM scaled WHERE id < 100
   ordered: |
     SELECT g, array_agg(x ORDER BY n DESC NULLS LAST, id) AS a, array_agg(DISTINCT n ORDER BY n) AS b,
       string_agg(word, ' - ' ORDER BY id DESC) AS c, string_agg(n ORDER BY id) FILTER (WHERE n > 3) AS e,
       arg_min(word, x + id / 1e4) AS f, arg_max([id, n], id) AS h, arg_max(day, -id) FILTER (WHERE n > 3) AS i
     FROM scaled GROUP BY g
+  tied_keys: |
+    SELECT id % 40 AS bin, arg_max(x, n) AS a, arg_min(word, x > 5) AS b, arg_max(d, day) FILTER (WHERE g = 1) AS c,
+      arg_min(arg_max(id, n), min(x) FILTER (WHERE g > 2)) OVER (ORDER BY id % 40 ROWS 1 PRECEDING) AS sliding
+    FROM scaled GROUP BY id % 40
   nothing: |
     SELECT median(x) AS a, corr(x, n) AS b, arg_min(word, x) AS c, array_agg(x ORDER BY x) AS e, string_agg(word ORDER BY id) AS f
     FROM scaled WHERE id < 0
@@ -45,6 +53,9 @@ steps:
 sinks:
   pairs: {from: pairs}
   quantiles: {from: quantiles}
+  quartiles: {from: quartiles}
+  lone_median: {from: lone_median}
+  tied_keys: {from: tied_keys}
   exact_share: {from: exact_share}
   ordered: {from: ordered}
   nothing: {from: nothing}
@@ -60,6 +71,17 @@ data:
       DATE '2024-02-20' + (i * 13 % 29)::INT AS day
     FROM range(600) t(i)
 oracle_steps:
+  tied_keys: |
+    SELECT bin, a, b, c,
+      CASE WHEN k IS NULL AND lag(k) OVER w IS NULL THEN NULL
+        WHEN (coalesce(k, 99), v) < (coalesce(lag(k) OVER w, 99), lag(v) OVER w) THEN v ELSE lag(v) OVER w END AS sliding
+    FROM (
+      SELECT id % 40 AS bin, first(x ORDER BY n DESC, x) FILTER (WHERE x + n IS NOT NULL) AS a,
+        first(word ORDER BY x > 5, word) FILTER (WHERE word IS NOT NULL AND x IS NOT NULL) AS b,
+        first(d ORDER BY day DESC, d) FILTER (WHERE g = 1) AS c,
+        first(id ORDER BY n DESC, id) FILTER (WHERE n IS NOT NULL) AS v, min(x) FILTER (WHERE g > 2) AS k
+      FROM scaled GROUP BY id % 40
+    ) WINDOW w AS (ORDER BY bin)
   extremes: SELECT 3e0 AS slope, -1e0 AS r, 0e0 AS c
 expect:
   sinks/exact_share:

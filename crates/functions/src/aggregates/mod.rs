@@ -31,6 +31,10 @@ impl AggregateFunction {
     pub const MAX: Self = Self(&extreme::MAX);
     /// Gives all byte strings of a group, for [`gathered`] to read in their order.
     pub const GATHER: Self = Self(&gather::Gather);
+    /// `arg_min`, by one key that [has ordinals](crate::ordering::has_ordinals).
+    pub const ARG_MIN: Self = Self(&extreme::ByKey { is_max: false });
+    /// `arg_max`, likewise.
+    pub const ARG_MAX: Self = Self(&extreme::ByKey { is_max: true });
 
     /// Every one that a query can name.
     pub fn all() -> impl Iterator<Item = Self> {

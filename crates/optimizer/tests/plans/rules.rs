@@ -187,3 +187,16 @@ fn a_plan_that_ventures_nothing_moves_no_join_but_to_avoid_a_cross_join() {
     assert!(explain(listed, without("all")).contains("cross join"));
     assert!(!explain(listed, cautious).contains("cross join"));
 }
+
+#[test]
+fn quantiles_alone_share_one_window_and_drop_the_range_buckets_that_hold_none() {
+    let plan = |more| {
+        let calls = "median(amount_cents + $iteration) AS a, quantile_disc(amount_cents + $iteration, 0.9) AS b";
+        explain(&format!("out: SELECT region, {calls}{more} FROM claims GROUP BY region"), sizing(4))
+    };
+    let drops =
+        |plan: String| plan.lines().any(|line| line.contains("keep rows where") && line.contains("earlier_rows"));
+    assert_eq!(plan("").matches("window place").count(), 1, "{}", plan(""));
+    assert!(drops(plan("")), "{}", plan(""));
+    assert!(!drops(plan(", count(*) AS n")));
+}

@@ -3,6 +3,7 @@
 //! So they are spread over the workers, spilled and cached like any other query. See journal/statistics.md.
 
 use arrow::datatypes::DataType;
+use baton_functions::ordering::has_ordinals;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Window, WindowCall, WindowFunction};
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, Operator, WindowFrame};
@@ -24,7 +25,7 @@ pub(super) enum Recipe {
         is_distinct: bool,
     },
     /// One aggregate, and an expression over its result, which is that column.
-    Packed(AggregateCall, Column, Expr),
+    Single(AggregateCall, Column, Expr),
 }
 
 impl Recipe {
@@ -32,12 +33,14 @@ impl Recipe {
     /// each aggregate that it needs, and gives the column of its result.
     pub fn value(&self, rel: &mut Rel, keys: &[Expr], mut add: impl FnMut(AggregateCall) -> Expr) -> Expr {
         let (value, share, is_continuous, is_distinct) = match self {
-            Self::Packed(call, result, value) => return substituted(value, &[(result.id, add(call.clone()))].into()),
+            Self::Single(call, result, value) => return substituted(value, &[(result.id, add(call.clone()))].into()),
             &Self::Quantile { ref value, share, is_continuous, is_distinct } => {
                 (value, share, is_continuous, is_distinct)
             }
         };
-        let (extended, columns) = rel.clone().compute([("value", value.clone())]);
+        // Several quantiles of one value share its window.
+        let value = computed_before_window(rel, value).unwrap_or_else(|| value.clone());
+        let (extended, columns) = rel.clone().compute([("value", value)]);
         let value = columns[0].expr();
         let (place, count);
         (*rel, [place, count]) = ranked(extended, keys, &value, is_distinct);
@@ -52,6 +55,12 @@ impl Recipe {
     }
 }
 
+fn computed_before_window(rel: &Rel, value: &Expr) -> Option<Expr> {
+    let Op::Window(input, ..) = &rel.op else { return None };
+    let Op::Extend(_, computed) = &input.op else { return None };
+    computed.iter().find(|(_, it)| it == value).map(|(column, _)| column.expr())
+}
+
 /// Adds how many values of its group are at or below each row's, and how many the group has. Peers have the same.
 fn ranked(rel: Rel, keys: &[Expr], value: &Expr, distinct: bool) -> (Rel, [Expr; 2]) {
     let count = WindowFunction::Aggregate(AggregateCall {
@@ -62,6 +71,11 @@ fn ranked(rel: Rel, keys: &[Expr], value: &Expr, distinct: bool) -> (Rel, [Expr;
     let calls = vec![call(count.clone(), WindowFrame::new(Some(false))), call(count, WindowFrame::new(None))];
     let (partition_by, order_by) = (keys.to_vec(), vec![ascending(value.clone())]);
     let window = Window { partition_by, order_by, tie_breakers: vec![], pruned: None, domain: vec![], calls };
+    if let Op::Window(_, known, columns) = &rel.op
+        && *known == window
+    {
+        return (rel.clone(), [0, 1].map(|at| columns[at].expr()));
+    }
     let columns = ["place", "values"].map(|name| Column::new(name, DataType::Int64));
     (Rel::new(Op::Window(rel, window, columns.to_vec())), columns.map(|column| column.expr()))
 }
@@ -104,6 +118,14 @@ impl Site<'_, '_> {
         }
         if is_extreme {
             let by = ascending(comparable(stored(own[1].clone())));
+            if keys.is_empty() && has_ordinals(&by.value.data_type) {
+                let is_max = composite == Composite::ArgMax;
+                let function = if is_max { AggregateFunction::ARG_MAX } else { AggregateFunction::ARG_MIN };
+                let (result, mut call) =
+                    (Column::new(name, value.data_type.clone()), aggregate(function, Some(filtered(value))));
+                call.arguments.push(filtered(by.value));
+                return Ok(Recipe::Single(call, result.clone(), result.expr()));
+            }
             keys.insert(0, SortKey { descending: composite == Composite::ArgMax, ..by });
         } else if composite == Composite::Text {
             value = cast(value, &DataType::Utf8);
@@ -126,7 +148,7 @@ impl Site<'_, '_> {
             _ => (AggregateFunction::MIN, packing.unpack()),
         };
         let value = unpack.apply(vec![result.expr()]);
-        Ok(Recipe::Packed(AggregateCall { distinct, ..aggregate(function, Some(packed)) }, result, value))
+        Ok(Recipe::Single(AggregateCall { distinct, ..aggregate(function, Some(packed)) }, result, value))
     }
 }
 

@@ -62,7 +62,11 @@ impl Extremes for EncodedExtremes {
         Ok(())
     }
 
-    fn into_column(self, _: Option<NullBuffer>) -> Result<Column> {
+    fn forget(&mut self, group: usize) {
+        self.best[group].clear();
+    }
+
+    fn into_column(self: Box<Self>, _: Option<NullBuffer>) -> Result<Column> {
         check_memory(self.best.iter().map(Vec::len).sum::<usize>() / self.encodings())?;
         let converter = self.converter()?;
         let (null, parser) = (self.encode(&converter, &Column::null(&self.data_type, 1))?, converter.parser());

@@ -22,6 +22,10 @@ impl OrdinalExtremes {
     pub fn new(data_type: &DataType, is_max: bool) -> Self {
         Self { data_type: data_type.clone(), is_max, best: Vec::new(), bounds: (i64::MAX, i64::MIN) }
     }
+
+    fn of_nothing(&self) -> i64 {
+        if self.is_max { i64::MIN } else { i64::MAX }
+    }
 }
 
 impl Extremes for OrdinalExtremes {
@@ -30,7 +34,7 @@ impl Extremes for OrdinalExtremes {
     }
 
     fn resize(&mut self, groups: usize) {
-        self.best.resize(groups, if self.is_max { i64::MIN } else { i64::MAX });
+        self.best.resize(groups, self.of_nothing());
     }
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
@@ -43,7 +47,11 @@ impl Extremes for OrdinalExtremes {
         Ok(())
     }
 
-    fn into_column(mut self, nulls: Option<NullBuffer>) -> Result<Column> {
+    fn forget(&mut self, group: usize) {
+        self.best[group] = self.of_nothing();
+    }
+
+    fn into_column(mut self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Column> {
         let (low, high) = if self.bounds.0 <= self.bounds.1 { self.bounds } else { (0, 0) };
         // The slot of a group that has seen nothing must be within the bounds too.
         nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|group| self.best[group] = low));

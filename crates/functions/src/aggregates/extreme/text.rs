@@ -75,7 +75,11 @@ impl Extremes for TextExtremes {
         Ok(())
     }
 
-    fn into_column(self, nulls: Option<NullBuffer>) -> Result<Column> {
+    fn forget(&mut self, group: usize) {
+        self.best[group] = None;
+    }
+
+    fn into_column(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Column> {
         ensure_memory(self.best.iter().flatten().map(|best| best.bytes.len()).sum());
         let texts = self.best.iter().map(|best| best.as_ref().map_or("", |best| &self.texts[best.bytes.clone()]));
         Ok(Column::new(DataType::Utf8, Values::Text(StringViewArray::from_iter_values(texts)), nulls))

@@ -5,6 +5,7 @@
 //! the range bucket is **settled**: its rows stay where they are, and all get the result of the first place. If a
 //! filter would drop them all, they are dropped at once. Only the other, **open** range buckets are sent and sorted.
 
+mod quantiles;
 mod readers;
 mod trace;
 
@@ -67,7 +68,7 @@ impl Settling {
                 Trace::between(low, high, matches!(call.function, WindowFunction::Ntile(..=MOST_TILES))),
             );
         }
-        let mut walk = Walk::new(facts, node, columns.len());
+        let mut walk = Walk::new(facts, node, Measured::of(&columns, keys), columns.len());
         let concern = walk.concern(node, &traces);
         (!concern.is_always_open()).then(|| Self { concern, thresholds: walk.into_thresholds(), results })
     }

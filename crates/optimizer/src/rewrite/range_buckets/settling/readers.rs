@@ -4,7 +4,10 @@ use baton_plan::{Expr, ExprKind, Join, JoinKind, NodeId, Relation, Scope};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator::{self, And, Or};
 
-use super::trace::{Threshold, Tracer, Traces};
+use super::{
+    Measured, quantiles,
+    trace::{Threshold, Tracer, Traces},
+};
 use crate::{analysis::Facts, rewrite::builder::binary};
 
 /// The walk takes every path through the graph, so it gives up after so many nodes.
@@ -43,14 +46,22 @@ impl Concern {
 pub(super) struct Walk<'a> {
     facts: &'a Facts,
     tracer: Tracer<'a>,
+    window: NodeId,
+    measured: Measured,
     visits: usize,
 }
 
 impl<'a> Walk<'a> {
     /// From the window at `node`, whose table of range buckets has so many `columns`.
-    pub fn new(facts: &'a Facts, node: NodeId, columns: usize) -> Self {
+    pub fn new(facts: &'a Facts, node: NodeId, measured: Measured, columns: usize) -> Self {
         let thresholds = (facts.scoped.scopes[node] == Scope::EachVersion).then(Vec::new);
-        Self { facts, tracer: Tracer { graph: facts.graph(), thresholds, first_column: columns }, visits: 0 }
+        Self {
+            facts,
+            tracer: Tracer { graph: facts.graph(), thresholds, first_column: columns },
+            window: node,
+            measured,
+            visits: 0,
+        }
     }
 
     pub fn into_thresholds(self) -> Vec<Threshold> {
@@ -100,7 +111,17 @@ impl<'a> Walk<'a> {
                 let keys = self.evaluating(side_keys(join, 0), input, &traces);
                 keys.with(Or, self.evaluating(&join.condition, reader, &traces)).with(Or, self.concern(reader, &traces))
             }
-            relation @ Relation::Aggregate(..) => self.evaluating(relation.exprs(), input, &traces),
+            relation @ Relation::Aggregate(_, aggregation) => {
+                let (graph, mut concern) = (self.facts.graph(), self.evaluating(relation.exprs(), input, &traces));
+                if let Relation::Window(rows, window) = &graph.nodes[input].relation
+                    && input == self.window
+                    && let Some(wanted) =
+                        quantiles::wanted(aggregation, (window, graph.width(*rows)), &traces, &self.measured)
+                {
+                    concern.is_wanted = combine(Or, wanted);
+                }
+                concern
+            }
             _ => Concern::seeing(traces.values().flat_map(|trace| &trace.differs)),
         }
     }

@@ -98,7 +98,7 @@ impl Tracer<'_> {
 }
 
 /// The value of an expression that cannot fail, and reads only columns that are [known](Trace::known).
-fn known(expr: &Expr, traces: &Traces) -> Option<Expr> {
+pub(super) fn known(expr: &Expr, traces: &Traces) -> Option<Expr> {
     if let Some(column) = expr.as_column() {
         return Some(traces.get(&column).filter(|trace| trace.differs.is_empty())?.bounds.as_ref()?[0].clone());
     }
