@@ -72,6 +72,23 @@ def test_a_second_run_makes_no_pass_over_the_table_unless_something_differs(data
             assert run(**changes) >= ROWS, changes
 
 
+def test_runs_that_go_at_once_share_their_boxes_unless_something_differs(data, tmp_path):
+    with Fleet(tmp_path, 2, members=1, **SETTINGS) as fleet:
+        runs = []
+        for changes in ({}, {}, {"start": 7000}, {"shops": "b.parquet"}):
+            runs.append(run := submit(fleet, data, text(iterations=1_000_000, **changes)))
+            status = fleet.wait_for_status(run, "the plan that makes passes", lambda status: status["epoch"] > 1)
+            fleet.wait_for_version(run, status["saved_version"] + 30)
+            if len(runs) > 1:
+                fleet.command("cancel", run)
+        fleet.command("cancel", runs[0])
+        assert [rows_in_passes(fleet, run) >= ROWS / 4 for run in runs] == [True, False, True, True]
+        for run in runs[:2]:
+            fleet.command("results", run, "--out", tmp_path / run)
+        own, shared = (oracle.read_output(tmp_path / run)["sinks/totals"].to_pylist() for run in runs[:2])
+        assert len(shared) >= 30 * 7 and shared[: len(own)] == own[: len(shared)]
+
+
 def test_the_survivors_of_a_death_keep_their_boxes_and_run_the_rows_that_they_gain(data, tmp_path):
     with Fleet(tmp_path, WORKERS, members=1, threads=1, **SETTINGS) as fleet:
         run = submit(fleet, data, text(iterations=1_000_000))

@@ -46,6 +46,6 @@ pub use program::Program;
 pub use relay_top_k::RelayTopK;
 pub use send::Destinations;
 pub use sink_order::SinkOrder;
-pub use skipping::{Decision, Pass, PassLane, Remainder, Skipper};
+pub use skipping::{Decision, Pass, PassLane, Remainder, SharedBoxes, Skipper};
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -18,7 +18,7 @@
 //! | `proof`, `join`, `ranking` | which rows of one batch a box settles |
 //! | `pass` | applies that to all rows, and keeps the remainder |
 //! | `cost` | which box is worth a pass, if any |
-//! | `skipper` | keeps the nested remainders of one stage from version to version, and for later runs |
+//! | `skipper` | keeps the nested remainders of one stage from version to version, and for other runs |
 
 mod cost;
 mod history;
@@ -32,5 +32,5 @@ mod state;
 mod table;
 
 pub use pass::{Pass, PassLane, Remainder};
-pub use skipper::{Decision, Skipper};
+pub use skipper::{Decision, SharedBoxes, Skipper};
 pub(crate) use spec::SkipSpec;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use baton_columns::{Batch, Iteration, Selection};
 use baton_sandbox::Supervisor;
 
+pub use self::reuse::SharedBoxes;
 use super::{
     Pass, PassLane, Remainder, SkipSpec,
     cost::{self, PASS_COST},
@@ -53,6 +54,7 @@ pub struct Skipper {
     /// Widest levels that the state has left. A later run is likely to pass through the same states.
     retired: Vec<Level>,
     keeps_retired: bool,
+    shared: Arc<SharedBoxes>,
     /// The rows that the table has gained since the skipper was made.
     gained_rows: usize,
 }
@@ -62,7 +64,7 @@ struct Level {
     state: Arc<StateBox>,
     remainder: Arc<Remainder>,
     made_in: u64,
-    /// Whether it is one of the retired ones, and so has cost no pass.
+    /// Whether it was there already, and so has cost no pass.
     is_reused: bool,
 }
 
@@ -106,6 +108,7 @@ impl Skipper {
             newest: 0,
             retired: Vec::new(),
             keeps_retired: false,
+            shared: Arc::default(),
             gained_rows: 0,
             spec,
         })
@@ -150,6 +153,7 @@ impl Skipper {
                     made_in: self.newest,
                     is_reused: false,
                 });
+                self.shared.add(&self.levels[0]);
                 self.attempts[depth + 1..]
                     .iter_mut()
                     .for_each(|inner| (inner.not_before, inner.wait) = (0, FIRST_WAIT));

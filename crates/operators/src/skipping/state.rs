@@ -68,7 +68,7 @@ pub(super) struct StateBox {
 impl Shape {
     fn is(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Table(own), Self::Table(other)) => Arc::ptr_eq(own, other),
+            (Self::Table(own), Self::Table(other)) => own.is(other),
             (Self::Rules(own), Self::Rules(other)) => own == other,
             _ => false,
         }
@@ -100,7 +100,7 @@ impl Tracker {
         Self { spec, source_rows, parts }
     }
 
-    /// Forgets all versions. The shapes stay, as a box knows a table's shape by its address.
+    /// Forgets all versions. The shapes stay, as they are quickest to compare by their addresses.
     pub fn restart(&mut self) {
         self.parts.iter_mut().for_each(|track| *track = Track { shape: track.shape.take(), ..Track::default() });
     }

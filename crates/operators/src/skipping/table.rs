@@ -58,6 +58,15 @@ impl TableShape {
         Some((Arc::new(Self { keys, fixed }), numbers))
     }
 
+    /// Two runs each make their own.
+    pub fn is(&self, other: &Self) -> bool {
+        let (keys, its_keys) = (&self.keys.rows, &other.keys.rows);
+        std::ptr::eq(self, other)
+            || keys.rows() == its_keys.rows()
+                && keys.columns().iter().zip(its_keys.columns()).all(|(own, its)| are_same(Some(own), Some(its)))
+                && self.fixed.iter().zip(&other.fixed).all(|(own, its)| are_same(own.as_ref(), its.as_ref()))
+    }
+
     /// Where each column of numbers is among them all.
     pub fn columns(&self) -> Vec<Range<usize>> {
         let rows = self.keys.rows.rows();

@@ -20,7 +20,7 @@ mod writer;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -81,6 +81,7 @@ pub(crate) struct Cache {
     /// What no run is using may take this much. It also makes way for any run that needs room.
     budget_bytes: u64,
     entries: Mutex<Entries>,
+    sharings: Mutex<Vec<Weak<skippers::Sharing>>>,
     pub columns: Columns,
     pub files: Files,
     pub resumed_rows: AtomicU64,
@@ -133,6 +134,7 @@ impl Cache {
         Self {
             budget_bytes: table_bytes,
             entries: Mutex::default(),
+            sharings: Mutex::default(),
             resumed_rows: 0.into(),
             reused_matches: 0.into(),
             columns: Columns::new(budgets.column_bytes.unwrap_or(table_bytes)),

@@ -2,13 +2,14 @@
 //!
 //! They depend on the stage's operators, on its source's rows and on the prepared tables that it joins. All else that
 //! the stage reads is state, which each version checks against the box. An epoch borrows a skipper from the cache, and
-//! it goes back when the loan is dropped, however the epoch ends.
+//! it goes back when the loan is dropped, however the epoch ends. Runs that go at once, as those of a sweep do, each have
+//! their own skipper, and share their widest boxes.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::Batch;
-use baton_operators::Skipper;
+use baton_operators::{SharedBoxes, Skipper};
 use baton_plan::{Operator, Placement, Plan, Scope, Source, StageId};
 use baton_protocol::{Digest, checkpoint::RunKey};
 
@@ -19,7 +20,7 @@ use crate::{
 };
 
 /// All that a skipper depends on, apart from its source's rows.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 struct Recipe {
     placement: Placement,
     /// Each with its number of readers, which gives the shape of the tree.
@@ -39,6 +40,15 @@ pub(super) struct Kept {
     _counted: Counted,
 }
 
+/// What the loans with one recipe and the same rows have in common.
+pub(super) struct Sharing {
+    key: Key,
+    recipe: Recipe,
+    /// No other rows can have these addresses meanwhile.
+    rows: Vec<Weak<SpillBuffer>>,
+    boxes: Arc<SharedBoxes>,
+}
+
 /// A skipper that an epoch is using.
 pub(crate) struct SkipperLoan {
     memory: Arc<Memory>,
@@ -50,6 +60,7 @@ pub(crate) struct SkipperLoan {
     source: Vec<Arc<Stored>>,
     /// The retired boxes. The others have their own part of the memory.
     counted: Option<Counted>,
+    _sharing: Option<Arc<Sharing>>,
 }
 
 impl Recipe {
@@ -106,9 +117,28 @@ impl Memory {
             }
             skipper.gain(&gained(&entry.parts, source, recipe.placement)?)
         });
-        let skipper = kept.or_else(|| make(&buffers(source).map(|it| it.batch()).collect::<Option<Vec<_>>>()?))?;
+        let mut skipper = kept.or_else(|| make(&buffers(source).map(|it| it.batch()).collect::<Option<Vec<_>>>()?))?;
+        let sharing = label.as_ref().map(|(key, recipe, _)| self.sharing(key, recipe, source));
+        sharing.iter().for_each(|sharing| skipper.share(sharing.boxes.clone()));
         let (memory, source) = (self.clone(), source.to_vec());
-        Some(SkipperLoan { memory, skipper: Some(skipper), label, source, counted: None })
+        Some(SkipperLoan { memory, skipper: Some(skipper), label, source, counted: None, _sharing: sharing })
+    }
+
+    fn sharing(&self, key: &Key, recipe: &Recipe, source: &[Arc<Stored>]) -> Arc<Sharing> {
+        let mut rows = Vec::from_iter(buffers(source).map(Arc::downgrade));
+        if recipe.placement == Placement::Scattered {
+            rows.sort_unstable_by_key(Weak::as_ptr);
+        }
+        let has_rows = |it: &Sharing| it.rows.iter().map(Weak::as_ptr).eq(rows.iter().map(Weak::as_ptr));
+        let mut all = self.cache.sharings.lock();
+        all.retain(|it| it.strong_count() > 0);
+        let known =
+            all.iter().filter_map(Weak::upgrade).find(|it| it.key == *key && it.recipe == *recipe && has_rows(it));
+        known.unwrap_or_else(|| {
+            let new = Arc::new(Sharing { key: *key, recipe: recipe.clone(), rows, boxes: Arc::default() });
+            all.push(Arc::downgrade(&new));
+            new
+        })
     }
 }
 
