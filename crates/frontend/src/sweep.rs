@@ -6,7 +6,7 @@ use baton_protocol::{
     orders::Quote,
     view::{Refusal, Submit},
 };
-use baton_submission::Basis;
+use baton_submission::{Basis, sweep_width};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Worker, forks::Checked, runs::check_owner, unavailable};
@@ -33,6 +33,11 @@ impl Worker {
         }
         let checked = self.check_all(Vec::from_iter(lacking.iter().map(|(_, request)| request))).await?;
         for ((entry, request), (mut submission, mut summary, sources)) in lacking.into_iter().zip(checked) {
+            if request.workers.is_none() {
+                let fleet = (parts.fleet.size(), parts.fleet.me.table_bytes);
+                submission.demand.workers =
+                    sweep_width(&submission.demand, submission.footprint_bytes, runs.len(), fleet);
+            }
             summary.destinations.retain(|_| sweep.deliver);
             let mut record = self.draft(&entry, &request, Quote::default(), (&submission, summary, sources)).await?;
             record.facts.request = digest(&request);

@@ -12,7 +12,7 @@
 //! | `dry_run/` | compiling and planning in a child process with limits |
 //! | `pinning`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
 //! | `plans` | the graphs and plans that this worker has made lately |
-//! | `demand` | how many workers and how much memory a run is taken to need |
+//! | `demand`, `sweep_width` | how many workers and how much memory a run is taken to need |
 //! | `tuning` | the sizes that change how a run goes, and never what it gives |
 
 mod cache;
@@ -30,6 +30,7 @@ mod refresh;
 mod slots;
 mod sources;
 mod submission;
+mod sweep_width;
 mod tuning;
 
 pub use crate::{
@@ -39,5 +40,6 @@ pub use crate::{
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::Captor,
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
+    sweep_width::sweep_width,
     tuning::Tuning,
 };
