@@ -14,11 +14,11 @@ PLANNED_AGAIN = "the run is planned again"
 
 
 def _coordinator_and(trial, others):
+    """The others of its machine come first."""
     coordinator = trial.coordinator()
-    return [
-        coordinator,
-        *trial.random.sample([worker for worker in trial.fleet.workers if worker is not coordinator], others),
-    ]
+    beside = [worker for worker in trial.fleet.machine(coordinator.machine) if worker is not coordinator][:others]
+    elsewhere = [worker for worker in trial.fleet.workers if worker.machine != coordinator.machine]
+    return [coordinator, *beside, *trial.random.sample(elsewhere, others - len(beside))]
 
 
 def killed(others=0, disk=None):
@@ -102,7 +102,8 @@ def two_from_two(_, workers):
 
 
 def coordinator_from_all(fleet, workers):
-    return workers[:1], fleet.others(workers[:1])
+    machine = fleet.machine(workers[0].machine)
+    return machine, fleet.others(machine)
 
 
 def all_from_one(fleet, workers):

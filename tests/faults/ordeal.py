@@ -53,7 +53,7 @@ class Ordeal:
             serve = self._serve_bucket if scene.s3 else self._serve_folder
             root, variables, bucket = serve(network, stack, arrived)
             settings = {"network": network, "threads": scene.threads, **scene.variables, **variables}
-            settings |= stallable_disks(self.cache)
+            settings |= stallable_disks(self.cache) | {"machines": scene.machines}
             if "record_endless.py" in scene.recorders:
                 settings["BATON_KAFKA_BUS"] = f"{network.CLIENTS}:9092"
             if {"record_inputs.py", "record_endless.py"} & set(scene.recorders):
@@ -111,6 +111,7 @@ class Ordeal:
             return subprocess.Popen(list(map(str, command)), env=variables)
 
         load = ["--probe", "--analysts", self.scene.analysts, "--seed", self.seed, *self.scene.workflows]
+        load += ["--wide", 0] * bool(self.scene.machines)
         recorders = [start("record.py", BATON, *load, *(f"--standing={workflow}" for workflow in self.scene.standing))]
         wait_for("the history", self.history.exists)
         if self.scene.secured:

@@ -83,7 +83,7 @@ class Run:
         self._pause_may_arrive_late = False
         self._newest_named, self._followed, self._followed_at = 0, 0, time.time()
         # Left to itself, a small run would use two workers, and most faults would miss it.
-        width = self.random.choice([[], *[["--workers", str(len(load.nodes))]] * 3])
+        width = self.random.choice([[], *[["--workers", str(len(load.nodes))]] * load.options.wide])
         self._submission = [workflow, "--data", load.options.data, "--id", run, *width]
 
     def see_through(self):
@@ -264,6 +264,7 @@ def main():
     parser.add_argument("--standing", type=Path, action="append", default=[], help="has an analyst to itself")
     parser.add_argument("--seconds", type=float, default=float("inf"))
     parser.add_argument("--time_limit", type=float, default=240, help="seconds to wait for the last runs")
+    parser.add_argument("--wide", type=int, default=3, help="runs on every worker, for each of its own width")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--probe", action="store_true", help="ask every node for the state while a follower is behind")
     load = Load(parser.parse_args())

@@ -31,6 +31,8 @@ class Scene:
     """What must be seen to have happened, or the scene has tested nothing: see `Ordeal.evidence`."""
     claims: int = 100_000
     threads: int = 2
+    machines: int | None = None
+    """If the workers share so many, no run is given a width, so a brief one is kept to one machine."""
     standing: list = field(default_factory=list)
     """Each has an analyst to itself. Its run lasts, so it keeps shards from moving, and a small memory from others."""
     recorders: list = field(default_factory=list)
@@ -61,6 +63,7 @@ MINORITY = ("long partition: half the workers and a member from the rest", cut(b
 BACKED_UP = ("power cut", blows.everyone_killed("nodes"), 1)
 AWAY = ("one machine is still away", without_the_dead, SHORT_S)
 BESIDE = ["record_orders.py", "record_experiments.py", "record_inputs.py", "record_backups.py"]
+RESTARTS = ("upgrade: one at a time, with no drains", upgraded(1, drains=False), 0)
 RETURN = ("the drained machines are still away", without_the_dead, 1)
 
 
@@ -233,7 +236,7 @@ SCENES = {
             RETURN,
             ("drain: every worker", drained(9), 0),
             RETURN,
-            ("upgrade: one at a time, with no drains", upgraded(1, drains=False), 0),
+            RESTARTS,
         ],
         shows=[],
         standing=[ARRIVING],
@@ -249,7 +252,7 @@ SCENES = {
             ("drain: 16 workers, and another dies", drained(16, upkeep.a_stayer_dies), 0),
             RETURN,
             ("upgrade: 2 workers at a time", upgraded(2, drains=True), 0),
-            ("upgrade: one at a time, with no drains", upgraded(1, drains=False), 0),
+            RESTARTS,
         ],
         shows=[],
         claims=1_000_000,
@@ -258,6 +261,26 @@ SCENES = {
         recorders=["record_orders.py", "record_experiments.py"],
         # So every run loads its tables, and does so again in each epoch.
         variables={"BATON_CACHE_DISK": "0", "BATON_CACHE_MEMORY": "0"},
+    ),
+    "machines": Scene(
+        workers=18,
+        machines=6,
+        analysts=3,
+        workflows=[WITNESS, OVERFLOWING, *examples("rings", "logistic")],
+        faults=[
+            ("kill, for long: a machine", killed(2), LONG_S),
+            ("pause, for long: a machine", frozen(2), LONG_S),
+            ("empty disk: a machine", killed(2, disk="empty"), SHORT_S),
+            ("long partition: a machine from all", cut(blows.coordinator_from_all), LONG_S),
+            ("drain: a machine", drained(3), 0),
+            RETURN,
+            EVERYONE,
+            RESTARTS,
+        ],
+        shows=[],
+        threads=1,
+        recorders=["record_orders.py"],
+        comeback_s=30,
     ),
     "replanning": Scene(
         workers=5,
