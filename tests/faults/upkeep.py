@@ -9,7 +9,7 @@ from harness import BATON, wait_for
 
 from .blows import _coordinator_and
 from .drains import ITERATIONS
-from .fleet import kill, start
+from .fleet import Node, kill, start
 
 # One worker stays up for so long after its drain, to show whether runs still use it.
 LINGER_S = 2
@@ -106,7 +106,7 @@ def half_upgraded(trial):
 
 
 def _upgrade(trial, node):
-    _stop(trial, node)
+    _stop(trial, node, Node.stop)
     node.binary = BATON
     node.start()
     trial.fleet.wait_for_member(node) if node in trial.fleet.members else trial.fleet.wait_until_ready([node])
@@ -127,9 +127,9 @@ def _drain(trial, worker, group):
     return _send(trial, "drain", worker.name, worker=worker.name, group=group, machines=len(trial.fleet.workers))
 
 
-def _stop(trial, worker):
+def _stop(trial, worker, how=Node.kill):
     _record(trial, op="stop", worker=worker.name, start=time.time(), exit=0)
-    worker.kill()
+    how(worker)
 
 
 def _send(trial, op, *words, **sent):
