@@ -25,3 +25,20 @@ The price is up to 2 bytes a deleted row.
 **A long log without a checkpoint.** Of a submission over 100 commits of 70 MB in all, 46% of the processor time was the replay, and a tenth was hashing the manifest a few bytes at a time. The kernel
 decodes each commit twice, and the first pass wants only `protocol` and `metaData`. That pass now skips a commit which has neither word, the log is fetched once, and the hash is fed 64 KiB at a time.
 What that gains has not been timed with an optimized build.
+
+## Round trips to a bucket
+
+Every small run of `bench/day` is submitted over three Delta tables of 2,000 days, and reads one day. A proxy that adds 50 ms to each request showed that this listed each log three times,
+fetched and replayed it, and fetched three footers, however often it had done so before. The floor is one listing for each table, as only that shows a new commit.
+
+| the worker has seen | requests before; now | bytes | round trips in a row | the submission, once |
+| --- | --- | --- | --- | --- |
+| neither | 22; 16 | 4.2 MB; the same | 6; 4 | 0.47; 0.38 s |
+| the tables | 22; 6 | 4.2 MB; 36 KB | 6; 2 | 0.46; 0.23 s |
+| the tables and that day | 22; 3 | 4.2 MB; 2 KB | 6; 1 | 0.37; 0.09 s |
+
+The first line is the gain of passing the first listing on. The others add a cache of 16 MiB, whose key has the ETags of that listing. It does not serve folders, where no time or size shows that a file is unchanged.
+Asking only for the next commit's name would be cheaper than a listing, but would not notice a table that was made anew. Cached footers serve only the planner's guesses, so a scan still fetches its own, and then its columns.
+
+A day of full size has a footer of 43 KB, which took a second request after the last 16 KiB: two more round trips in a submission, and one more in each piece of a scan. The first request now takes 1/2048 of a large object.
+A thread that waited for its helpers' requests also kept its place among the compute threads, and now gives it up.

@@ -11,9 +11,9 @@ import pytest
 from deltalake import DeltaTable, QueryBuilder, write_deltalake
 
 from faults.fleet import Fleet, kill, start
-from harness import Processes, baton
+from harness import Cluster, Processes, baton, wait_for
 from harness.s3 import Proxy
-from harness.secured import SecuredCluster
+from harness.secured import SecuredCluster, request
 
 from .conftest import Lake, rows
 
@@ -169,7 +169,43 @@ def test_a_submission_needs_only_the_log(seaweed, readers, tmp_path):
         environment = Processes(**seaweed.environment | {"AWS_ENDPOINT": proxy.environment["AWS_ENDPOINT"]}).env
         baton("check", lake.workflow({"t": "t/"}), "--data", lake.root, env=environment)
     # The planner looks at two footers.
-    assert len(proxy.log) <= 6, proxy.log
+    assert len(proxy.log) <= 4, proxy.log
+
+
+def test_a_table_that_was_just_read_is_only_listed_and_yet_never_stale(seaweed, tmp_path):
+    table = tmp_path / "t"
+    write_deltalake(table, pa.table({"id": [1, 2, 3], "day": [1, 2, 3]}), partition_by=["day"])
+    commit = (table / FIRST_COMMIT).read_text()
+    with (
+        Proxy(seaweed) as proxy,
+        Cluster(
+            tmp_path / "c", 2, **seaweed.environment | {"AWS_ENDPOINT": proxy.environment["AWS_ENDPOINT"]}
+        ) as cluster,
+    ):
+        lake, steps = Lake(cluster, tmp_path, seaweed), {"s": "SELECT id, day FROM t WHERE day > 2"}
+
+        def read():
+            # A client may turn to another worker, which has not read the table.
+            workflow = lake.workflow({"t": "t/"}, steps)
+            body = {"id": workflow.stem, "workflow": workflow.read_text(), "data": lake.root, "owner": "ann"}
+            address, out = cluster.nodes("worker")[0]["address"], workflow.with_suffix("")
+            wait_for("its acceptance", lambda: request(address, "POST", "/v1/runs", body=body).status != 503)
+            cluster.command("results", workflow.stem, "--out", out, "--follow")
+            return pq.read_table(out / "sinks/s", columns=["id", "day"]).sort_by("id").to_pydict()
+
+        lake.put(table, "t")
+        assert read() == {"id": [3], "day": [3]}
+        proxy.log.clear()
+        assert read() == {"id": [3], "day": [3]}
+        of_log = [path for _, path, *_ in proxy.log if "_delta_log" in path]
+        assert of_log and all("list-type" in path for path in of_log), of_log
+        # With the same name and size.
+        (table / FIRST_COMMIT).write_text(commit.replace('{"day":"3"}', '{"day":"4"}'))
+        lake.put(table, "t")
+        assert read() == {"id": [3], "day": [4]}
+        write_deltalake(table, pa.table({"id": [5], "day": [5]}), mode="append")
+        lake.put(table, "t")
+        assert read() == {"id": [3, 5], "day": [4, 5]}
 
 
 @pytest.mark.parametrize("change", ["rewritten", "vacuumed", "made_anew"])

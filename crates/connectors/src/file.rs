@@ -113,6 +113,11 @@ impl File {
         Self { path, bytes, revision, layout, real_place: None, part: Part::default() }
     }
 
+    /// A file of a table's log, of which only the size is known.
+    pub(crate) fn logged(path: String, bytes: u64, is_object: bool) -> Self {
+        Self::new(path, bytes, Revision::Logged { modified_ms: 0, is_object }, Layout::Rows)
+    }
+
     /// If a symbolic link or a table's metadata led to it: where it really was when it was listed, or where its folder was. Copies on other
     /// machines may be elsewhere, so no digest has this.
     pub fn real_place(&self) -> Option<&str> {

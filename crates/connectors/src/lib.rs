@@ -32,6 +32,7 @@ mod file;
 mod format;
 mod listing;
 mod mapping;
+mod metadata_cache;
 mod parallel;
 mod probe;
 mod prune;

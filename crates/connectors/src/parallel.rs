@@ -5,6 +5,8 @@ use std::{
     thread,
 };
 
+use baton_host::while_others_compute;
+
 const MAX_THREADS: usize = 16;
 
 /// `work` of each item, in order. A thread is started only for every `grain` items.
@@ -29,7 +31,8 @@ pub(crate) fn map_on<T: Sync, R: Send>(threads: usize, items: &[T], work: impl F
             (1..threads).flat_map(|_| thread::Builder::new().spawn_scoped(scope, take_turns)).collect();
         let mut results = take_turns();
         for other in others {
-            results.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            results
+                .extend(while_others_compute(|| other.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         }
         results
     });

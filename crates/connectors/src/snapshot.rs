@@ -151,8 +151,8 @@ pub fn preview(root: &str, spec: &InputSpec) -> Option<Snapshot> {
     Some(Snapshot { files: Vec::new(), ..survey_listed(root, spec, listed).ok()? })
 }
 
-/// The files of the input, or of its first batch if it is a stream. There are none only for a table with a log, whose
-/// [`survey`] finds them.
+/// The files of the input, or of its first batch if it is a stream. Those of a table with a log are found by its
+/// [`survey`], so this gives none, or those of the log.
 pub fn list(root: &str, spec: &InputSpec) -> Result<Vec<File>, InputError> {
     if spec.service.is_some() {
         return Ok(Vec::new());

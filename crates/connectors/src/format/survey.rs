@@ -9,8 +9,8 @@ use super::columns::{Union, check_type, completed, names};
 use crate::{
     File, InputError,
     error::Result,
-    file::{Layout, Selection},
-    parallel,
+    file::{Layout, Selection, fingerprint},
+    metadata_cache, parallel,
     snapshot::as_flatbuffer,
     source::Survey,
     store::{OpenFile, REQUESTS_AT_ONCE, Store},
@@ -31,6 +31,14 @@ pub(crate) enum Opener<'a> {
 impl Opener<'_> {
     pub fn open(&self, file: &File) -> Result<Arc<OpenFile>> {
         Ok(self.open_all(std::slice::from_ref(file))?.remove(0))
+    }
+
+    /// The tail may be that of an earlier object of the same name, size and age. So only a guess may depend on it.
+    pub fn open_to_guess(&self, file: &File) -> Result<Arc<OpenFile>> {
+        let (Self::Store(store), true) = (self, self.is_remote()) else { return self.open(file) };
+        let key = fingerprint(("tail", store.top(), store.locations(&file.path)?, file.bytes, &file.revision));
+        let tail = metadata_cache::get_or_make(key, || Ok(OpenFile::open(*store, file)?.tail))?;
+        Ok(OpenFile::new(file.path.clone(), file.bytes, tail, store.open(file, 0..0)?.0).into())
     }
 
     fn open_all(&self, files: &[File]) -> Result<Vec<Arc<OpenFile>>> {

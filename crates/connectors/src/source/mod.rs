@@ -34,7 +34,7 @@ const SOURCES: &[Parse] = &[
 
 /// One data root. Every worker must get the same rows from a [`Piece`], or an error, for as long as a run lasts.
 pub(crate) trait Source: Send + Sync {
-    /// The parts of the input, or of its first batch if it is a stream. There are none if only a survey can tell.
+    /// The parts of the input, or of its first batch if it is a stream. If only a survey can tell, this is what that begins with.
     fn list(&self, spec: &InputSpec) -> Result<Vec<File>>;
 
     /// The parts that a stream has for `iteration`, or `None` if they are not complete yet.

@@ -52,8 +52,8 @@ pub(crate) trait Store: Send + Sync {
     /// Describes each of the `files` of the folder `path`, in order.
     fn stat(&self, path: &str, files: &[String]) -> Result<Vec<Stat>>;
 
-    /// The names and sizes of the files in the folder `path`. Unlike [`Store::stat`] it pins nothing.
-    fn sizes(&self, path: &str) -> Result<Vec<(String, u64)>>;
+    /// The files in the folder `path`, as one listing shows them: with their ETags in a bucket, and otherwise as [`File::logged`].
+    fn log_files(&self, path: &str) -> Result<Vec<File>>;
 
     /// Whether there is a file at `path`.
     fn exists(&self, path: &str) -> Result<bool>;

@@ -9,6 +9,9 @@ use crate::{File, InputError, error::Result};
 
 /// Enough for the footer of most Parquet files.
 pub(crate) const TAIL_BYTES: u64 = 16 << 10;
+/// In a bucket a second read is a round trip, so the tail of a large object is this part of it, up to so many bytes.
+const TAIL_DIVISOR: u64 = 2048;
+const MOST_TAIL_BYTES: u64 = 256 << 10;
 
 /// A pinned file, open for reading.
 pub(crate) struct OpenFile {
@@ -22,7 +25,9 @@ pub(crate) struct OpenFile {
 impl OpenFile {
     /// Opens a file. Every read gives the pinned bytes, or an error.
     pub fn open(store: &dyn Store, file: &File) -> Result<Self> {
-        let (handle, tail) = store.open(file, file.bytes.saturating_sub(TAIL_BYTES)..file.bytes)?;
+        let most_bytes = if store.is_remote() { MOST_TAIL_BYTES } else { TAIL_BYTES };
+        let tail_bytes = (file.bytes / TAIL_DIVISOR).clamp(TAIL_BYTES, most_bytes);
+        let (handle, tail) = store.open(file, file.bytes.saturating_sub(tail_bytes)..file.bytes)?;
         Ok(Self::new(file.path.clone(), file.bytes, tail, handle))
     }
 

@@ -59,7 +59,7 @@ pub(crate) fn guess_from_ends(snapshot: &mut Snapshot, spec: &InputSpec, opener:
 
 fn footers_of_ends(opener: &Opener, files: &[File]) -> Vec<Footer> {
     let ends = Vec::from_iter(files.iter().take(1).chain(files.iter().skip(1).next_back()));
-    let read = |file: &&File| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
+    let read = |file: &&File| Footer::read_keeping(&*opener.open_to_guess(file)?, ParquetStatisticsPolicy::KeepAll);
     opener.map(&ends, ends.len().max(1), read).into_iter().flatten().collect()
 }
 

@@ -10,7 +10,14 @@ use delta_kernel::engine::arrow_conversion::TryFromArrow;
 
 use self::replay::Request;
 use super::{Survey, join, table};
-use crate::{File, InputError, InputSpec, error::Result, store::Store};
+use crate::{
+    File, InputError, InputSpec,
+    error::Result,
+    file::fingerprint,
+    format::sandboxed::{decode, encode},
+    metadata_cache,
+    store::Store,
+};
 
 /// For a program's list of the tasks that a sandbox can do.
 pub const DELTA_LOG_TASK: Task = Task { name: "delta-log", run: |request| table::serve(replay::replay, &request) };
@@ -20,25 +27,45 @@ pub(crate) const LOG: &str = "_delta_log";
 
 /// Whether a table can be seen at `path`. This does not list its data files, of which there may be very many.
 pub(crate) fn is_at(store: &dyn Store, path: &str) -> bool {
-    let has_names = || Ok(!store.some_names_at(path, &join(&store.locations(path)?[0], LOG))?.is_empty());
-    Ok(true) == if store.is_remote() { has_names() } else { store.exists(&join(path, LOG)) }
+    list(store, path).is_some()
 }
 
-/// The manifest and the columns of the table at `path`.
-pub(super) fn survey(store: &dyn Store, path: &str, spec: &InputSpec) -> Result<(Vec<File>, Survey)> {
+/// What its [`survey`] begins with, if a table can be seen at `path`. In a bucket it takes a listing of the log to tell, so that is
+/// passed on. Machines compare what they list of a folder, and a commit must not make them disagree.
+pub(super) fn list(store: &dyn Store, path: &str) -> Option<Vec<File>> {
+    match store.is_remote() {
+        true => store.log_files(&join(path, LOG)).ok().filter(|log| !log.is_empty()),
+        false => (store.exists(&join(path, LOG)) == Ok(true)).then(Vec::new),
+    }
+}
+
+pub(super) fn is_in_log(file: &File, path: &str) -> bool {
+    file.path.rsplit_once('/').is_some_and(|(folder, _)| folder == join(path, LOG))
+}
+
+/// The manifest and the columns of the table at `path`. Its `log` may have been listed already.
+pub(super) fn survey(store: &dyn Store, path: &str, spec: &InputSpec, log: Vec<File>) -> Result<(Vec<File>, Survey)> {
     if !spec.columns.is_empty() || spec.csv != Default::default() {
         let advice = "remove `columns` and `csv`, and use CAST in a step";
         return Err(InputError::path(path, format!("is a Delta table, whose log gives the types; {advice}")));
     }
-    let log = store.sizes(&join(path, LOG))?;
+    let log = if log.is_empty() { store.log_files(&join(path, LOG))? } else { log };
     let request = Request {
         path: path.into(),
         version: spec.version,
         is_remote: store.is_remote(),
         filter: spec.filter.clone(),
-        log,
+        log: log.iter().filter_map(|file| Some((file.path.rsplit_once('/')?.1.into(), file.bytes))).collect(),
     };
-    let mut replayed = table::replay(store, path, DELTA_LOG_TASK, replay::replay, request)?;
+    // Names and sizes alone would not tell a table from one that was made anew.
+    let has_tags = store.is_remote() && log.iter().all(|file| file.object_revision().is_some());
+    let key =
+        has_tags.then(|| fingerprint(("manifest", store.top(), store.locations("").ok(), &log, encode(&request))));
+    let replay = || table::replay(store, path, DELTA_LOG_TASK, replay::replay, request);
+    let mut replayed = match key {
+        Some(key) => decode(&metadata_cache::get_or_make(key, || Ok(encode(&replay()?).into()))?),
+        None => replay()?,
+    };
     let real_place = store.real_place(path)?;
     replayed.files.iter_mut().for_each(|file| file.real_place.clone_from(&real_place));
     replayed.survey(store, path)

@@ -38,8 +38,10 @@ impl<S: Store> Source for Files<S> {
         let (top, files) = if path.contains(ITERATION) {
             let missing = "has no _SUCCESS file; a stream's first batch must be there at submission, as a folder";
             (place.as_str(), self.batch_at(&place)?.ok_or_else(|| InputError::missing(&first, missing))?)
-        } else if iceberg::is_metadata(&place) || delta::is_at(&self.0, &place) {
+        } else if iceberg::is_metadata(&place) {
             return Ok(Vec::new());
+        } else if let Some(log) = delta::list(&self.0, &place) {
+            return Ok(log);
         } else {
             // A name that exists means itself, whatever characters it has.
             let (top, found, glob) = match self.0.find(&place) {
@@ -82,14 +84,14 @@ impl<S: Store> Source for Files<S> {
     }
 
     fn survey(&self, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
-        let Some(first) = files.first() else {
+        let path = inside(&spec.path)?;
+        let Some(first) = files.first().filter(|file| !delta::is_in_log(file, &path)) else {
             let survey;
-            let path = inside(&spec.path)?;
             (*files, survey) = match iceberg::is_metadata(&path)
-                || (!delta::is_at(&self.0, &path) && iceberg::is_at(&self.0, &path))
+                || (files.is_empty() && !delta::is_at(&self.0, &path) && iceberg::is_at(&self.0, &path))
             {
                 true => iceberg::survey(&self.0, &path, spec)?,
-                false => delta::survey(&self.0, &path, spec)?,
+                false => delta::survey(&self.0, &path, spec, std::mem::take(files))?,
             };
             return Ok(survey);
         };

@@ -12,7 +12,6 @@ use super::{Survey, delta, iceberg};
 use crate::{
     ColumnMapping, File, InputError, ListedBytes, TableVersion,
     error::Result,
-    file::{Layout, Revision},
     format, parallel,
     snapshot::as_flatbuffer,
     store::{Found, Store},
@@ -96,9 +95,8 @@ fn read(store: &dyn Store, needed: &Needed) -> Result<Bytes> {
         let most = MOST_LOG_FILE_BYTES >> 20;
         return Err(InputError::unsupported(&path, format!("is over {most} MiB; have it written in several parts")));
     }
-    let revision = Revision::Logged { modified_ms: 0, is_object: store.is_remote() };
     let was_listed = needed.path.rsplit('/').nth(1) == Some(delta::LOG);
-    match store.open(&File::new(path, bytes, revision, Layout::Rows), 0..bytes) {
+    match store.open(&File::logged(path, bytes, store.is_remote()), 0..bytes) {
         // Only the log speaks for it, so another try would not help.
         Err(InputError::Changed { path, how, .. }) if !was_listed => Err(InputError::damaged(&path, how)),
         opened => Ok(opened?.1),

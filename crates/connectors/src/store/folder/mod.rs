@@ -25,6 +25,7 @@ use crate::{
     error::Result,
     file::{Revision, Stamp, fingerprint},
     listing, parallel,
+    source::join,
 };
 
 /// So many files are opened in one call to the mount, or so many looked at.
@@ -67,7 +68,7 @@ impl Store for Folder {
         Ok(stats.into_iter().collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
     }
 
-    fn sizes(&self, path: &str) -> Result<Vec<(String, u64)>> {
+    fn log_files(&self, path: &str) -> Result<Vec<File>> {
         let entries = entries(&self.0, path)?.map_err(|error| InputError::io(path, error))?;
         listing::check(path, &entries)?;
         let mut sizes = Vec::new();
@@ -83,7 +84,7 @@ impl Store for Folder {
             };
             sizes.extend(mount::call(&self.0, path, 0, look)?);
         }
-        Ok(sizes)
+        Ok(sizes.into_iter().map(|(name, bytes)| File::logged(join(path, &name), bytes, false)).collect())
     }
 
     fn exists(&self, path: &str) -> Result<bool> {

@@ -167,11 +167,17 @@ impl Store for Prefix {
         wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
     }
 
-    fn sizes(&self, path: &str) -> Result<Vec<(String, u64)>> {
+    fn log_files(&self, path: &str) -> Result<Vec<File>> {
         let (store, key) = (self.store()?, self.key(path)?);
         let listing = wait(async move { store.list_with_delimiter(Some(&key)).await });
         let objects = listing.map_err(|error| request_error(path, &error))?.objects;
-        Ok(objects.iter().filter_map(|object| Some((object.location.filename()?.into(), object.size))).collect())
+        let file = |object: ObjectMeta| {
+            let file = File::logged(join(path, object.location.filename()?), object.size, true);
+            let tag = object.e_tag.filter(|tag| !tag.trim_matches('"').is_empty());
+            let revision = tag.map_or(file.revision, |tag| Revision::Object { tag, version: None });
+            Some(File { revision, ..file })
+        };
+        Ok(objects.into_iter().filter_map(file).collect())
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
