@@ -137,6 +137,9 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.div_ceil(4).min(4))
         .thread_name("baton-io")
+        // Only the threads that run tasks are ever parked. The others wait for the disk, and are many.
+        .on_thread_start(|| baton_columns::Allocator::set_keeping(false))
+        .on_thread_park(|| baton_columns::Allocator::set_keeping(true))
         .enable_all()
         .build()?;
     runtime.block_on(async {

@@ -69,6 +69,11 @@ impl Allocator {
         };
     }
 
+    /// Whether this thread keeps free blocks, as each does at first. One that frees what others have allocated would only hoard them.
+    pub fn set_keeping(is_keeping: bool) {
+        with_spare(|spare| spare.is_closed = !is_keeping);
+    }
+
     /// Gives back to the system what is free, but for the blocks that other threads keep for themselves.
     pub fn trim() {
         with_spare(Spare::give_back_all);
@@ -89,11 +94,13 @@ struct Spare {
     /// How many blocks at the bottom of each stack have not been used since [`Spare::give_back_idle`] last ran.
     idle: [u8; CLASSES],
     bytes: usize,
+    is_closed: bool,
 }
 
 thread_local! {
     static SPARE: UnsafeCell<Spare> = const {
-        UnsafeCell::new(Spare { blocks: [[null_mut(); DEPTH]; CLASSES], counts: [0; CLASSES], idle: [0; CLASSES], bytes: 0 })
+        let (blocks, counts, idle) = ([[null_mut(); DEPTH]; CLASSES], [0; CLASSES], [0; CLASSES]);
+        UnsafeCell::new(Spare { blocks, counts, idle, bytes: 0, is_closed: false })
     };
 }
 
@@ -180,6 +187,9 @@ impl Spare {
     /// `block` is of this class, and nobody else uses it.
     #[inline]
     unsafe fn push(&mut self, class: usize, block: *mut u8) -> bool {
+        if self.is_closed {
+            return false;
+        }
         while self.bytes > MOST_SPARE_BYTES.load(Relaxed) {
             self.give_back_idle();
         }
@@ -282,6 +292,18 @@ mod tests {
         assert_eq!(delay(), FRUGAL_PURGE_DELAY_MS);
         Allocator::set_frugal(false);
         assert_eq!(delay(), PURGE_DELAY_MS);
+    }
+
+    #[test]
+    fn a_thread_can_do_without_free_blocks() {
+        let layout = Layout::new::<[u8; 4096]>();
+        for (is_keeping, kept_bytes) in [(false, 0), (true, 4096)] {
+            Allocator::set_keeping(is_keeping);
+            with_spare(Spare::give_back_all);
+            // SAFETY: the block is freed once, with its layout.
+            unsafe { Allocator.dealloc(Allocator.alloc(layout), layout) };
+            assert_eq!(with_spare(|spare| spare.bytes), Some(kept_bytes));
+        }
     }
 
     #[test]
