@@ -47,6 +47,21 @@ the same batches; if not, the run waits for a copy.
 
 The table of rejects is a second stream over the same cuts. That takes no new operator, and costs another fetch and parse.
 
+## A change of leader
+
+With three brokers, a killed leader stalled a run for 12 s and a frozen one for 22 to 36 s, and even an orderly change ended the epoch. The floor is the brokers' own election, which by default waits out a session of 9 s.
+The rest had three causes. Errors that only say "ask again" were passed on. A frozen broker closes no connection, so the library would have waited 60 s before it looked for another leader. And each
+reader's idle client found that out for itself, at 10 s and an epoch each.
+
+Now such errors are retried for 15 s, leaders are looked up twice a second, and a client that was idle for 5 s is not used again. A question's first attempt has 5 s, and later ones 0.5 s.
+Short attempts alone would never hear a slow broker, and long ones would outlast the election. Each of these is one fault, with brokers' default timeouts. No epoch ended, and the count of records was right.
+
+| the leader is | the brokers named another after | the run saved again after |
+| --- | --- | --- |
+| killed | 7.6, 8.5, 9.8 s | 8.0, 8.8, 10.0 s |
+| frozen | 9.2, 8.4, 9.5 s | 9.2, 8.7, 10.3 s |
+| stopped in order | 0.1 s | no pause |
+
 ## What it costs
 
 `bench/live.py` sends 200,000 claims a second, of about 200 bytes and with uneven providers and regions, to 8 partitions. Four workers of two threads score them against a carried history, with `every: 250ms`, and deliver 1% to PostgreSQL.

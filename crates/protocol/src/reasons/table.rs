@@ -25,7 +25,7 @@ pub const KINDS: &[Kind] = &[
     Kind {
         code: "awaiting_brokers",
         wordings: &["waiting for the brokers"],
-        advice: "A batch of a Kafka topic is 3 s overdue. After 10 s another worker tries.",
+        advice: "A batch of a Kafka topic is 3 s overdue. After 15 s another worker tries.",
     },
     Kind {
         code: "input_unconfirmed",

@@ -2,7 +2,7 @@
 //!
 //! A connection may hold secrets. So no message quotes it, or what the library says of it.
 
-use std::{collections::HashMap, sync::OnceLock, time::Duration};
+use std::{collections::HashMap, sync::OnceLock};
 
 use baton_types::Topic;
 use percent_encoding::percent_decode_str;
@@ -13,27 +13,29 @@ use rdkafka::{
     error::{KafkaError, RDKafkaErrorCode as Code},
 };
 
-use super::native::Handle;
+use super::{native::Handle, retries::patiently};
 use crate::{InputError, error::Result};
 
 /// How the variables begin that hold the connections.
 pub const KAFKA_VARIABLES: &str = "BATON_KAFKA_";
 
-/// After brokers have been silent for so long, another worker is tried.
-pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// Each partition has a buffer in the coordinator, and a slice in every cut.
 const MAX_PARTITIONS: usize = 1024;
 
 static CONNECTIONS: OnceLock<HashMap<String, String>> = OnceLock::new();
 
 /// A connection may override these.
-const DEFAULTS: [(&str, &str); 6] = [
+const DEFAULTS: [(&str, &str); 9] = [
     ("client.id", "baton"),
     ("ssl.ca.location", "probe"),
     ("reconnect.backoff.max.ms", "500"),
     ("retry.backoff.max.ms", "500"),
     ("fetch.error.backoff.ms", "100"),
     ("fetch.queue.backoff.ms", "1"),
+    // A frozen broker closes no connection, and only the others can say who has replaced it.
+    ("socket.timeout.ms", "5000"),
+    ("topic.metadata.refresh.interval.ms", "500"),
+    ("metadata.max.age.ms", "900000"),
 ];
 
 /// The rows depend on these.
@@ -83,7 +85,7 @@ impl Client {
 
     /// The topic's id, and how many partitions it has.
     pub fn describe(&self) -> Result<(String, usize)> {
-        let (id, partitions) = self.handle.describe().map_err(|code| self.explain(code))?;
+        let (id, partitions) = patiently(|limit| self.handle.describe(limit)).map_err(|code| self.explain(code))?;
         let too_many = || InputError::unsupported(&self.path, format!("has over {MAX_PARTITIONS} partitions"));
         (partitions <= MAX_PARTITIONS).then_some((id, partitions)).ok_or_else(too_many)
     }
@@ -97,7 +99,7 @@ impl Client {
 
     /// The topic's configuration, unless that lets the brokers compact it.
     pub fn uncompacted_settings(&self) -> Result<HashMap<String, String>> {
-        let settings = self.handle.settings().map_err(|code| self.explain(code))?;
+        let settings = patiently(|limit| self.handle.settings(limit)).map_err(|code| self.explain(code))?;
         if settings.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
             let problem = "is compacted, so its batches would depend on when they are read; use a topic with cleanup.policy=delete";
             return Err(InputError::unsupported(&self.path, problem));
@@ -108,18 +110,19 @@ impl Client {
     /// For each of so many partitions: its beginning, the end of what is committed, or its first offset with at least some
     /// timestamp, if it has one.
     pub fn offsets(&self, partitions: usize, at: Offset) -> Result<Vec<Option<i64>>> {
-        let ask = || {
+        let ask = |limit| {
             let mut asked = TopicPartitionList::new();
             asked.add_partition_range(&self.name, 0, partitions as i32 - 1);
             asked.set_all_offsets(at)?;
             let mut offsets = vec![None; partitions];
-            for answer in self.handle.consumer.offsets_for_times(asked, PATIENCE)?.elements() {
+            for answer in self.handle.consumer.offsets_for_times(asked, limit)?.elements() {
                 answer.error()?;
                 offsets[answer.partition() as usize] = answer.offset().to_raw().filter(|offset| *offset >= 0);
             }
             Ok(offsets)
         };
-        ask().map_err(|error: KafkaError| self.explain(error.rdkafka_error_code().unwrap_or(Code::Fail)))
+        let code_of = |error: KafkaError| error.rdkafka_error_code().unwrap_or(Code::Fail);
+        patiently(|limit| ask(limit).map_err(code_of)).map_err(|code| self.explain(code))
     }
 
     /// The same for the beginning or the end, which every partition has.

@@ -13,8 +13,9 @@ use baton_sandbox::Supervisor;
 use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
 
 use super::{
-    connection::{Client, PATIENCE},
+    connection::Client,
     native::{Cursor, GLANCE, Record},
+    retries::PATIENCE,
 };
 use crate::{InputError, error::Result};
 

@@ -3,24 +3,30 @@
 //! It looks at every record. The brokers' index of times would also find aborted ones, and be of no use after one that is
 //! dated years ahead.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    thread,
+    time::Duration,
+};
 
 use baton_protocol::{
     Version,
     cuts::{Slice, TopicCut},
 };
 use baton_types::Topic;
+use parking_lot::Mutex;
 use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
 use tokio::sync::mpsc;
 
 use super::{
     PinnedTopic,
-    connection::{Client, PATIENCE},
+    connection::Client,
     continuity::{Approach, landmark},
     native::{Cursor, GLANCE, Record},
     now_ms,
+    retries::PATIENCE,
 };
-use crate::{InputError, error::Result};
+use crate::{InputError, error::Result, parallel};
 
 /// A record that is dated further ahead of the clock ends no batch.
 const MOST_AHEAD_MS: i64 = 60 * 60 * 1000;
@@ -29,6 +35,9 @@ const LEAD_OFFSETS: i64 = 64;
 const CUTS_AHEAD: usize = 4;
 /// For all partitions together. About twice as much can wait to be looked at.
 const FETCH_BYTES: usize = 16 << 20;
+/// So many records of a batch are worth another thread. A few keep up with the library's one thread for each broker.
+const RECORDS_PER_THREAD: u64 = 4096;
+const MOST_THREADS: u64 = 4;
 
 /// Where a [`Cutter`] begins.
 pub struct Cutting {
@@ -73,14 +82,16 @@ struct Following<'a> {
     cutting: Cutting,
     cuts: &'a mpsc::Sender<Result<TopicCut>>,
     /// Each with the beginning of its next slice.
-    cursors: Vec<(Cursor, Slice)>,
+    cursors: Vec<Mutex<(Cursor, Slice)>>,
+    /// How many the last batch had.
+    records: u64,
     fetcher: Arc<Client>,
     /// A question on the fetcher's connection would wait behind a fetch.
     inquirer: Client,
     /// When the inquirer last found it to be the same topic.
     described_ms: i64,
     /// Where the partitions ended, at that time or later.
-    ends: (i64, Vec<i64>),
+    ends: Mutex<(i64, Result<Vec<i64>>)>,
 }
 
 impl<'a> Following<'a> {
@@ -94,7 +105,7 @@ impl<'a> Following<'a> {
             ("check.crcs", "true"),
             ("fetch.wait.max.ms", "10"),
             ("fetch.min.bytes", &*bytes.to_string()),
-            ("fetch.max.bytes", &*FETCH_BYTES.to_string()),
+            ("fetch.max.bytes", &*(FETCH_BYTES / 2).to_string()),
             ("max.partition.fetch.bytes", &*bytes.to_string()),
             ("queued.max.messages.kbytes", &*(bytes >> 10).to_string()),
             ("queued.min.messages", &*(bytes >> 7).to_string()),
@@ -104,8 +115,8 @@ impl<'a> Following<'a> {
             Some(cut) => cut.partitions.iter().map(Slice::next).collect(),
             None => first_slices(&inquirer, &cutting, partitions)?,
         };
-        let mut this =
-            Self { cutting, cuts, cursors: Vec::new(), fetcher, inquirer, described_ms: -1, ends: (-1, Vec::new()) };
+        let (cursors, ends) = (Vec::new(), Mutex::new((-1, Ok(Vec::new()))));
+        let mut this = Self { cutting, cuts, cursors, records: 0, fetcher, inquirer, described_ms: -1, ends };
         this.follow(starts)?;
         if this.cutting.previous.is_none() {
             this.cut(this.cutting.version - 1)?;
@@ -125,7 +136,7 @@ impl<'a> Following<'a> {
         let approach = |(partition, slice)| Approach::new(&self.fetcher, partition, slice);
         let approaches: Vec<_> = (self.cursors.len()..).zip(&slices).map(approach).collect::<Result<_>>()?;
         for (approach, slice) in approaches.into_iter().zip(slices) {
-            self.cursors.push((approach.finish(&self.cutting.pinned.id)?, slice));
+            self.cursors.push((approach.finish(&self.cutting.pinned.id)?, slice).into());
         }
         Ok(())
     }
@@ -134,9 +145,16 @@ impl<'a> Following<'a> {
         let until_ms = self.cutting.topic.until_ms(version);
         let (due_ms, mut partitions) = (until_ms.saturating_add(self.cutting.topic.grace_ms), Vec::<Slice>::new());
         while partitions.len() < self.cursors.len() {
-            for partition in partitions.len()..self.cursors.len() {
-                partitions.push(self.slice(partition, until_ms, due_ms)?);
-            }
+            let rest = Vec::from_iter(partitions.len()..self.cursors.len());
+            let threads = rest.len().min((self.records / RECORDS_PER_THREAD).min(MOST_THREADS) as usize);
+            // After one partition has failed, the others are not waited for.
+            let failure = OnceLock::new();
+            let slice = |&partition: &usize| match failure.get() {
+                Some(_) => None,
+                None => self.slice(partition, until_ms, due_ms).map_err(|error| drop(failure.set(error))).ok(),
+            };
+            partitions.extend(parallel::map_on(threads, &rest, slice).into_iter().flatten());
+            failure.into_inner().map_or(Ok(()), Err)?;
             // Asked afterwards, this vouches for all that has been fetched, and misses no partition that came in time.
             if self.described_ms < due_ms || partitions.iter().any(|slice| slice.end > slice.start) {
                 self.described_ms = now_ms();
@@ -144,6 +162,7 @@ impl<'a> Following<'a> {
                 self.follow(vec![Slice::default(); added])?;
             }
         }
+        self.records = partitions.iter().map(|slice| slice.records).sum();
         // Transactions leave gaps too.
         if partitions.iter().any(|slice| slice.records as i64 != slice.end - slice.start) {
             self.inquirer.uncompacted_settings()?;
@@ -154,15 +173,15 @@ impl<'a> Following<'a> {
 
     /// Up to the first record of a later batch, or else up to where the partition ended once the batch was due. The brokers
     /// must say where that is: silence is not taken for an idle partition.
-    fn slice(&mut self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
-        let mut slice = self.cursors[partition].1;
+    fn slice(&self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
+        let (cursor, next) = &mut *self.cursors[partition].lock();
+        let mut slice = *next;
         let mut moved_ms = now_ms();
         while !self.cuts.is_closed() {
             let now_ms = now_ms();
             let end = if now_ms < due_ms { i64::MAX } else { self.end_since(due_ms, partition)? };
             let wait =
                 if now_ms < due_ms { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) } else { GLANCE };
-            let (cursor, next) = &mut self.cursors[partition];
             let before = cursor.position;
             let ends_it = |record: &Record| (until_ms..=now_ms + MOST_AHEAD_MS).contains(&record.timestamp_ms);
             let code = match extend(&mut slice, cursor, (end, until_ms), wait, ends_it) {
@@ -184,11 +203,12 @@ impl<'a> Following<'a> {
         Err(InputError::unsettled(&self.inquirer.path, "its cuts are no longer wanted"))
     }
 
-    fn end_since(&mut self, due_ms: i64, partition: usize) -> Result<i64> {
-        if self.ends.0 < due_ms || self.ends.1.len() <= partition {
-            self.ends = (now_ms(), self.inquirer.edges(self.cursors.len(), Offset::End)?);
+    fn end_since(&self, due_ms: i64, partition: usize) -> Result<i64> {
+        let (asked_ms, ends) = &mut *self.ends.lock();
+        if *asked_ms < due_ms || ends.as_ref().is_ok_and(|ends| ends.len() <= partition) {
+            (*asked_ms, *ends) = (now_ms(), self.inquirer.edges(self.cursors.len(), Offset::End));
         }
-        Ok(self.ends.1[partition])
+        ends.as_ref().map(|ends| ends[partition]).map_err(InputError::clone)
     }
 }
 

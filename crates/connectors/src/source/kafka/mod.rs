@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `connection`, `pool` | the operator's settings, and the clients that are kept between uses |
 //! | `native` | the calls into librdkafka that `rdkafka` does not wrap |
+//! | `retries` | how long the brokers are waited for |
 //! | `survey` | what a submission fixes |
 //! | `continuity` | going on in a partition only if it still has the last record that was read |
 //! | `cutter` | finding the end of each batch |
@@ -19,6 +20,7 @@ mod json;
 mod native;
 mod pool;
 mod reader;
+mod retries;
 mod survey;
 
 use std::time::{SystemTime, UNIX_EPOCH};

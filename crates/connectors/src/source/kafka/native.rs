@@ -18,7 +18,7 @@ use rdkafka::{
     error::{KafkaError, RDKafkaErrorCode as Code},
 };
 
-use super::connection::{Client, PATIENCE};
+use super::{connection::Client, retries::is_passing};
 
 /// A wait ends so often, to see whether it is still wanted.
 pub(super) const GLANCE: Duration = Duration::from_millis(20);
@@ -63,14 +63,14 @@ impl Handle {
     }
 
     /// The topic's id, and how many partitions it has.
-    pub fn describe(&self) -> Result<(String, usize), Code> {
+    pub fn describe(&self, limit: Duration) -> Result<(String, usize), Code> {
         let (queue, mut name) = (self.queue()?, self.name.as_ptr());
         // SAFETY: the request copies its arguments. All that is read belongs to `event`, which lives to the end of the block.
         unsafe {
             let topics = rd_kafka_TopicCollection_of_topic_names(&mut name, 1);
             rd_kafka_DescribeTopics(self.consumer.client().native_ptr(), topics, null(), queue.0);
             rd_kafka_TopicCollection_destroy(topics);
-            let event = self.answer(&queue)?;
+            let event = self.answer(&queue, limit)?;
             let result = rd_kafka_event_DescribeTopics_result(event.0);
             let topic = *list(rd_kafka_DescribeTopics_result_topics, result).first().ok_or(Code::BadMessage)?;
             check(rd_kafka_error_code(rd_kafka_TopicDescription_error(topic)))?;
@@ -80,14 +80,14 @@ impl Handle {
     }
 
     /// The topic's configuration.
-    pub fn settings(&self) -> Result<HashMap<String, String>, Code> {
+    pub fn settings(&self, limit: Duration) -> Result<HashMap<String, String>, Code> {
         let (queue, kind) = (self.queue()?, rd_kafka_ResourceType_t::RD_KAFKA_RESOURCE_TOPIC);
         // SAFETY: as in `describe`.
         unsafe {
             let mut resource = rd_kafka_ConfigResource_new(kind, self.name.as_ptr());
             rd_kafka_DescribeConfigs(self.consumer.client().native_ptr(), &mut resource, 1, null(), queue.0);
             rd_kafka_ConfigResource_destroy(resource);
-            let event = self.answer(&queue)?;
+            let event = self.answer(&queue, limit)?;
             let result = rd_kafka_event_DescribeConfigs_result(event.0);
             let topic = *list(rd_kafka_DescribeConfigs_result_resources, result).first().ok_or(Code::BadMessage)?;
             check(rd_kafka_ConfigResource_error(topic))?;
@@ -103,9 +103,9 @@ impl Handle {
     }
 
     /// The library would try a refused login again until the time is up.
-    fn answer(&self, queue: &Owned<rd_kafka_queue_t>) -> Result<Owned<rd_kafka_event_t>, Code> {
+    fn answer(&self, queue: &Owned<rd_kafka_queue_t>, limit: Duration) -> Result<Owned<rd_kafka_event_t>, Code> {
         let began = Instant::now();
-        while began.elapsed() < PATIENCE {
+        while began.elapsed() < limit {
             // SAFETY: the queue is alive, and an event is its taker's.
             unsafe {
                 let event = rd_kafka_queue_poll(queue.0, GLANCE.as_millis() as i32);
@@ -163,7 +163,11 @@ impl Cursor {
                 self.position = self.position.max(message.offset);
                 return Ok(None);
             }
-            check(message.err)?;
+            match check(message.err) {
+                // The library fetches the same offset again.
+                Err(code) if is_passing(code) => return Ok(None),
+                checked => checked?,
+            }
             (self.position, self.next) = (message.offset, Some(owned));
             let value =
                 (!message.payload.is_null()).then(|| std::slice::from_raw_parts(message.payload.cast(), message.len));

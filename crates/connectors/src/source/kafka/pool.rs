@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use super::connection::Client;
 use crate::error::Result;
 
-const LONGEST_IDLE: Duration = Duration::from_secs(30);
+/// A client that has been idle for longer may have missed a change of leader, and would first wait for the old one.
+const LONGEST_IDLE: Duration = Duration::from_secs(5);
 
 /// A reader's records are there already. What it fetches beyond its slice is wasted, and a fetch that waits at the end of the
 /// partition holds up the next slice's.
@@ -32,6 +33,7 @@ static IDLE: Mutex<Vec<Idle>> = Mutex::new(Vec::new());
 pub(super) fn take(topic: &Topic, topic_id: &str) -> Result<Arc<Client>> {
     let (mut idle, path) = (IDLE.lock(), topic.to_string());
     let found = idle.iter().rposition(|it| it.topic_id == topic_id && it.client.path == path);
+    let found = found.filter(|&position| idle[position].since.elapsed() < LONGEST_IDLE);
     let found = found.map(|position| idle.remove(position).client);
     drop(idle);
     found.map_or_else(|| Client::new(topic, &TUNING).map(Arc::new), Ok)

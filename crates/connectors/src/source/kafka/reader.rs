@@ -13,12 +13,13 @@ use rdkafka::error::RDKafkaErrorCode as Code;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    connection::{Client, PATIENCE},
+    connection::Client,
     continuity::Approach,
     cutter,
     json::Rows,
     native::{Cursor, GLANCE},
     pool,
+    retries::PATIENCE,
 };
 use crate::{
     File, InputError,
