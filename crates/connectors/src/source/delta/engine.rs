@@ -21,6 +21,7 @@ use percent_encoding::percent_decode_str;
 use url::Url;
 
 use crate::{
+    parallel,
     root::inside,
     source::{
         join,
@@ -35,6 +36,9 @@ pub(super) const FILES_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: u64 = 32 << 20;
 /// The kernel goes through the log twice: for the columns, and for the files.
 const MOST_KEPT_BYTES: usize = 128 << 20;
+/// So much of the commits is worth a thread. Those of up to `MOST_EAGER_BYTES` are decoded before the kernel comes to them.
+const BYTES_PER_THREAD: usize = 4 << 20;
+const MOST_EAGER_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub(super) struct TableFiles(Arc<Shared>);
@@ -94,25 +98,37 @@ impl TableFiles {
     fn decode_each(
         &self,
         files: &[FileMeta],
-        decode: impl Fn(Bytes, String) -> KernelResult<FileDataReadResultIterator> + Send + 'static,
+        decode: impl Fn(Bytes, String) -> KernelResult<FileDataReadResultIterator> + Send + Sync + 'static,
     ) -> FileDataReadResultIterator {
-        let (this, files) = (self.clone(), files.to_vec());
-        let mut fetched = Vec::new().into_iter();
-        Box::new((0..files.len()).flat_map(move |next| {
-            let mut open = || {
-                if fetched.len() == 0 {
-                    let mut bytes = 0_u64;
-                    let ahead = files[next..].iter().take(FILES_AT_ONCE).take_while(|file| {
-                        let has_room = bytes < BYTES_AT_ONCE;
-                        bytes = bytes.saturating_add(file.size);
-                        has_room
-                    });
-                    fetched = this.fetch(&Vec::from_iter(ahead.map(|it| (&it.location, Some(it.size)))))?.into_iter();
-                }
-                decode(fetched.next().expect("it has been fetched"), files[next].location.to_string())
-            };
-            open().unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))
-        }))
+        let (this, mut count, mut bytes) = (self.clone(), 0, 0_u64);
+        let has_room = |last: &FileMeta, _: &FileMeta| {
+            (count, bytes) = (count + 1, bytes.saturating_add(last.size));
+            if count == FILES_AT_ONCE || bytes >= BYTES_AT_ONCE {
+                (count, bytes) = (0, 0);
+            }
+            count > 0
+        };
+        let groups = Vec::from_iter(files.chunk_by(has_room).map(Vec::from));
+        let failure = |error| Box::new(std::iter::once(Err(error))) as FileDataReadResultIterator;
+        Box::new(
+            groups
+                .into_iter()
+                .flat_map(move |group| {
+                    let contents =
+                        match this.fetch(&Vec::from_iter(group.iter().map(|it| (&it.location, Some(it.size))))) {
+                            Ok(contents) => contents,
+                            Err(error) => return vec![failure(error)],
+                        };
+                    let grain =
+                        (BYTES_PER_THREAD * group.len()).div_ceil(1 + contents.iter().map(Bytes::len).sum::<usize>());
+                    parallel::map(&Vec::from_iter(group.iter().zip(contents)), grain, |(file, contents)| {
+                        let batches = decode(contents.clone(), file.location.to_string()).unwrap_or_else(failure);
+                        let is_eager = contents.len() <= MOST_EAGER_BYTES && file.location.path().ends_with(".json");
+                        if is_eager { Box::new(until_error(batches).into_iter()) } else { batches }
+                    })
+                })
+                .flatten(),
+        )
     }
 }
 
@@ -235,6 +251,14 @@ impl ParquetHandler for TableFiles {
 
     fn write_parquet_file(&self, _: Url, _: FileDataReadResultIterator) -> KernelResult<FileSize> {
         read_only()
+    }
+}
+
+/// A decoder may go on giving errors for ever.
+fn until_error<T>(batches: impl Iterator<Item = KernelResult<T>>) -> Vec<KernelResult<T>> {
+    match batches.collect::<KernelResult<Vec<_>>>() {
+        Ok(all) => all.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
     }
 }
 

@@ -10,7 +10,7 @@ use delta_kernel::{
     Engine, Error, KernelError, Snapshot,
     actions::deletion_vector::DeletionVectorDescriptor,
     engine::{arrow_conversion::TryFromKernel, arrow_data::ArrowEngineData},
-    scan::{StatsOptions, state::ScanFile},
+    scan::{ScanMetadata, StatsOptions, state::ScanFile},
     schema::{DataType, PrimitiveType, StructField},
     table_features::ColumnMappingMode,
 };
@@ -27,11 +27,16 @@ use crate::{
     file::{Deleted, Part, Revision, Selection},
     format::{Format, parquet::Parquet},
     mapping::StoredColumn,
+    parallel,
     source::{
         join,
         table::{Ask, MOST_FILE_BYTES, Replayed},
     },
 };
+
+/// So many of the kernel's batches are made into files side by side.
+const BATCHES_AT_ONCE: usize = 32;
+const ROWS_PER_THREAD: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
@@ -95,23 +100,33 @@ fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
 
     let scan =
         snapshot.clone().scan_builder().with_stats(StatsOptions::json_only()).without_row_transforms().build()?;
-    let (mut files, mut vectors) = (Vec::new(), Vec::new());
-    for batch in scan.scan_metadata(engine)? {
-        let batch = batch?;
+    let files_of = |batch: &ScanMetadata| {
         let rows = batch.scan_files.data().any_ref().downcast_ref().map(ArrowEngineData::record_batch);
         let excluded = rows
             .and_then(|rows| {
                 statistics::excluded(rows, batch.scan_files.selection_vector(), &request.filter, &schema, &stored)
             })
             .unwrap_or_default();
+        let mut files = Vec::new();
         for mut added in batch.visit_scan_files(Vec::new(), Vec::push)? {
-            vectors.extend(deletion_vector(&added)?.map(|vector| (files.len(), vector)));
             let mut value = |column: &StructField| added.partition_values.remove(column.physical_name(mode));
             let partition = partitioned_by.iter().map(|column| (column.name().clone(), value(column))).collect();
             let selection = if excluded.contains(&added.path) { Selection::Nothing } else { Selection::All };
             let part =
                 Part { partition, rows: added.stats.as_ref().map(|it| it.num_records), selection, ..Part::default() };
-            files.push(File { part, ..file(request, &added)? });
+            files.push((File { part, ..file(request, &added)? }, deletion_vector(&added)?.map(Box::new)));
+        }
+        Ok::<_, Error>(files)
+    };
+    let (mut files, mut vectors, mut batches) = (Vec::new(), Vec::new(), scan.scan_metadata(engine)?.peekable());
+    while batches.peek().is_some() {
+        let batches: Vec<_> = batches.by_ref().take(BATCHES_AT_ONCE).collect::<Result<_, _>>()?;
+        let rows: usize = batches.iter().map(|batch| batch.scan_files.data().len()).sum();
+        for found in parallel::map(&batches, (ROWS_PER_THREAD * batches.len()).div_ceil(rows + 1), files_of) {
+            for (file, vector) in found? {
+                vectors.extend(vector.map(|vector| (files.len(), *vector)));
+                files.push(file);
+            }
         }
     }
     read_vectors(engine, snapshot.table_root(), vectors, &mut files)?;
@@ -136,7 +151,8 @@ fn check(files: &[File], schema: &Schema) -> Result<(), KernelError> {
     if let Some([file, _]) = files.array_windows().find(|[one, other]| one.path == other.path) {
         return Err(KernelError::generic(format!("its log has `{}` twice", file.path)));
     }
-    for (name, value) in BTreeSet::from_iter(files.iter().flat_map(|file| &file.part.partition)) {
+    let partitions = files.chunk_by(|one, other| one.part.partition == other.part.partition);
+    for (name, value) in BTreeSet::from_iter(partitions.flat_map(|files| &files[0].part.partition)) {
         let data_type = schema.field_with_name(name)?.data_type();
         if let Some(value) = value.as_ref().filter(|value| super::parse_partition(value, data_type).is_none()) {
             return Err(KernelError::generic(format!("`{name}` is {data_type}, but a partition has `{value:.60}`")));

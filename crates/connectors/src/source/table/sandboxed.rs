@@ -54,7 +54,7 @@ fn in_a_child<Outcome: DeserializeOwned>(
         match job.wait()? {
             Event::Done(reply) => return Ok(decode(&reply.bytes)),
             Event::Question(question) => match read(&decode::<Vec<Needed>>(&question)) {
-                Ok(contents) => job.answer(&encode(&contents))?,
+                Ok(contents) => job.answer(&pack(&contents))?,
                 Err(error) => return Ok(Err(error)),
             },
         }
@@ -66,7 +66,19 @@ pub(in crate::source) fn serve<Request: DeserializeOwned, Outcome: Serialize>(
     replay: Replay<Request, Outcome>,
     request: &[u8],
 ) -> Vec<u8> {
-    encode(&replay(decode(request), Box::new(|needed| Some(decode(&ask(&encode(&needed)))))))
+    encode(&replay(decode(request), Box::new(|needed| Some(unpack(ask(&encode(&needed)).into())))))
+}
+
+/// The sizes, and then the contents, which the child need not copy.
+fn pack(contents: &[Bytes]) -> Vec<u8> {
+    let sizes = encode(&Vec::from_iter(contents.iter().map(Bytes::len)));
+    [&[sizes.into()], contents].concat().concat()
+}
+
+fn unpack(packed: Bytes) -> Vec<Bytes> {
+    let (sizes, rest): (Vec<usize>, _) = postcard::take_from_bytes(&packed).expect("this same program has packed it");
+    let mut rest = packed.slice_ref(rest);
+    sizes.into_iter().map(|size| rest.split_to(size)).collect()
 }
 
 /// Where there is no sandbox. A library wants a host that borrows nothing, so it asks for its files here too.
