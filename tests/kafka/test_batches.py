@@ -23,6 +23,12 @@ def test_the_timestamps_decide_the_batches_in_every_compression(cluster, broker,
     assert "offsets" in cluster.command("show", run).stdout
 
 
+def test_large_batches_are_cut_on_several_threads_as_on_one(cluster, topic):
+    topic.send(*[(number % 7 % 3, number // 100) for number in range(30_000)])
+    cluster.wait_for_phase(run := topic.submit(cluster, 4), "finished")
+    assert topic.output(cluster, run) == rows_of(topic.by_timestamps())
+
+
 def test_only_committed_records_count(cluster, broker, topic):
     first, second = (broker.producer(transactional_id=topic.name + it, transaction_timeout_ms=600_000) for it in "ab")
     for producer in (first, second):
