@@ -3,12 +3,13 @@
 //!
 //! All of it can be made again, so it is only a cache: no one waits for an entry that is missing.
 //!
-//! - This file has the entries in memory, and decides which are dropped first. `key` names them.
+//! - This file has the entries in memory, and decides which are dropped first; `favourites`, which last. `key` names them.
 //! - `pinned` finds those that fit an epoch's plan, and `columns` admits and counts the columns of inputs.
 //!   `matches` has those that joins have fetched, and `skippers` what the loop has found out about prepared rows.
 //! - `files` has the copies on disk, `format` their bytes, and `writer` the task that writes and removes them.
 
 mod columns;
+mod favourites;
 mod files;
 mod format;
 mod key;
@@ -111,6 +112,7 @@ struct Entry {
     /// For a table, the last run that has used it. Its file will be that run's.
     run: Option<RunKey>,
     last_use: u64,
+    is_favourite: bool,
 }
 
 impl Entry {
@@ -163,7 +165,7 @@ impl Cache {
     fn insert(&self, key: Key, run: Option<RunKey>, built_by: Fence, parts: Parts) {
         let bytes = ENTRY_BYTES + parts.iter().map(|part| part.bytes() as u64).sum::<u64>();
         let mut entries = self.entries.lock();
-        let entry = Entry { parts, skipper: None, bytes, built_by, run, last_use: entries.clock };
+        let entry = Entry { parts, skipper: None, bytes, built_by, run, last_use: entries.clock, is_favourite: false };
         entries.by_key.insert(key, entry);
         if self.files.wants(key, bytes) {
             entries.unwritten.entry(key).or_insert_with(Instant::now);
@@ -171,6 +173,7 @@ impl Cache {
         entries.added_bytes += bytes;
         if entries.added_bytes > self.budget_bytes / TRIM_DIVISOR {
             entries.added_bytes = 0;
+            entries.choose_favourites(self.budget_bytes);
             let idle = entries.by_key.iter().filter(|(key, entry)| !entry.is_in_use(key));
             let mut idle_bytes: u64 = idle.map(|(_, entry)| entry.bytes).sum();
             while idle_bytes > self.budget_bytes
@@ -195,11 +198,11 @@ impl Cache {
         entries.evict(|_, entry| entry.last_use <= clock).is_some()
     }
 
-    /// The same, among the entries that pass the test and that the newest work before a loop has no use for.
+    /// The same, among the entries that pass the test and that the newest work before a loop has no use for. Favourites stay.
     pub fn evict_older(&self, may_go: impl Fn(&Key) -> bool) -> bool {
         let mut entries = self.entries.lock();
         let clock = entries.clock;
-        entries.evict(|key, entry| entry.last_use < clock && may_go(key)).is_some()
+        entries.evict(|key, entry| entry.last_use < clock && !entry.is_favourite && may_go(key)).is_some()
     }
 
     /// An epoch of this run has ended. Its tables were in use until now, so they are not the first to make room before the next.
@@ -262,7 +265,7 @@ impl Entries {
         // The lock is held meanwhile, and to see whether an entry is in use costs several cache misses.
         let mut oldest = None;
         for (key, entry) in &self.by_key {
-            let rank = (entry.last_use, worth(key));
+            let rank = (entry.last_use > self.clock, entry.is_favourite, entry.last_use, worth(key));
             if oldest.is_none_or(|(least, _)| rank < least) && may_go(key, entry) && !entry.is_in_use(key) {
                 oldest = Some((rank, *key));
             }

@@ -193,6 +193,7 @@ impl Drop for SkipperLoan {
         let skipper = Some(Box::new(Kept { skipper, recipe, run, _counted: self.memory.count(bytes) }));
         let entries = &mut *self.memory.cache.entries.lock();
         let entry = Entry {
+            is_favourite: false,
             parts,
             skipper,
             bytes: ENTRY_BYTES + bytes as u64,
