@@ -202,6 +202,25 @@ def test_each_run_of_a_sweep_is_as_it_would_be_alone_and_diff_compares_two(clust
     assert "repeats" in refusal(cluster, *diff, "score")
 
 
+def test_many_long_runs_divide_the_fleet_unless_they_are_told_their_width(tmp_path):
+    rows, limits = 400_000, range(1000, 1008)
+    write_data(tmp_path, {"t/": f"SELECT i AS id FROM range({rows}) t(i)"})
+    (tmp_path / "w.yaml").write_text("""
+params: {most: 1}
+inputs: {t: t/}
+loop: {iterations: 20}
+state: {bar: {start: SELECT $most AS most, next: SELECT most + 1 FROM bar}}
+steps: {under: SELECT count(*) AS n FROM t CROSS JOIN bar WHERE id < most}
+sinks: {under: {from: under}}
+""")
+    sweep = "sweep", tmp_path / "w.yaml", "--data", tmp_path, "--set", f"most={','.join(map(str, limits))}"
+    with Cluster(tmp_path / "cluster", 4, "--memory", "1GiB") as cluster:
+        for width, options in {2: (), 4: ("--workers", 4)}.items():
+            runs = answers(cluster, *sweep, "--show", "sinks/under", *options)
+            assert [it["rows"] for it in runs] == [[{"n": most + 19}] for most in limits]
+            assert [len(cluster.status(it["id"])["workers"]) for it in runs] == [width] * len(limits)
+
+
 def test_forks_and_sweeps_deliver_only_if_they_are_told_to(tmp_path):
     text = "params: {n: 1}\nloop: {iterations: 3}\nsteps: {s: SELECT $n AS n}\n"
     text += "sinks: {s: {from: s, postgres: {connection: db}}}"

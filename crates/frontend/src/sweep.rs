@@ -6,7 +6,7 @@ use baton_protocol::{
     orders::Quote,
     view::{Refusal, Submit},
 };
-use baton_submission::{Basis, sweep_width};
+use baton_submission::Basis;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Worker, forks::Checked, runs::check_owner, unavailable};
@@ -34,9 +34,7 @@ impl Worker {
         let checked = self.check_all(Vec::from_iter(lacking.iter().map(|(_, request)| request))).await?;
         for ((entry, request), (mut submission, mut summary, sources)) in lacking.into_iter().zip(checked) {
             if request.workers.is_none() {
-                let fleet = (parts.fleet.size(), parts.fleet.me.table_bytes);
-                submission.demand.workers =
-                    sweep_width(&submission.demand, submission.footprint_bytes, runs.len(), fleet);
+                submission.share_fleet(runs.len(), parts.fleet.size(), parts.fleet.me.table_bytes);
             }
             summary.destinations.retain(|_| sweep.deliver);
             let mut record = self.draft(&entry, &request, Quote::default(), (&submission, summary, sources)).await?;

@@ -40,6 +40,5 @@ pub use crate::{
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::Captor,
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
-    sweep_width::sweep_width,
     tuning::Tuning,
 };

@@ -1,44 +1,71 @@
 //! How many workers each run of a sweep gets. See journal/forks.md.
 //!
 //! A wide run ends sooner than a narrow one, and costs more: each worker has its own partial results and messages. The runs
-//! of a sweep fill the fleet anyway. So it is cut into teams, and a run goes to one of those.
+//! of a sweep fill the fleet anyway. So it is cut into teams, and a run goes to one of those. But each team prepares the
+//! tables for itself.
 
-use baton_protocol::{admission::Demand, copies::DURABLE_COPIES};
+use baton_connectors::File;
+use baton_protocol::copies::DURABLE_COPIES;
 
-/// Each team prepares the tables for itself. That may add this part to the work of all the loops, which is often overrated.
-const PREPARING_DIVISOR: f64 = 16.0;
+use crate::Submission;
+
+/// What one more worker adds to an iteration, at least. All times here are seconds of a thread.
+const WORKER_TIME: f64 = 1e-3;
+/// What the preparing takes beyond the guess for its rows: for each byte that is read, and for each row and model.
+const BYTE_TIME: f64 = 1e-9;
+const PREDICTION_TIME: f64 = 2e-6;
 /// With fewer runs for each, some teams would stand idle for much of the time.
 const LEAST_RUNS_OF_A_TEAM: usize = 4;
 /// The tables of a run may take this part of its workers' memory for tables.
 const MEMORY_DIVISOR: u64 = 8;
 
-/// For one of so many `runs`, in a fleet of so many workers with that memory for tables.
-pub fn sweep_width(demand: &Demand, footprint_bytes: u64, runs: usize, (workers, table_bytes): (usize, u64)) -> usize {
-    let work = demand.work.after(0, demand.work.iterations);
-    let loops = runs as f64 * work.total().saturating_sub(work.preparing).as_secs_f64();
-    let affordable = (1.0 + loops / PREPARING_DIVISOR / work.preparing.as_secs_f64()) as usize;
-    let teams = affordable.min(runs / LEAST_RUNS_OF_A_TEAM);
-    let to_fit = demand.bytes.max(footprint_bytes).div_ceil((table_bytes / MEMORY_DIVISOR).max(1)) as usize;
-    match teams.min(workers / to_fit.max(DURABLE_COPIES)) {
-        ..=1 => demand.workers,
-        teams => demand.workers.min(workers / teams),
+impl Submission {
+    /// Narrows one of so many `runs`, if that pays in a fleet of so many `workers` with this memory for tables.
+    pub fn share_fleet(&mut self, runs: usize, workers: usize, table_bytes: u64) {
+        let work = self.demand.work.after(0, self.demand.work.iterations);
+        let bytes: u64 = self.inputs.iter().flat_map(|input| &input.files).map(File::read_bytes).sum();
+        let models = self.definition.inputs.iter().filter(|input| input.model.is_some()).count();
+        let predicting = models as f64 * self.rows as f64 * PREDICTION_TIME;
+        let to_fit = self.demand.bytes.max(self.footprint_bytes).div_ceil((table_bytes / MEMORY_DIVISOR).max(1));
+        let sweep = Sweep {
+            runs,
+            iterations: work.iterations,
+            preparing: work.preparing.as_secs_f64() + bytes as f64 * BYTE_TIME + predicting,
+            least_width: DURABLE_COPIES.max(to_fit as usize),
+            usual_width: self.demand.workers,
+        };
+        self.demand.workers = sweep.width(workers);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Sweep {
+    runs: usize,
+    iterations: u64,
+    preparing: f64,
+    least_width: usize,
+    usual_width: usize,
+}
+
+impl Sweep {
+    fn width(self, fleet: usize) -> usize {
+        let usual = self.usual_width.min(fleet);
+        let gain = |teams: usize| {
+            let spared = (usual - fleet / teams) as f64 * self.runs as f64 * self.iterations as f64;
+            (spared * WORKER_TIME - (teams - fleet / usual) as f64 * self.preparing, fleet / teams)
+        };
+        let teams = fleet / usual + 1..=(self.runs / LEAST_RUNS_OF_A_TEAM).min(fleet / self.least_width);
+        let best = teams.map(gain).filter(|(gain, _)| *gain > 0.0).max_by(|a, b| a.0.total_cmp(&b.0));
+        best.map_or(self.usual_width, |(_, width)| width)
     }
 }
 
 #[test]
-fn a_fleet_is_cut_only_for_many_long_runs_that_still_fit() {
-    use std::time::Duration;
-
-    use baton_protocol::{Digest, admission::Work};
-
-    let width = |iterations, runs, fleet| {
-        let (preparing, iteration) = (Duration::from_millis(1500), Duration::from_millis(100));
-        let work = Work { preparing, iteration, iterations, ..Work::default() };
-        let (data, tables) = (Digest(0), Digest(0));
-        sweep_width(&Demand { analyst: "a".into(), data, tables, bytes: 1 << 29, workers: 20, work }, 0, runs, fleet)
-    };
-    assert_eq!([3, 4, 36, 400].map(|workers| width(100, 20, (workers, 1 << 32))), [20, 2, 7, 20]);
-    assert_eq!(width(1, 20, (36, 1 << 32)), 20);
-    assert_eq!(width(100, 7, (36, 1 << 32)), 20);
-    assert_eq!(width(100, 20, (36, 1 << 28)), 18);
+fn a_fleet_is_cut_only_for_many_long_runs_that_are_quick_to_prepare_and_still_fit() {
+    let sweep = Sweep { runs: 20, iterations: 100, preparing: 2.2, least_width: 2, usual_width: 20 };
+    assert_eq!([1, 3, 4, 36, 400].map(|fleet| sweep.width(fleet)), [20, 20, 2, 7, 20]);
+    assert_eq!(Sweep { least_width: 16, ..sweep }.width(36), 18);
+    for other in [Sweep { iterations: 1, ..sweep }, Sweep { runs: 7, ..sweep }, Sweep { preparing: 22.0, ..sweep }] {
+        assert_eq!(other.width(36), 20);
+    }
 }
