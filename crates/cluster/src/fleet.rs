@@ -96,6 +96,11 @@ pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
     members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
 }
 
+/// The `members` are in the order of their names.
+pub(crate) fn find<'a>(members: &'a [Member], name: &str) -> Option<&'a Member> {
+    members.binary_search_by(|member| member.name.as_str().cmp(name)).ok().map(|at| &members[at])
+}
+
 pub(crate) fn member_key(name: &str) -> String {
     format!("{MEMBERS}{name}")
 }
@@ -148,8 +153,7 @@ impl Fleet {
 
     /// The member with this name, as last read.
     pub fn named(&self, name: &str) -> Option<Member> {
-        let members = self.known();
-        members.binary_search_by(|member| member.name.as_str().cmp(name)).ok().map(|at| members[at].clone())
+        find(&self.known(), name).cloned()
     }
 
     /// See [`Member::has_left`].
@@ -280,7 +284,10 @@ impl Fleet {
 
     /// Adds those of these members that are not known yet.
     pub fn remember(&self, members: &[Member]) {
-        self.merge(|known| [members, known].concat());
+        let known = self.known();
+        if members.iter().any(|member| find(&known, &member.name).is_none()) {
+            self.merge(|known| [members, known].concat());
+        }
     }
 
     /// Lists this worker afresh. One that is started again is wanted again, even if it was drained.

@@ -24,7 +24,7 @@ use super::{
     layout::Changes,
     message::{Batch, MirrorReply, MirrorRequest, bridges},
 };
-use crate::fleet::{Fleet, name_some};
+use crate::fleet::{Fleet, find, name_some};
 
 /// Another mirror is asked in place of one that takes longer.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -56,7 +56,7 @@ impl Spreader {
     }
 
     fn seems_up(&self, name: &str) -> bool {
-        self.fleet.named(name).is_some_and(|member| !self.fleet.is_suspect(&member))
+        find(&self.fleet.known(), name).is_some_and(|member| !self.fleet.is_suspect(member))
     }
 
     /// Fails unless enough mirrors answer for the pending batch. A worker that is cut off must not spoil the batches of others.
@@ -92,9 +92,9 @@ impl Spreader {
         let (sender, mut replies) = mpsc::unbounded();
         // By name, whether each that has yet to answer is still counted on.
         let (mut asked, mut synced, mut copying) = (BTreeMap::<String, bool>::new(), BTreeSet::new(), BTreeSet::new());
-        let (mut unsynced, history, mut widen_at) =
-            (BTreeSet::new(), Arc::new(history.clone()), Instant::now() + PATIENCE);
-        while !control.is_enough(|name| synced.contains(name)) {
+        let (mut failed, mut unsynced) = (BTreeSet::new(), BTreeSet::new());
+        let (history, mut widen_at) = (Arc::new(history.clone()), Instant::now() + PATIENCE);
+        'asking: loop {
             for roster in header.rosters() {
                 let counted = asked.iter().filter(|(_, is_counted)| **is_counted).map(|(name, _)| name).chain(&synced);
                 let mut machines = BTreeSet::from_iter(counted.filter_map(|name| roster.machine_of(name)));
@@ -115,9 +115,7 @@ impl Spreader {
                     });
                 }
             }
-            let may_sync = |name: &String| {
-                synced.contains(name) || asked.contains_key(name) || untried.iter().any(|it| it.0 == name)
-            };
+            let may_sync = |name: &String| !failed.contains(name);
             if !control.is_enough(may_sync) {
                 let has_answered = |name: &String| may_sync(name) || unsynced.contains(name);
                 return Err(match control.is_enough(has_answered) {
@@ -125,24 +123,30 @@ impl Spreader {
                     false => too_few(control, mirrors(control).into_iter().filter(|name| !has_answered(name))),
                 });
             }
-            let Ok(Some((name, reply))) = timeout_at(widen_at, replies.next()).await else {
-                asked.iter_mut().for_each(|(name, is_counted)| *is_counted = copying.remove(name));
-                widen_at = Instant::now() + PATIENCE;
-                continue;
-            };
-            asked.remove(&name);
-            match reply {
-                // Under another label it may share a machine with one that has been counted.
-                MirrorReply::Synced(label) if header.roster.machine_of(&name).is_none_or(|it| *it == label) => {
-                    synced.insert(name)
+            // The above goes through the whole roster, so it is done again only after bad news.
+            while let Ok(Some((name, reply))) = timeout_at(widen_at, replies.next()).await {
+                asked.remove(&name);
+                match reply {
+                    // Under another label it may share a machine with one that has been counted.
+                    MirrorReply::Synced(label) if header.roster.machine_of(&name).is_none_or(|it| *it == label) => {
+                        synced.insert(name);
+                        if synced.len() >= header.roster.copies() && control.is_enough(|name| synced.contains(name)) {
+                            break 'asking;
+                        }
+                    }
+                    MirrorReply::Copying => {
+                        asked.insert(name.clone(), true);
+                        copying.insert(name);
+                    }
+                    failure => {
+                        unsynced.extend(matches!(failure, MirrorReply::Unsynced).then(|| name.clone()));
+                        failed.insert(name);
+                        continue 'asking;
+                    }
                 }
-                MirrorReply::Copying => {
-                    asked.insert(name.clone(), true);
-                    copying.insert(name)
-                }
-                MirrorReply::Unsynced => unsynced.insert(name),
-                _ => false,
-            };
+            }
+            asked.iter_mut().for_each(|(name, is_counted)| *is_counted = copying.remove(name));
+            widen_at = Instant::now() + PATIENCE;
         }
         let hopeful = asked.into_iter().filter(|(_, is_counted)| *is_counted).map(|(name, _)| name);
         Ok(Spread { holders: synced.iter().cloned().chain(hopeful).collect(), synced })
