@@ -219,6 +219,10 @@ impl Range {
         Self { is_keys_only: true, ..self }
     }
 
+    pub(crate) fn is_key(&self) -> bool {
+        self.end.strip_suffix(&[0]) == Some(self.start.as_bytes())
+    }
+
     /// Whether the key is between its bounds.
     pub fn contains(&self, key: &str) -> bool {
         *self.start <= *key && *key.as_bytes() < *self.end

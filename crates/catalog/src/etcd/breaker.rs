@@ -38,6 +38,10 @@ impl Breaker {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.probing.lock().as_ref().is_some_and(|probing| probing.peek().is_none())
+    }
+
     /// Waits while the breaker is open. Gives the member whose answer ended the wait, if one did.
     pub async fn closed(&self) -> Option<usize> {
         let probing = self.probing.lock().clone().filter(|probing| probing.peek().is_none())?;

@@ -32,6 +32,8 @@ use crate::{
 
 /// The least wait before a second member is asked. It doubles for the third.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
+/// A cluster that takes longer is sent nothing on the off chance.
+pub(super) const QUICK: Duration = Duration::from_millis(100);
 
 pub(super) struct Members {
     endpoints: Arc<[Endpoint]>,
@@ -91,6 +93,12 @@ impl Members {
     ) -> Result<Answer<'a, T>, Unavailable> {
         let others = (0..self.len()).filter(|&index| Some(index) != self.index_of(first));
         self.ask_among(others.collect(), &self.second, deadline, attempt).await
+    }
+
+    /// The member that will probably confirm the next answer, while all is well.
+    pub fn likely_second(&self) -> Option<&Endpoint> {
+        let [first, second] = [&self.preferred, &self.second].map(|index| index.load(Ordering::Relaxed));
+        (first != second && *self.latency.lock() < QUICK && !self.breaker.is_open()).then(|| &self.endpoints[second])
     }
 
     /// After `second` has contradicted another member. Either may be wrong, so the pairs take turns until two agree.

@@ -3,11 +3,17 @@
 //! A member that has misread its disk once may have skipped a write. Its old value then has a good checksum, so no check of
 //! one answer can tell. But etcd numbers its writes and keeps some seconds of history. So the second member is asked what it
 //! had when it had carried out as many writes as the first. Other writes that are under way cannot disturb that.
+//!
+//! Single keys are seldom written just while they are read. So for those the second member is asked beside the first, and
+//! about that moment only if the two differ.
 
 use std::{sync::Arc, time::Duration};
 
 use etcd_client::{KeyValue, TxnOp};
-use futures::future::BoxFuture;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture, pending},
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
@@ -16,11 +22,12 @@ use tokio::{
 use super::{
     CONFIRMING_MEMBERS, Client, Seen, dissent,
     endpoint::{Endpoint, Failure},
+    failover::QUICK,
     full,
     operations::{NOW, read_revisions, read_values, revisions, with_values},
     unless_out_of_step,
 };
-use crate::{Entry, Range, Unavailable, http::CALL_WITHIN};
+use crate::{Entry, Range, Revision, Unavailable, http::CALL_WITHIN};
 
 const PAUSE_AFTER_DISSENT: Duration = Duration::from_millis(20);
 
@@ -46,7 +53,19 @@ impl Client {
         loop {
             let first =
                 self.members.ask(deadline, self.in_turn(|member| read_checked(member, &present[..count], revisions)));
-            let (from, claim) = first.await.map(|answer| (answer.from, answer.value))?;
+            let read_early = |member| {
+                let read = read_checked(member, present, entries).map(|answer| answer.ok().flatten());
+                (member, read.boxed().shared(), Instant::now())
+            };
+            let early = self.members.likely_second().filter(|_| ranges.iter().all(Range::is_key)).map(read_early);
+            let drive = OptionFuture::from(early.as_ref().map(|(_, read, _)| read.clone())).then(|_| pending());
+            let (from, claim) = tokio::select! {
+                biased;
+                answer = first => answer.map(|answer| (answer.from, answer.value))?,
+                never = drive => never,
+            };
+            // One that was sent during an election may hang long after it.
+            let early = early.filter(|(.., sent_at)| sent_at.elapsed() < QUICK);
             let (claimed, then) = claim.ok_or_else(full)?;
             // After a large answer etcd may have forgotten that moment. The second member's present must then be the same.
             let is_late = Instant::now() > deadline;
@@ -54,7 +73,18 @@ impl Client {
 
             let operations = &[&read_revisions(ranges, moment), &present[..]].concat();
             let check = |found: &[Vec<KeyValue>]| revisions(found.get(..count)?).zip(entries(&found[count..]));
-            let ask = self.in_turn(|member| unless_out_of_step(read_checked(member, operations, check)));
+            let claimed = &claimed;
+            let ask = self.in_turn(|member| {
+                let early = early.clone().filter(|(asked, ..)| std::ptr::eq(*asked, member)).map(|(_, read, _)| read);
+                async move {
+                    match OptionFuture::from(early).await.flatten() {
+                        Some((has, seen)) if seen.writes >= then.writes && writes_in(&has).eq(writes_in(claimed)) => {
+                            Ok(Some(Some(((claimed.clone(), has), seen))))
+                        }
+                        _ => unless_out_of_step(read_checked(member, operations, check)).await,
+                    }
+                }
+            });
             let (second, answer) = self.members.ask_another(from, until, ask).await.map(|it| (it.from, it.value))?;
             let mut obstacle = match is_late {
                 true => Unavailable("the catalog changed while it gave a large answer".into()),
@@ -62,7 +92,7 @@ impl Client {
             };
             // Whichever of the two is sound, the second had every write that was done when this read began.
             if let Some(((had, entries), seen)) = answer.map(|it| it.ok_or_else(full)).transpose()?
-                && (had, seen.incarnation) == (claimed, then.incarnation)
+                && (&had, seen.incarnation) == (claimed, then.incarnation)
             {
                 if self.is_of_most(seen.incarnation, until).await {
                     return Ok(self.believe(entries, seen, second));
@@ -103,6 +133,10 @@ impl Client {
         self.note(seen);
         Snapshot { entries, seen, from: self.members.find(from) }
     }
+}
+
+fn writes_in(entries: &[Vec<Entry>]) -> impl Iterator<Item = (&str, Revision)> {
+    entries.iter().flatten().map(|entry| (&*entry.key, entry.revision))
 }
 
 /// Gives nothing if etcd is too full to say which incarnation it is.
