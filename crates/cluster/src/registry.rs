@@ -40,6 +40,8 @@ pub(crate) const MOST_SUBMISSION_BYTES: usize = 64 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const LONE_READ_TIMEOUT: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
+/// A run that ends so soon after its claim has one batch for both, unless a client asks in between.
+const SHORT_RUN: Duration = Duration::from_millis(50);
 
 /// What the catalog has under one id.
 #[derive(Clone, Debug, Default)]
@@ -239,8 +241,16 @@ impl Registry {
             .is_none_or(|old| record.adds_to(old) || record.wants_coordinator() != old.wants_coordinator())
         {
             let (seen, confirmer, record) = (self.seen.clone(), self.confirmer.clone(), record.clone());
+            let is_first_claim = record.coordinator.is_some()
+                && entry.record.as_ref().is_some_and(|old| old.epoch == 0 && old.has_gist_of(&record));
             self.fleet.host.spawn(async move {
                 let is_last = |it: Arc<RunRecord>| it.read_as.0 == record.read_as.0 && !it.adds_to(&record);
+                if is_first_claim {
+                    sleep(SHORT_RUN).await;
+                    if is_confirmed(&seen, &record) {
+                        return;
+                    }
+                }
                 while insist(&seen, &confirmer, &record).await.is_err_and(|error| !has_restarted(&error))
                     && seen.newest(&record.run.id).is_some_and(is_last)
                 {

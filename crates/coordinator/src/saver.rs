@@ -131,8 +131,9 @@ impl<'a> Saver<'a> {
     /// Gives whether it could.
     async fn commit(&mut self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<bool, Deposed> {
         let before = self.lease.record().saved_version();
-        // So that a run whose versions cannot be released pauses, or moves to a worker that can release them.
-        if saved.is_some() {
+        // So that a run whose versions cannot be released pauses, or moves to a worker that can release them. One
+        // that ends with its first checkpoint has nothing left to pause.
+        if saved.is_some() && (before > 0 || ending.is_none()) {
             self.lease.confirm(|obstacle| self.loop_end.note_obstacle(None, obstacle)).await;
         }
         let Lease { service, run, epoch, .. } = self.lease;
