@@ -49,7 +49,7 @@ impl Agenda {
 
     /// Waits for so long, and listens for deletions. A worker without files need not.
     pub async fn rest(&mut self, cluster: &Cluster, time: Duration) {
-        let until = Instant::now() + time;
+        let until = cluster.fleet.tick(time);
         if cluster.local_store.has_runs() {
             self.deletions.listen_until(until).await;
         }

@@ -75,7 +75,7 @@ pub struct Fleet {
     /// Those whose disks did not answer, at their last health checks.
     stalled_disks: Mutex<BTreeSet<String>>,
     backoff: Mutex<Backoff>,
-    /// Where the back-off's clock begins.
+    /// Where the ticks and the back-off's clock begin.
     started: Instant,
     is_listed: Shared<bool>,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
@@ -197,6 +197,13 @@ impl Fleet {
             *is_outsider
         });
         members.into_iter().map(|member| member.name).collect()
+    }
+
+    /// A moment about `gap` from now, for a periodic task. All such tasks keep to one beat, as it is waking up that costs an
+    /// idle worker most.
+    pub fn tick(&self, gap: Duration) -> Instant {
+        let ticks = (self.started.elapsed() + gap * 3 / 2).as_millis() / gap.as_millis();
+        self.started + Duration::from_millis((ticks * gap.as_millis()) as u64)
     }
 
     /// A random part of this time.

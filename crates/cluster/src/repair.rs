@@ -14,7 +14,7 @@ use baton_protocol::{
 };
 use baton_store::{LocalStore, LocalStores, Purpose};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     agenda::{Agenda, Finding, has_ended},
@@ -27,6 +27,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_WITHIN_ROUND: Duration = Duration::from_millis(80);
 /// A disk with many runs is looked at more rarely, so that this stays cheap.
 const SCRUB_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
+/// Once all files have been read back, a large fleet is in no hurry to begin again.
+const PASS_PAUSE_PER_MEMBER: Duration = Duration::from_millis(25);
 const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(8);
 /// So that a run whose replicas are slow holds up no other.
 const RUNS_AT_ONCE: usize = 8;
@@ -59,7 +61,9 @@ pub(crate) async fn watch_disk(cluster: Arc<Cluster>) {
                     tracing::warn!(run = run.id, %error, "cannot list the checkpoint files");
                 }
             }
-            sleep(LONGEST_SCRUB_PAUSE.min(PAUSE + SCRUB_PAUSE_PER_RUN * runs.len() as u32)).await;
+            let members = if scrub.last.is_none() { cluster.fleet.size() } else { 0 };
+            let pause = PAUSE + SCRUB_PAUSE_PER_RUN * runs.len() as u32 + PASS_PAUSE_PER_MEMBER * members as u32;
+            sleep_until(cluster.fleet.tick(Duration::from_secs(pause.min(LONGEST_SCRUB_PAUSE).as_secs()))).await;
             scrub.go_on(store).await;
             cluster.membership.follower.local.maintain().await;
         }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_cluster::Fleet;
 use baton_protocol::copies::Member;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{CoordinatorService, consider, worker_group::reaches_second_machine};
 
@@ -66,7 +66,7 @@ async fn is_idle_after_rest(service: &CoordinatorService) -> bool {
 pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
     let (fleet, mut companion) = (&service.fleet, None::<Member>);
     loop {
-        sleep(GLANCE_GAP).await;
+        sleep_until(fleet.tick(GLANCE_GAP)).await;
         service.tasks.is_fleet_idle.until(|is_idle| !is_idle || companion.is_none()).await;
         if fleet.size() <= QUICK_MEMBERS {
             continue;

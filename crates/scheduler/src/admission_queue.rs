@@ -18,7 +18,7 @@ use baton_protocol::{
 };
 use baton_store::LocalStores;
 use futures::future::{join_all, join5};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     Reply, Request,
@@ -177,7 +177,7 @@ async fn clear_ended(queue: &AdmissionQueue) {
 async fn follow_members(queue: &AdmissionQueue) {
     let fleet = &queue.fleet;
     loop {
-        sleep(MEMBERS_LOOK_GAP).await;
+        sleep_until(fleet.tick(MEMBERS_LOOK_GAP)).await;
         let is_first = || candidates(fleet, &fleet.known()).next().is_some_and(|it| it.name == fleet.me.name);
         let is_scheduler = || !queue.scheduler.peek(Scheduler::is_idle) || is_first();
         if fleet.size() >= CHOOSY_FROM_WORKERS && is_scheduler() && fleet.until_changed().await.is_ok() {
@@ -189,7 +189,7 @@ async fn follow_members(queue: &AdmissionQueue) {
 /// A scheduler must know who is back, and any other worker whether one is back that comes before its scheduler.
 async fn clear_suspects(queue: &AdmissionQueue) {
     loop {
-        sleep(RENEWAL_GAP).await;
+        sleep_until(queue.fleet.tick(RENEWAL_GAP)).await;
         let (members, is_scheduler) = (queue.fleet.known(), queue.scheduler.peek(|scheduler| !scheduler.is_idle()));
         let mut suspects = BTreeMap::new();
         for member in succession(&queue.fleet, &members) {

@@ -5,28 +5,27 @@ use std::{sync::Arc, time::Duration};
 
 use baton_cluster::Fleet;
 use baton_protocol::admission::CHOOSY_FROM_WORKERS;
-use tokio::time::sleep;
+use tokio::time::sleep_until;
 
 use crate::{Request, client::ask_scheduler};
 
-/// In a wide fleet there is this much more between two speed probes for each member, so that the scheduler's load has a
-/// bound.
+/// There is this much between two speed probes for each so many members, so that the scheduler's load has a bound.
 const SPEED_PROBE_GAP: Duration = Duration::from_millis(250);
-const SPEED_PROBE_GAP_PER_MEMBER: Duration = Duration::from_millis(4);
+const MEMBERS_PER_GAP: usize = 64;
 const SPEED_PROBES: u32 = 8;
 
 pub(crate) async fn report_speed_probes(fleet: Arc<Fleet>) {
     let mut lately = None;
     loop {
         let members = fleet.size();
-        let gap = SPEED_PROBE_GAP.max(SPEED_PROBE_GAP_PER_MEMBER * members as u32);
+        let gap = SPEED_PROBE_GAP * members.div_ceil(MEMBERS_PER_GAP) as u32;
         if members < CHOOSY_FROM_WORKERS {
-            sleep(gap * SPEED_PROBES).await;
+            sleep_until(fleet.tick(gap * SPEED_PROBES)).await;
             continue;
         }
         let mut samples = Vec::new();
         for _ in 0..SPEED_PROBES {
-            sleep(gap).await;
+            sleep_until(fleet.tick(gap)).await;
             samples.push(fleet.host.runtime.speed_probe());
         }
         // One interruption says nothing.

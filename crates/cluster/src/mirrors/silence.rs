@@ -12,7 +12,7 @@ use std::{
 use baton_catalog::Unavailable;
 use baton_protocol::copies::{Member, WANTED_COPIES};
 use baton_store::LocalStores;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::{confirm::Confirmer, enrolment::enrol};
 use crate::{
@@ -29,7 +29,7 @@ const MAX_WATCHED: usize = 32;
 pub(crate) async fn run(fleet: Arc<Fleet>, confirmer: Arc<Confirmer>) {
     let (mut silent_since, mut unconfirmed) = (BTreeMap::new(), BTreeSet::new());
     loop {
-        sleep(PAUSE).await;
+        sleep_until(fleet.tick(PAUSE)).await;
         let since = |member: Member| {
             let process = (member.name.clone(), member.life);
             let since = silent_since.get(&process).map_or_else(Instant::now, |(_, since)| *since);

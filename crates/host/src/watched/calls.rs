@@ -92,6 +92,10 @@ pub(super) struct Calls {
 }
 
 impl Calls {
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.health.iter().any(|health| health.is_stalled)
     }

@@ -17,7 +17,7 @@ use baton_sandbox::Payer;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use self::calls::{Admission, Call, Calls, Kind, TICK};
 use crate::{Disk, Runtime, Shared, Space, Spilled};
@@ -38,7 +38,7 @@ pub fn is_stall(error: &io::Error) -> bool {
 pub fn watched(disk: Arc<dyn Disk>, runtime: Arc<dyn Runtime>) -> Arc<dyn Disk> {
     let (calls, dropped) = Default::default();
     let watch = Arc::new(Watch { disk, runtime, calls, ticked_at: Mutex::new(Instant::now()), dropped });
-    watch.runtime.spawn(Box::pin(keep_time(Arc::downgrade(&watch))));
+    watch.runtime.spawn(Box::pin(keep_time(Arc::downgrade(&watch), watch.calls.clone())));
     watch.runtime.spawn(Box::pin(keep_probing(Arc::downgrade(&watch))));
     Arc::new(Watched(watch))
 }
@@ -48,22 +48,29 @@ struct Watched(Arc<Watch>);
 struct Watch {
     disk: Arc<dyn Disk>,
     runtime: Arc<dyn Runtime>,
-    calls: Shared<Calls>,
+    calls: Arc<Shared<Calls>>,
     ticked_at: Mutex<Instant>,
     /// Spilled bytes whose room has yet to be given back. It is set while a thread is doing that.
     dropped: Mutex<Option<Vec<Arc<dyn Spilled>>>>,
 }
 
-async fn keep_time(watch: Weak<Watch>) {
-    while watch.upgrade().map(|watch| watch.tick()).is_some() {
-        sleep(TICK).await;
+/// No time need pass while there is no call.
+async fn keep_time(watch: Weak<Watch>, calls: Arc<Shared<Calls>>) {
+    loop {
+        calls.until(|calls| !calls.is_idle()).await;
+        if timeout(TICK, calls.until(Calls::is_idle)).await.is_err() {
+            let Some(watch) = watch.upgrade() else { return };
+            watch.tick();
+        }
     }
 }
 
 /// Otherwise a stall would show only once something had to be saved.
 async fn keep_probing(watch: Weak<Watch>) {
+    let mut beat = interval_at(Instant::now() + PROBE_GAP, PROBE_GAP);
+    beat.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        sleep(PROBE_GAP).await;
+        beat.tick().await;
         let Some(watch) = watch.upgrade() else { return };
         let _ = watch.call((Kind::Probe, ".probe", 0), async |disk, _| disk.probe().map(Ok).await).await;
     }
@@ -96,6 +103,8 @@ impl Watch {
             Admission::Refuse => Some(Err(stalled())),
         };
         let id = self.calls.wait(begin).await?;
+        // That has not woken `keep_time`.
+        self.calls.update(|_| ());
         let (this, call) = (self.clone(), call(self.disk.clone(), path.into()));
         self.runtime.spawn(Box::pin(async move {
             let outcome = call.await;

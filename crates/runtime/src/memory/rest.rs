@@ -22,7 +22,7 @@ pub(crate) async fn rest_when_idle(executors: Arc<Executors>) {
     // How many epochs it had joined at the last look, if it was in none.
     let mut idle_at = None;
     loop {
-        tokio::time::sleep(REST_AFTER).await;
+        tokio::time::sleep_until(executors.fleet.tick(REST_AFTER)).await;
         let now = (executors.count() == 0).then(|| executors.memory.epochs.load(Relaxed));
         let has_been_idle = std::mem::replace(&mut idle_at, now) == now && now.is_some();
         if has_been_idle {

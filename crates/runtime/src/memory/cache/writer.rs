@@ -10,7 +10,7 @@ use baton_cluster::Registry;
 use baton_columns::Batch;
 use baton_host::{Disk, Space};
 use baton_protocol::checkpoint::RunKey;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Cache, Key, key::fingerprint_of_parts};
 use crate::Executors;
@@ -50,7 +50,7 @@ pub(crate) async fn write_when_idle(executors: Arc<Executors>, registry: Arc<Reg
         let wait = if executors.count() == 0 || now < hurried_until { Duration::ZERO } else { LONGEST_WAIT };
         let Some(key) = cache.next_to_write(wait).filter(|_| now >= paused_until) else {
             forget_deleted_runs(&executors, &registry);
-            let _ = timeout(LOOK_GAP, memory.spilling.notified()).await;
+            let _ = timeout_at(executors.fleet.tick(LOOK_GAP), memory.spilling.notified()).await;
             continue;
         };
         if let Err(error) = cache.write(disk, key).await {
