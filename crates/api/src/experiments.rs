@@ -2,10 +2,7 @@
 
 use axum::{
     Extension, Json, Router,
-    extract::{
-        Path, Query,
-        rejection::{JsonRejection, QueryRejection},
-    },
+    extract::{Path, rejection::JsonRejection},
     routing::post,
 };
 use baton_frontend::{Terms, Worker};
@@ -17,7 +14,7 @@ use baton_protocol::{
 use crate::{
     answer::Answer,
     guard::Caller,
-    routes::{OrderQuery, own_run},
+    routes::{Order, own_run},
 };
 
 pub fn routes() -> Router {
@@ -29,25 +26,23 @@ pub fn routes() -> Router {
 
 async fn fork(
     Extension(worker): Extension<Worker>,
-    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    query: Result<Query<OrderQuery>, QueryRejection>,
+    Order(caller, terms): Order,
     body: Result<Json<Fork>, JsonRejection>,
 ) -> Answer<Json<RunStatus>> {
-    let (fork, Terms { quote, uid, .. }) = (body?.0, query?.0.terms(&caller));
-    let fork = Fork { owner: caller.name().map_or(fork.owner, str::to_owned), ..fork };
+    let (fork, Terms { quote, uid, .. }) = (body?.0, terms);
+    let fork = Fork { owner: caller.name_or(fork.owner), ..fork };
     own_run(&caller, worker.fork((&id, uid), fork, quote).await?)
 }
 
 async fn amend(
     Extension(worker): Extension<Worker>,
-    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    query: Result<Query<OrderQuery>, QueryRejection>,
+    Order(caller, terms): Order,
     body: Result<Json<Amend>, JsonRejection>,
 ) -> Answer<Json<Amended>> {
-    let (amend, terms) = (body?.0, Terms { quote: Default::default(), ..query?.0.terms(&caller) });
-    let amend = Amend { by: caller.name().map_or(amend.by, str::to_owned), ..amend };
+    let (amend, terms) = (body?.0, Terms { quote: Default::default(), ..terms });
+    let amend = Amend { by: caller.name_or(amend.by), ..amend };
     Ok(Json(worker.amend(&id, amend, terms).await?))
 }
 
@@ -57,6 +52,6 @@ async fn sweep(
     body: Result<Json<Sweep>, JsonRejection>,
 ) -> Answer<Json<Vec<SweptRun>>> {
     let sweep = body?.0;
-    let sweep = Sweep { owner: caller.name().map_or(sweep.owner, str::to_owned), ..sweep };
+    let sweep = Sweep { owner: caller.name_or(sweep.owner), ..sweep };
     Ok(Json(worker.sweep(sweep, caller.name()).await?))
 }

@@ -56,6 +56,11 @@ impl Caller {
         self.0.as_ref().map(|bearer| bearer.name.as_str())
     }
 
+    /// Only a cluster without tokens believes the name that a request claims.
+    pub fn name_or(&self, claimed: String) -> String {
+        self.name().map_or(claimed, str::to_owned)
+    }
+
     pub fn groups(&self) -> &[String] {
         self.0.as_ref().map_or(&[], |bearer| &bearer.groups)
     }

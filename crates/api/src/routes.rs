@@ -5,11 +5,11 @@ use std::sync::Arc;
 use axum::{
     Extension, Json, Router,
     extract::{
-        DefaultBodyLimit, Path, Query, Request, State,
+        DefaultBodyLimit, FromRequestParts, Path, Query, Request, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
     handler::Handler,
-    http::{Uri, header},
+    http::{Uri, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -105,7 +105,7 @@ async fn submit(
     body: Result<Json<Submit>, JsonRejection>,
 ) -> Answer<Json<RunStatus>> {
     let submit = body?.0;
-    let submit = Submit { owner: caller.name().map_or(submit.owner, str::to_owned), ..submit };
+    let submit = Submit { owner: caller.name_or(submit.owner), ..submit };
     own_run(&caller, worker.submit(submit, query?.0).await?)
 }
 
@@ -141,16 +141,28 @@ async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> A
 /// See [`Terms`].
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct OrderQuery {
+struct OrderQuery {
     orders: Option<u64>,
     command: Option<CommandId>,
     uid: Option<String>,
 }
 
 impl OrderQuery {
-    pub fn terms(self, caller: &Caller) -> Terms {
+    fn terms(self, caller: &Caller) -> Terms {
         let Self { orders, command, uid } = self;
         Terms { quote: Quote { orders, command }, uid, owner: caller.confined_to().map(str::to_owned) }
+    }
+}
+
+/// Who wants a run changed, and on what terms.
+pub(crate) struct Order(pub Caller, pub Terms);
+
+impl FromRequestParts<()> for Order {
+    type Rejection = Refused;
+
+    async fn from_request_parts(request: &mut Parts, (): &()) -> Answer<Self> {
+        let caller = request.extensions.get::<Caller>().expect("the guard has admitted it");
+        Ok(Self(caller.clone(), Query::<OrderQuery>::try_from_uri(&request.uri)?.0.terms(caller)))
     }
 }
 
@@ -192,12 +204,11 @@ async fn cuts(
 
 async fn control(
     Extension(worker): Extension<Worker>,
-    Extension(caller): Extension<Caller>,
     path: Result<Path<(String, Control)>, PathRejection>,
-    query: Result<Query<OrderQuery>, QueryRejection>,
+    Order(_, terms): Order,
 ) -> Answer<Json<RunStatus>> {
     let (id, control) = path?.0;
-    Ok(Json(worker.control(&id, control, query?.0.terms(&caller)).await?))
+    Ok(Json(worker.control(&id, control, terms).await?))
 }
 
 /// An [`OrderQuery`], and whether versions may go that have not reached their database.

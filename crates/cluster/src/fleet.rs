@@ -156,11 +156,6 @@ impl Fleet {
         find(&self.known(), name).cloned()
     }
 
-    /// See [`Member::has_left`].
-    pub fn has_left(&self, member: &Member) -> bool {
-        member.has_left()
-    }
-
     /// How many members have not left. It is at least one.
     pub fn size(&self) -> usize {
         self.known().iter().filter(|member| !member.has_left()).count().max(1)
@@ -571,10 +566,6 @@ impl Fleet {
 impl LocalStores for Fleet {
     fn members(&self) -> Arc<[Member]> {
         self.known()
-    }
-
-    fn has_left(&self, member: &Member) -> bool {
-        Fleet::has_left(self, member)
     }
 
     fn is_suspect(&self, member: &Member) -> bool {

@@ -67,6 +67,7 @@ pub use crate::{
     membership::Membership,
     message::{Reply, Request},
     mirrors::{
+        copy::inspect_mirror,
         layout::{MIRRORED, RESTORED},
         message::{MirrorReply, MirrorRequest},
         state::State as CatalogState,

@@ -93,7 +93,7 @@ async fn await_healing(fleet: Arc<Fleet>, mut member: Member) {
     while is_cut_off(&fleet, &member).await {
         sleep(RETRY).await;
         // It may come back at another address.
-        member = fleet.known().iter().find(|known| known.name == member.name).cloned().unwrap_or(member);
+        member = fleet.named(&member.name).unwrap_or(member);
     }
     fleet.partial_partitions.0.lock().remove(&member.name);
 }

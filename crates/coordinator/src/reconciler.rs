@@ -72,7 +72,7 @@ pub(crate) async fn watch_for_outages(service: Arc<CoordinatorService>) {
             continue;
         }
         let (members, had_companion) = (fleet.known(), companion.is_some());
-        let staying = members.iter().filter(|it| !it.draining && !fleet.has_left(it));
+        let staying = members.iter().filter(|it| !it.draining && !it.has_left());
         let others = Vec::from_iter(staying.filter(|it| it.machine != fleet.me.machine));
         let any = || others.get(fleet.host.runtime.random() as usize % others.len().max(1)).map(|&it| it.clone());
         let Some(member) = companion.take().or_else(any) else { continue };
@@ -156,7 +156,7 @@ impl Rounds {
         let (fleet, members) = (&service.fleet, service.fleet.refresh().await?);
         let after = |entries: usize| Instant::now() + up_to(service, PAUSE_PER_ENTRY * (entries * fleet.size()) as u32);
         // After a power cut all start at once, and none knows yet how many records there are.
-        let mut first = members.iter().filter(|member| !fleet.has_left(member)).take(3);
+        let mut first = members.iter().filter(|member| !member.has_left()).take(3);
         let may_begin = fleet.size() <= EAGER_MEMBERS || first.any(|member| member.name == fleet.me.name);
         // Until it has read the records, a worker cannot answer for a run without the catalog. So not a round later.
         let due = *self.due.get_or_insert_with(|| after(GUESSED_ENTRIES));

@@ -172,7 +172,7 @@ impl Worker {
             return BTreeMap::new();
         }
         let (fleet, members) = (&self.parts.fleet, self.parts.fleet.known());
-        let up = members.iter().filter(|member| !fleet.has_left(member) && !fleet.is_suspect(member));
+        let up = members.iter().filter(|member| !member.has_left() && !fleet.is_suspect(member));
         let addresses = BTreeMap::from_iter(up.map(|member| (Tag::of_worker(&member.name), &member.address)));
         let holder = |group| Some((group, addresses.get(&Origin::of(group)?.writer)?.to_string()));
         groups.into_iter().filter_map(holder).collect()

@@ -51,7 +51,7 @@ async fn digest_with_help(
     let fleet = &root.inputs.fleet;
     let mut helpers = fleet.known().to_vec();
     helpers.retain(|member| !member.draining && !baton_store::LocalStores::is_suspect(&**fleet, member));
-    helpers.retain(|member| !fleet.has_left(member));
+    helpers.retain(|member| !member.has_left());
     let (mut left, mut pinned) = (listed, Vec::new());
     // The second round gives the files of those who failed to those who did not.
     for _ in 0..2 {

@@ -192,7 +192,7 @@ async fn clear_suspects(queue: &AdmissionQueue) {
         sleep_until(queue.fleet.tick(RENEWAL_GAP)).await;
         let (members, is_scheduler) = (queue.fleet.known(), queue.scheduler.peek(|scheduler| !scheduler.is_idle()));
         let mut suspects = BTreeMap::new();
-        for member in succession(&queue.fleet, &members) {
+        for member in succession(&members) {
             if !is_scheduler && !is_passed_over(&queue.fleet, member) {
                 break;
             } else if queue.fleet.is_suspect(member) {
@@ -206,7 +206,7 @@ async fn clear_suspects(queue: &AdmissionQueue) {
 /// A run that waits has no workers to tell it of stalled disks. The scheduler looks once for all, however many wait.
 async fn watch_disks(queue: &AdmissionQueue) {
     let fleet = &queue.fleet;
-    let is_other = |member: &&Member| member.machine != fleet.me.machine && !member.draining && !fleet.has_left(member);
+    let is_other = |member: &&Member| member.machine != fleet.me.machine && !member.draining && !member.has_left();
     loop {
         if queue.scheduler.peek(Scheduler::is_idle) {
             queue.lack_of_disks.update(|lack| *lack = None);

@@ -88,13 +88,13 @@ pub(crate) async fn ask_scheduler(fleet: &Fleet, request: &Request) -> Option<Re
 
 /// The scheduler, and those who would follow it.
 pub(crate) fn candidates<'a>(fleet: &'a Fleet, members: &'a [Member]) -> impl Iterator<Item = &'a Member> + Send {
-    succession(fleet, members).filter(|member| !is_passed_over(fleet, member))
+    succession(members).filter(|member| !is_passed_over(fleet, member))
 }
 
 /// The order in which workers become the scheduler. The first of each machine come before all others, or a machine that
 /// is silent would be waited for once for each of its workers.
-pub(crate) fn succession<'a>(fleet: &'a Fleet, members: &'a [Member]) -> impl Iterator<Item = &'a Member> + Send {
-    let (staying, mut machines) = (members.iter().filter(|member| !fleet.has_left(member)), BTreeSet::new());
+pub(crate) fn succession(members: &[Member]) -> impl Iterator<Item = &Member> + Send {
+    let (staying, mut machines) = (members.iter().filter(|member| !member.has_left()), BTreeSet::new());
     staying.clone().filter(move |member| machines.insert(&member.machine)).chain(staying)
 }
 

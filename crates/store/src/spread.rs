@@ -37,10 +37,6 @@ const NAMED_FAILURES: usize = 3;
 pub trait LocalStores: Send + Sync {
     /// The members, as far as they are known.
     fn members(&self) -> Arc<[Member]>;
-    /// Whether `member` no longer counts toward the cluster's size.
-    fn has_left(&self, member: &Member) -> bool {
-        member.gone
-    }
     /// Whether the last call to `member` failed.
     fn is_suspect(&self, member: &Member) -> bool;
     /// Asks a member's local store. One that is dead or silent gives [`Reply::Failed`].
@@ -95,7 +91,7 @@ impl Store {
             return DURABLE_COPIES;
         }
         let members = self.local_stores.members();
-        let staying = members.iter().filter(|member| !member.draining && !self.local_stores.has_left(member));
+        let staying = members.iter().filter(|member| !member.draining && !member.has_left());
         irreplaceable_copies(staying)
     }
 

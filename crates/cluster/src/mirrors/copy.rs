@@ -121,6 +121,18 @@ pub(crate) async fn read_sealed<T: Stored>(disk: &dyn Disk, path: &str) -> io::R
     }
 }
 
+/// What a mirror's files hold, for a check from outside: the report, and the changes, of which the newest come first.
+pub fn inspect_mirror<'a>(file: impl Fn(&str) -> Option<&'a [u8]>) -> (Report<String>, impl Iterator<Item = Changes>) {
+    let HeadFile(_, Head { report, contents, .. }) = newest(HEADS.map(|path| stored::unseal(file(path)?)));
+    let (tail, numbers) = (contents.tail.clone(), (0..contents.segments).rev());
+    let segments = numbers.map_while(move |number| stored::unseal(file(&contents.path(number))?));
+    (report, [tail].into_iter().chain(segments.map(|Segment(_, changes)| changes)))
+}
+
+fn newest(heads: [Option<HeadFile>; 2]) -> HeadFile {
+    heads.into_iter().flatten().max_by_key(|file| file.0).unwrap_or(HeadFile(0, Head::default()))
+}
+
 pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
     /// As it was found, or last written.
@@ -150,8 +162,7 @@ impl Files {
 
     /// The head that an earlier process has left.
     pub async fn read(&mut self) -> io::Result<Head> {
-        let newest = self.read_heads().await?.into_iter().flatten().max_by_key(|file| file.0);
-        let HeadFile(writes, head) = newest.unwrap_or(HeadFile(0, Head::default()));
+        let HeadFile(writes, head) = newest(self.read_heads().await?);
         // That process may have died before its sync, and the other file is written over next.
         let _ = self.disk.sync(HEADS[writes % 2]).await;
         self.writes = writes;
