@@ -36,4 +36,5 @@ the place, and one with `--keep` must be alone. A lock is a file that is written
 
 ## Left out
 
-A backup that is killed leaves its pin, which keeps that run's replaced files until the next backup pins the run.
+A backup that is killed leaves its pin, which keeps that run's replaced files until the next backup. At first that one removed it only if it had to pin the run
+itself, which it never does for a run that has ended. And repair neither removed those files nor handed them over, so an independent check found that a drain of their holders never ended.

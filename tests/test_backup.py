@@ -11,7 +11,7 @@ import oracle
 from harness import Cluster, baton, wait_for
 from harness.postgres import Postgres
 from harness.seaweed import Seaweed
-from harness.secured import SecuredCluster
+from harness.secured import SecuredCluster, request
 from test_postgres import delivery, fed_run, wait_for_reason
 
 # Its sink is in files of several parts, and it keeps replacing the files of its carried table.
@@ -167,3 +167,26 @@ def test_old_backups_are_removed_with_the_blobs_that_no_other_needs(tmp_path):
         again = answer(new, "restore", "--from", place, "--backup", 2)
         assert (again["runs"], again["deleted_runs"]) == (1, ["second"])
         assert "there is no run" in new.command("status", "second", check=False).stderr
+
+
+def test_the_pin_of_a_killed_backup_holds_up_no_drain_and_goes_with_the_next_backup(tmp_path):
+    endless = "loop: {iterations: 100000000}\nsteps: {s: SELECT $iteration AS n}\nsinks: {out: {from: s}}"
+    with Cluster(tmp_path, 3) as cluster:
+        submit(cluster, tmp_path, endless, "run")
+        cluster.wait_for_version("run", 1)
+        cluster.command("pause", "run")
+        address = cluster.nodes("worker")[0]["address"]
+        assert request(address, "POST", "/v1/backup/runs/run/pin").status == 200
+        version = cluster.status("run")["saved_version"]
+
+        def pinned_files():
+            return {file.name for file in cluster.folder.glob(f"worker-*/checkpoints-*/run@*/0-*-{version}-*")}
+
+        before = pinned_files()
+        cluster.command("resume", "run")
+        cluster.wait_for_version("run", version + 1)
+        cluster.command("cancel", "run")
+        cluster.command("drain", "worker-1")
+        assert pinned_files() == before
+        cluster.command("backup", "--to", tmp_path / "backups")
+        wait_for("the replaced head to go", lambda: pinned_files() < before)

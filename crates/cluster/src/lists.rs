@@ -107,6 +107,11 @@ impl Registry {
         Ok(entry.and_then(|entry| str::from_utf8(&entry.value).ok()?.parse().ok()))
     }
 
+    /// The ids of the runs that have a pin.
+    pub async fn pinned_ids(&self) -> Result<Vec<String>, Unavailable> {
+        Ok(self.catalog.revisions(PINNED).await?.iter().map(|(key, _)| id_in(key).to_owned()).collect())
+    }
+
     /// Has the files of a run's checkpoint kept, though later ones replace it. With no head, lets them go.
     pub async fn pin(&self, id: &str, head: Option<FileName>) -> Result<(), Unavailable> {
         let key = format!("{PINNED}{id}");

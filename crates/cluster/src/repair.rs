@@ -170,11 +170,11 @@ async fn find_garbage(
         known = newest.as_ref();
     }
     let is_named = |file: &_| known.is_some_and(|known| known.files.contains(file) || known.head.has_sink_file(file));
-    let (kept, mut garbage): (Vec<_>, Vec<_>) =
+    let (mut kept, mut garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (is_named(file) || may_be_needed(&record, file)));
     if !is_deleted && !garbage.is_empty() {
         let Ok(pinned) = cluster.registry.pinned(&run.id).await else { return (kept, None) };
-        garbage.retain(|file| pinned.is_none_or(|head| file.is_after(&head)));
+        kept.extend(garbage.extract_if(.., |file| pinned.is_some_and(|head| !file.is_after(&head))));
     }
     // A rescue may have given versions to a run that had stopped.
     let is_current = async || {

@@ -30,11 +30,13 @@ impl Worker {
         let next_after = records.last().map(|last| last.run.id.clone());
         records.retain(|record| record.is_listed());
         let ids = Vec::from_iter(records.iter().map(|record| record.run.id.clone()));
+        // A backup that was killed has left its pins. This one pins those runs again, and then lets them go.
+        let pinned = self.parts.registry.pinned_ids().await.map_err(unavailable)?;
         let mut page = BackupPage { runs: Vec::new(), unlisted: Vec::new(), next_after };
         for (id, listed) in ids.into_iter().zip(self.with_files(records).await?) {
             match listed {
-                Ok(run) => page.runs.push(run),
-                Err(_) => page.unlisted.push(id),
+                Ok(run) if !pinned.contains(&id) => page.runs.push(run),
+                _ => page.unlisted.push(id),
             }
         }
         Ok(page)
