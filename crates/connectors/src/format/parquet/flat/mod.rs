@@ -12,7 +12,7 @@ mod views;
 use arrow::{
     array::{ArrayRef, BooleanBufferBuilder},
     buffer::NullBuffer,
-    datatypes::DataType,
+    datatypes::{DataType, ToByteSlice},
 };
 use bytes::Bytes;
 use parquet::{
@@ -62,6 +62,9 @@ pub(super) fn open(group: &GroupPages, leaf: usize, first_row: usize) -> Option<
     })
 }
 
+/// A bit for each of so many rows, and then zeros.
+type Levels<'a> = (&'a [u64], usize);
+
 /// The values of one batch, or the entries of a dictionary.
 trait Values: Send + Sized {
     /// An empty list for values like these.
@@ -76,7 +79,7 @@ trait Values: Send + Sized {
     fn add_entries(&mut self, dictionary: &mut Self, positions: Run) -> Option<()>;
 
     /// The values from `start` on are those of the rows whose level is 1. Moves each to its row, and fills the others.
-    fn spread(&mut self, start: usize, levels: Run);
+    fn spread(&mut self, start: usize, levels: Levels);
 
     fn into_array(self, nulls: Option<NullBuffer>) -> ArrayRef;
 }
@@ -119,19 +122,10 @@ impl<V: Values> Decoder<V> {
         while out.len() < rows {
             self.next_page()?;
             let (start, most) = (out.len(), self.rows_in_page.min(rows - out.len()));
-            let levels = self.levels.as_mut().map_or(Some(Run::Repeated(1, most)), |levels| levels.next(most))?;
-            let mut count = match levels {
-                Run::Repeated(0, count) => {
-                    valid.append_n(count, false);
-                    0
-                }
-                Run::Repeated(1, count) => {
-                    valid.append_n(count, true);
-                    count
-                }
-                Run::Repeated(..) => return None,
-                Run::Values(levels) => append_levels(&mut valid, levels),
-            };
+            let words = self.levels.as_mut().map_or(Some(Vec::new()), |levels| levels.bits(most))?;
+            let present =
+                if words.is_empty() { most } else { words.iter().map(|word| word.count_ones() as usize).sum() };
+            let mut count = present;
             match &mut self.encoded {
                 Encoded::Plain(bytes) => out.add_plain(bytes, count)?,
                 Encoded::Indices(indices) => {
@@ -142,7 +136,12 @@ impl<V: Values> Decoder<V> {
                     }
                 }
             }
-            out.spread(start, levels);
+            if present == most {
+                valid.append_n(most, true);
+            } else {
+                valid.append_packed_range(0..most, words.to_byte_slice());
+                out.spread(start, (&words, most));
+            }
             self.rows_in_page -= out.len() - start;
         }
         self.model = out.empty_like(0);
@@ -166,16 +165,6 @@ impl<V: Values> Decoder<V> {
     }
 }
 
-/// Appends levels of one bit, a word at a time. Gives how many of them are 1.
-fn append_levels(valid: &mut BooleanBufferBuilder, levels: &[u32]) -> usize {
-    let append = |levels: &[u32]| {
-        let word = levels.iter().enumerate().fold(0_u32, |word, (bit, level)| word | level << bit);
-        valid.append_packed_range(0..levels.len(), &word.to_le_bytes());
-        word.count_ones() as usize
-    };
-    levels.chunks(32).map(append).sum()
-}
-
 /// See [`Values::add_entries`].
 fn add_entries<T: Copy + Default>(values: &mut Vec<T>, entries: &[T], positions: Run) -> Option<()> {
     #[cold]
@@ -193,12 +182,18 @@ fn add_entries<T: Copy + Default>(values: &mut Vec<T>, entries: &[T], positions:
 }
 
 /// See [`Values::spread`].
-fn spread<T: Copy + Default>(values: &mut Vec<T>, start: usize, levels: Run) {
-    let mut left = values.len() - start;
-    values.resize(start + levels.len(), T::default());
-    let Run::Values(levels) = levels else { return };
-    for (row, &level) in levels.iter().enumerate().rev() {
-        left -= level as usize;
-        values[start + row] = std::hint::select_unpredictable(level == 1, values[start + left], T::default());
+fn spread<T: Copy + Default>(values: &mut Vec<T>, start: usize, (words, rows): Levels) {
+    let (mut end, mut own) = (values.len(), [T::default(); 128]);
+    values.resize(start + rows, T::default());
+    for (at, &(mut word)) in words.iter().enumerate().rev() {
+        // The first of `own` stays the filling.
+        let (count, mut taken) = (word.count_ones() as usize, 0);
+        own[1..=count].copy_from_slice(&values[end - count..end]);
+        end -= count;
+        for slot in &mut values[start + 64 * at..start + rows.min(64 * at + 64)] {
+            let level = word as usize & 1;
+            (taken, word) = (taken + level, word >> 1);
+            *slot = own[taken * level % 128];
+        }
     }
 }

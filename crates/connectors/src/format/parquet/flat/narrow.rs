@@ -120,7 +120,7 @@ impl Values for Narrow {
         }
     }
 
-    fn spread(&mut self, start: usize, levels: Run) {
+    fn spread(&mut self, start: usize, levels: super::Levels) {
         with_values!(&mut self.slots, |values| super::spread(values, start, levels));
     }
 

@@ -52,6 +52,7 @@ impl Runs {
     }
 
     /// The next values: at least one, and at most `most`. Gives `None` if there are no more.
+    #[inline]
     pub fn next(&mut self, most: usize) -> Option<Run<'_>> {
         while self.unread.is_empty() && self.repeated.1 == 0 {
             if self.packed > 0 { self.unpack() } else { self.begin_run() }?;
@@ -64,6 +65,44 @@ impl Runs {
         let given = self.unread.start..self.unread.end.min(self.unread.start + most);
         self.unread.start = given.end;
         Some(Run::Values(&self.unpacked.as_flattened()[given]))
+    }
+
+    /// The next so many values, which have one bit each, in words. Gives `None` if one is higher, or missing.
+    pub fn bits(&mut self, count: usize) -> Option<Vec<u64>> {
+        assert_eq!(self.width, 1);
+        // All are set at first, since most rows have a value.
+        let (mut words, mut done) = (vec![u64::MAX; count / 64 + 2], 0);
+        let mut put = |at: usize, bits: u64, length: usize| {
+            let zeros = (u128::from(!bits) & ((1 << length) - 1)) << (at % 64);
+            words[at / 64] &= !zeros as u64;
+            words[at / 64 + 1] &= !(zeros >> 64) as u64;
+            length
+        };
+        while done < count {
+            if self.unread.is_empty() && self.repeated.1 == 0 && self.packed == 0 {
+                self.begin_run()?;
+            }
+            let packed = self.packed.min(count - done).min(64) / 8 * 8;
+            if let Some(&bytes) = self.bytes.first_chunk().filter(|_| packed > 0 && self.unread.is_empty()) {
+                done += put(done, u64::from_le_bytes(bytes), packed);
+                self.bytes.advance(packed / 8);
+                self.packed -= packed;
+                continue;
+            }
+            let run = self.next(count - done)?;
+            match run {
+                Run::Repeated(1, _) => {}
+                Run::Repeated(0, zeros) => {
+                    (0..zeros).step_by(64).for_each(|at| _ = put(done + at, 0, 64.min(zeros - at)))
+                }
+                Run::Repeated(..) => return None,
+                Run::Values(bits) => bits.iter().zip(done..).for_each(|(&bit, at)| _ = put(at, bit.into(), 1)),
+            }
+            done += run.len();
+        }
+        put(count, 0, 64);
+        words.truncate(count.div_ceil(64));
+        Some(words)
     }
 
     /// How many of the next so many `levels` are below the `highest`. Gives `None` if one is higher, or missing.
@@ -114,6 +153,7 @@ impl Runs {
         self.repeated.1 > 0
     }
 
+    #[inline]
     fn begin_run(&mut self) -> Option<()> {
         let mut header = 0_usize;
         for shift in (0..).step_by(7) {
@@ -133,6 +173,7 @@ impl Runs {
     }
 
     /// Some writers cut the last group short.
+    #[inline(never)]
     fn unpack(&mut self) -> Option<()> {
         let present = (8 * self.bytes.len()).checked_div(self.width).unwrap_or(usize::MAX);
         let count = self.packed.min(8 * GROUPS).min(present);
@@ -163,6 +204,37 @@ fn unpack<const WIDTH: usize>(from: &[u8], groups: &mut [[u32; 8]]) {
         for (position, value) in group.iter_mut().enumerate() {
             let word = u64::from_le_bytes(*bytes[position * WIDTH / 8..].first_chunk().expect("there is padding"));
             *value = (word >> (position * WIDTH % 8) & ((1 << WIDTH) - 1)) as u32;
+        }
+    }
+}
+
+#[test]
+fn bits_in_words_are_those_that_come_run_by_run() {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+    let mut draws = (0u64..).map(|at| BuildHasherDefault::<DefaultHasher>::new().hash_one(at));
+    let mut below = |end: u64| (draws.next().unwrap() >> 8) % end;
+    for _ in 0..2000 {
+        let mut bytes = Vec::new();
+        for _ in 0..=below(11) {
+            let length: u8 = 1 + below(63) as u8;
+            match below(41) as u8 {
+                0..20 => bytes.extend([length << 1 | 1].into_iter().chain((0..length).map(|_| below(256) as u8))),
+                value => bytes.extend([length << 1 | 0x80, below(3) as u8, value / 10 - 2]),
+            }
+        }
+        bytes.truncate(bytes.len() - below(2) as usize);
+        let [mut in_words, mut by_runs] = [(); 2].map(|()| Runs::new(bytes.clone().into(), 1).unwrap());
+        loop {
+            let count: usize = 1 + below(700) as usize;
+            let want = (0..count).try_fold(vec![0; count.div_ceil(64)], |mut words, at| {
+                let (Run::Repeated(bit @ ..2, _) | Run::Values(&[bit])) = by_runs.next(1)? else { return None };
+                words[at / 64] |= u64::from(bit) << (at % 64);
+                Some(words)
+            });
+            assert_eq!(in_words.bits(count), want);
+            if want.is_none() {
+                break;
+            }
         }
     }
 }

@@ -54,7 +54,7 @@ impl Values for Views {
         super::add_entries(&mut self.views, &dictionary.views, positions)
     }
 
-    fn spread(&mut self, start: usize, levels: Run) {
+    fn spread(&mut self, start: usize, levels: super::Levels) {
         super::spread(&mut self.views, start, levels);
     }
 
