@@ -61,7 +61,14 @@ impl Frames<'_> {
             total += term(row) * i64::from(self.nulls.is_none_or(|nulls| nulls.is_valid(row)));
             *slot = total;
         }
-        zip(&look_up(&totals, self.ends), &look_up(&totals, self.starts), |end, start| end - start)
+        self.between(&totals, |start, end| end - start)
+    }
+
+    /// For each frame, `difference` of the running totals at its start and at its end.
+    #[inline(always)]
+    pub(crate) fn between<T: Copy, R>(&self, totals: &[T], difference: impl Fn(T, T) -> R) -> Vec<R> {
+        let frames = self.starts.iter().zip(self.ends);
+        frames.map(move |(&start, &end)| difference(totals[start as usize], totals[end as usize])).collect()
     }
 
     /// Moves a state from each frame to the next, which takes linear time, as frames hardly ever move backwards. It

@@ -13,6 +13,9 @@ use crate::run_sums::{add_long, add_short};
 
 type Id = u32;
 
+/// A step in memory must wait for the last one at the same place, so few groups get so many places each.
+pub(crate) const PLACES: usize = 4;
+
 /// The group of each row of a batch, in whichever form was cheapest to find.
 #[allow(missing_docs)]
 pub enum Grouping {
@@ -33,34 +36,31 @@ impl Grouping {
     /// The group of each row.
     pub fn ids(&self) -> Cow<'_, [Id]> {
         match self {
-            Self::Runs { groups, starts } => {
-                let mut ids = Vec::with_capacity(starts[groups.len()] as usize);
-                runs(groups, starts).for_each(|(group, rows)| ids.resize(rows.end, group as Id));
-                ids.into()
-            }
+            Self::Runs { groups, starts } => simd::fill_runs(groups, starts).into(),
             Self::Ids(ids) | Self::Segments { ids, .. } => ids.into(),
             Self::Numbers(numbers) => with_ints!(numbers, |numbers| simd::map(numbers, |it| it.wide() as Id)).into(),
             Self::Coded { codes, groups, .. } => codes.look_up(groups).into(),
         }
     }
 
-    /// The same for some of the rows, ascending.
+    /// The same for the rows that a filter keeps.
     pub fn take(&self, rows: &Selection) -> Self {
-        let positions = rows.positions().to_buffer::<i32>();
+        let take = |all: &Ints| {
+            let kept = Column::from_ints(DataType::Int64, all.clone(), None).take(rows);
+            kept.ints().expect("they are integers").clone()
+        };
         match self {
             Self::Runs { groups, starts } => {
-                let before = |&start: &u32| positions.partition_point(|&row| (row as u32) < start) as u32;
-                Self::Runs { groups: groups.clone(), starts: starts.iter().map(before).collect() }
+                Self::Runs { groups: groups.clone(), starts: set_before(rows.mask().expect("it is a filter"), starts) }
             }
-            Self::Ids(ids) | Self::Segments { ids, .. } => {
-                Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect())
+            Self::Ids(ids) | Self::Segments { ids, .. } => Self::Ids(rows.positions().look_up(ids)),
+            Self::Numbers(numbers) => Self::Numbers(take(numbers)),
+            Self::Coded { codes, groups, .. } if rows.rows() < PLACES * groups.len() => {
+                Self::Ids(take(codes).look_up(groups))
             }
-            Self::Numbers(numbers) => with_ints!(numbers, |numbers| {
-                Self::Ids(positions.iter().map(|&row| numbers[row as usize].wide() as Id).collect())
-            }),
             Self::Coded { codes, groups, .. } => {
-                let codes = Column::from_ints(DataType::Int64, codes.clone(), None).take(rows);
-                Self::Ids(codes.ints().expect("codes are integers").look_up(groups))
+                let codes = take(codes);
+                Self::Coded { tally: codes.tally(groups.len()), codes, groups: groups.clone() }
             }
         }
     }
@@ -75,7 +75,7 @@ impl Grouping {
                     values.by_ref().take(rows.len()).for_each(|value| step(&mut slots[group], value));
                 }
             }
-            Self::Ids(_) | Self::Segments { .. } | Self::Numbers(_) => {
+            Self::Ids(_) | Self::Segments { .. } | Self::Numbers(..) => {
                 self.ids().iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value))
             }
             Self::Coded { codes, groups, .. } => with_ints!(codes, |codes| {
@@ -85,29 +85,45 @@ impl Grouping {
         }
     }
 
-    /// As [`Self::each`], for an operation on integers whose order does not matter, so that it can be vectorised. Of a few
-    /// values that fit in 32 bits, its result must fit too.
+    /// As [`Self::each`], for a `step` that gives the least or the greatest of two integers, so that it can be vectorised.
     #[inline(always)]
     pub fn reduce(&self, slots: &mut [i64], values: &Ints, step: impl Fn(i64, i64) -> i64 + Copy) {
-        with_ints!(values, |values| match self {
-            Self::Runs { groups, starts } => simd::vectorised(
-                #[inline(always)]
-                |_| {
-                    for (group, rows) in runs(groups, starts) {
-                        let mut slot = slots[group];
-                        for value in &values[rows] {
-                            slot = step(slot, value.wide());
-                        }
-                        slots[group] = slot;
+        let (Self::Runs { groups, starts }, true) = (self, self.has_long_runs()) else {
+            return self.fold(slots, values, step, |slot| slot);
+        };
+        with_ints!(values, |values| simd::vectorised(
+            #[inline(always)]
+            |_| {
+                for (group, rows) in runs(groups, starts) {
+                    let Some(mut best) = values[rows.clone()].first().copied() else { continue };
+                    for value in &values[rows] {
+                        best = Int::wrap(step(best.wide(), value.wide()));
                     }
-                },
-            ),
+                    slots[group] = step(slots[group], best.wide());
+                }
+            },
+        ))
+    }
+
+    /// The same for any `step` whose order does not matter. Of a few values that fit in 32 bits, its result must fit too.
+    /// `neutral` gives a value that would leave a slot as it is.
+    fn fold(&self, slots: &mut [i64], values: &Ints, step: impl Fn(i64, i64) -> i64 + Copy, neutral: fn(i64) -> i64) {
+        with_ints!(values, |values| match self {
+            Self::Coded { codes, groups, tally } if 4 * PLACES * groups.len() <= values.len() => {
+                let used = || groups.iter().enumerate().filter(|(code, _)| tally[*code] > 0);
+                let mut places = vec![[0; PLACES]; groups.len()];
+                used().for_each(|(code, &group)| places[code].fill(neutral(slots[group as usize])));
+                with_ints!(codes, |codes| scatter(&mut places, codes, values, step));
+                for (code, &group) in used() {
+                    slots[group as usize] = places[code].into_iter().fold(slots[group as usize], step);
+                }
+            }
             Self::Segments { starts, ids } if size_of_val(values) <= 4 * values.len() => {
                 reduce_segments(slots, &simd::map(values, |value| value.wide() as i32), starts, ids, step)
             }
-            Self::Ids(ids) => scatter(slots, ids, values, step),
-            Self::Numbers(numbers) => with_ints!(numbers, |numbers| scatter(slots, numbers, values, step)),
-            _ => self.each(slots, values, |slot, value| *slot = step(*slot, value.wide())),
+            Self::Numbers(numbers) =>
+                with_ints!(numbers, |numbers| scatter(slots.as_chunks_mut::<1>().0, numbers, values, step)),
+            _ => scatter(slots.as_chunks_mut::<1>().0, &self.ids(), values, step),
         })
     }
 
@@ -120,7 +136,7 @@ impl Grouping {
                 if terms.min().unsigned_abs().max(terms.max().unsigned_abs())
                     <= i32::MAX as u64 / WINDOW_ROWS as u64 =>
             {
-                return self.reduce(sums, terms, |sum, term| sum + term);
+                return self.fold(sums, terms, std::ops::Add::add, |_| 0);
             }
             Self::Segments { starts, .. } => return add_short(sums, terms, starts, |run| run),
             _ => {}
@@ -128,12 +144,10 @@ impl Grouping {
         match self.few_nonzero(terms) {
             Some(mask) => {
                 let rows = Selection::from_mask(&mask);
-                let positions = rows.positions().to_buffer::<i32>();
-                with_ints!(terms, |terms| {
-                    self.take(&rows).each(sums, &positions, |sum, &row| *sum += terms[row as usize].wide());
-                })
+                let terms = Column::from_ints(DataType::Int64, terms.clone(), None).take(&rows);
+                self.take(&rows).fold(sums, terms.ints().expect("they are integers"), std::ops::Add::add, |_| 0)
             }
-            None => self.reduce(sums, terms, |sum, term| sum + term),
+            None => self.fold(sums, terms, std::ops::Add::add, |_| 0),
         }
     }
 
@@ -178,14 +192,37 @@ impl Grouping {
 
 /// Eight rows at a time, because the loop itself would be a third of the instructions.
 #[inline(never)]
-fn scatter<I: Copy + Into<i64>>(slots: &mut [i64], ids: &[I], values: &[impl Int], step: impl Fn(i64, i64) -> i64) {
-    let mut take = |id: I, value: i64| slots[id.into() as usize] = step(slots[id.into() as usize], value);
+fn scatter<I: Copy + Into<i64>, const N: usize>(
+    slots: &mut [[i64; N]],
+    ids: &[I],
+    values: &[impl Int],
+    step: impl Fn(i64, i64) -> i64,
+) {
+    let mut take = |id: I, place: usize, value: i64| {
+        let slot = &mut slots[id.into() as usize][place];
+        *slot = step(*slot, value);
+    };
     let rows = ids.len().min(values.len());
     let (ids, values) = (ids[..rows].as_chunks::<8>(), values[..rows].as_chunks::<8>());
     for (&ids, values) in ids.0.iter().zip(values.0) {
-        (0..8).for_each(|at| take(ids[at], values[at].wide()));
+        (0..8).for_each(|at| take(ids[at], at % N, values[at].wide()));
     }
-    ids.1.iter().zip(values.1).for_each(|(&id, value)| take(id, value.wide()));
+    ids.1.iter().zip(values.1).for_each(|(&id, value)| take(id, 0, value.wide()));
+}
+
+/// For each of `places`, how many bits of `mask` are set before it.
+fn set_before(mask: &BooleanBuffer, places: &[u32]) -> Vec<u32> {
+    // For each 32 bits: those, and above them how many are set before.
+    let (mut ranks, mut before) = (Vec::with_capacity(mask.len() / 32 + 2), 0);
+    for bits in mask.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> 32) as u32]) {
+        ranks.push(u64::from(before) << 32 | u64::from(bits));
+        before += bits.count_ones();
+    }
+    let (ranks, last) = (ranks.as_slice(), ranks.len() - 1);
+    simd::map(places, move |place| {
+        let rank = ranks[(place as usize / 32).min(last)];
+        (rank >> 32) as u32 + (rank as u32 & ((1 << (place % 32)) - 1)).count_ones()
+    })
 }
 
 /// How many rows [`reduce_segments`] combines in 32 bits.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use baton_columns::{Batch, Column, Kernels, Selection};
+use arrow::buffer::BooleanBuffer;
+use baton_columns::{Batch, Column, Kernels, Selection, simd};
 use baton_plan::{CarriedTable, EvalError, Expr, has_floats};
 use baton_types::{Style, formatter};
 
@@ -116,18 +117,15 @@ fn newest_rows(key: &[Column], versions: &Column) -> Selection {
 /// Every row keeps its place. So each version inherits the index of the one before, and adds the new keys to that.
 fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
     let (index, key, known) = (index(table, old)?, update.project(&table.key), old.rows());
-    let places =
+    let mut places =
         if known == 0 { vec![MISSING; update.rows()] } else { index.keys.find(key.columns(), key.rows(), false)? };
-    let (mut sources, mut added, mut replaced) = (Vec::from_iter(0..known as u32), Vec::new(), 0);
-    for (place, row) in places.into_iter().zip(0..) {
-        if place == MISSING {
-            added.push(row);
-        } else if std::mem::replace(&mut sources[place as usize], known as u32 + row) == place {
-            replaced += 1;
-        }
+    let is_new = simd::bits(&places, |place| place == MISSING);
+    let (added, mut is_replaced) = (Selection::from_mask(&is_new), vec![0u64; known / 64 + 1]);
+    for &place in places.iter().filter(|&&place| place != MISSING) {
+        is_replaced[place as usize / 64] |= 1 << (place % 64);
     }
-    sources.extend(added.iter().map(|row| known as u32 + row));
-    let (sources, added) = (Selection::new(sources), Selection::new(added));
+    let replaced = simd::count_set(&BooleanBuffer::new(is_replaced.into(), 0, known));
+    is_new.set_indices().zip(known as u32..).for_each(|(row, place)| places[row] = place);
     // Two rows that have a key of the table meet at its place, so mostly only the new keys need to be compared.
     let suspects = if replaced + added.rows() == update.rows() { key.take(&added) } else { key };
     let count_distinct = || Ok(KeyTable::of(suspects.columns(), suspects.rows(), Kernels::configured())?.0.len());
@@ -142,11 +140,11 @@ fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
                 old.clone()
             }
             true => Column::concat(&[old.clone(), new.take(&added)]),
-            false => Column::concat(&[old.clone(), new.clone()]).take(&sources).materialise(),
+            false => old.overwritten(known + added.rows(), &places, new),
         }
     };
     let columns = index.rows.columns().iter().zip(update.columns()).enumerate().map(column);
-    let rows = Batch::new(columns.collect(), sources.rows());
+    let rows = Batch::new(columns.collect(), known + added.rows());
     let keys = index.keys.extended(&rows.project(&table.key), Kernels::configured())?;
     let part = Part::new(table.schema.clone(), vec![rows]);
     if let Some(keys) = keys {

@@ -6,43 +6,43 @@
 use std::ops::RangeInclusive;
 
 use arrow::{array::Array, datatypes::DataType};
-use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values, hash_rows, simd};
-
-use baton_functions::ordering::bools_as_ints;
+use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values, hash_rows, simd, with_ints};
 
 use crate::{
     Result,
     keys::{ColumnIds, PackedKeys, possible_values},
-    order::{Buckets, Digits, Direction, Order},
+    order::{Buckets, Direction, Order, batch_ordinals},
 };
 
 /// Bounds the memory that sorting takes.
 const MOST_ROWS: usize = 4 << 20;
 
 /// The rows of `batches` in compact batches, sorted by `key` within each stretch of up to [`MOST_ROWS`].
-pub(crate) fn by_key(batches: &[Batch], key: &[usize], kernels: Kernels) -> Result<Vec<Batch>> {
+pub(crate) fn by_key(batches: &[Batch], key: &[(usize, bool)], kernels: Kernels) -> Result<Vec<Batch>> {
     cluster(batches, key, MOST_ROWS, kernels)
 }
 
-/// The same by as many of the `categories` as leave runs, those with the fewest values first. A stretch fits in the cache,
-/// unless that would make the runs short.
-pub(crate) fn by_categories(batches: &[Batch], categories: &[usize]) -> Result<Vec<Batch>> {
+/// The same by as many of the `categories` as leave runs, those first that have the most uses for the fewest values.
+/// A stretch fits in the cache, unless that would make the runs short.
+pub(crate) fn by_categories(batches: &[Batch], categories: &[(usize, u64)]) -> Result<Vec<Batch>> {
     const STRETCH_ROWS: RangeInclusive<usize> = 8 * BATCH_ROWS..=32 * BATCH_ROWS;
     const RUN_ROWS: RangeInclusive<usize> = 8..=1024;
+    const MANY_VALUES: usize = 1024;
     let Some(sample) = batches.iter().max_by_key(|batch| batch.rows()) else { return Ok(Vec::new()) };
-    let count = |&at: &usize| Some((possible_values(sample.column(at))?, at));
+    let count = |&(at, uses): &(usize, u64)| Some((possible_values(sample.column(at))?, uses, at));
     let mut counts = Vec::from_iter(categories.iter().filter_map(count));
-    counts.sort_unstable();
+    let price = |count: usize, uses: u64| (count > MANY_VALUES, 1024 * u64::from(count.ilog2() + 1) / uses, count);
+    counts.sort_by_key(|&(count, uses, _)| price(count, uses));
     let (most_rows, mut runs) = (batches.iter().map(Batch::rows).sum::<usize>().min(*STRETCH_ROWS.end()), 1);
-    let key = Vec::from_iter(counts.into_iter().map_while(|(count, at)| {
+    let key = Vec::from_iter(counts.into_iter().filter_map(|(count, _, at)| {
         runs = Some(runs * count).filter(|runs| runs * RUN_ROWS.start() <= most_rows)?;
-        Some(at)
+        Some((at, false))
     }));
     let stretch_rows = (runs * RUN_ROWS.end()).clamp(*STRETCH_ROWS.start(), *STRETCH_ROWS.end());
     if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, stretch_rows, Kernels::Fast) }
 }
 
-fn cluster(batches: &[Batch], key: &[usize], most_rows: usize, kernels: Kernels) -> Result<Vec<Batch>> {
+fn cluster(batches: &[Batch], key: &[(usize, bool)], most_rows: usize, kernels: Kernels) -> Result<Vec<Batch>> {
     let (mut clustered, mut rest) = (Vec::new(), batches);
     while !rest.is_empty() {
         let rows_before = rest.iter().scan(0, |rows, batch| Some(std::mem::replace(rows, *rows + batch.rows())));
@@ -51,13 +51,14 @@ fn cluster(batches: &[Batch], key: &[usize], most_rows: usize, kernels: Kernels)
         let column = |at: usize| joined(&Vec::from_iter(stretch.iter().map(|batch| batch.column(at).clone())));
         let columns: Vec<Column> = (0..stretch[0].columns().len()).map(column).collect::<Result<_>>()?;
         let all = Batch::new(columns, stretch.iter().map(Batch::rows).sum());
-        let sorted = sorted_rows(&all.project(key), kernels)?;
+        let sorted = sorted_rows(&all, key, kernels)?;
         let mut rest = &sorted[..];
-        while let Some(rows) = rest.split_off(..batch_rows(all.column(key[0]), rest)).filter(|rows| !rows.is_empty()) {
-            let selection = Selection::new(simd::map(rows, |row| row as u32));
+        while let Some(rows) = rest.split_off(..batch_rows(all.column(key[0].0), rest)).filter(|rows| !rows.is_empty())
+        {
+            let selection = Selection::new(rows.to_vec());
             // A key has few values in each batch now, and is best left with a dictionary of just those.
             let column = |(at, column): (usize, &Column)| match column.data_type() {
-                DataType::Utf8 if key.first() != Some(&at) => selected_texts(column, &selection),
+                DataType::Utf8 if key[0].0 != at => selected_texts(column, &selection),
                 _ => column.take(&selection).compact(),
             };
             clustered.push(Batch::new(all.columns().iter().enumerate().map(column).collect(), rows.len()));
@@ -66,34 +67,34 @@ fn cluster(batches: &[Batch], key: &[usize], most_rows: usize, kernels: Kernels)
     Ok(clustered)
 }
 
-fn sorted_rows(key: &Batch, kernels: Kernels) -> Result<Vec<u64>> {
-    let ordinals = Batch::new(key.columns().iter().map(ordinals).collect::<Result<_>>()?, key.rows());
-    let starts = (0..key.rows()).step_by(BATCH_ROWS);
-    let slices: Vec<Batch> = starts.map(|start| ordinals.slice(start, BATCH_ROWS.min(key.rows() - start))).collect();
+fn sorted_rows(all: &Batch, key: &[(usize, bool)], kernels: Kernels) -> Result<Vec<u32>> {
+    let key = Vec::from_iter(key.iter().map(|&(at, descending)| ordinals(all.column(at), descending)));
+    let ordinals = Batch::new(key.iter().map(|(column, _)| column.clone()).collect(), all.rows());
+    let starts = (0..all.rows()).step_by(BATCH_ROWS);
+    let slices: Vec<Batch> = starts.map(|start| ordinals.slice(start, BATCH_ROWS.min(all.rows() - start))).collect();
     if let Some(packed) = PackedKeys::of(&slices) {
         return Ok(packed.sorted_rows());
     }
-    let mut order = Order::new(&Buckets::single(key.rows()), usize::MAX, kernels);
-    order.refine(ordinals.columns().iter().map(|column| (column.clone(), Direction::ASCENDING)))?;
-    Ok(simd::map(&order.into_rows(), u64::from))
+    let mut order = Order::new(&Buckets::single(all.rows()), usize::MAX, kernels);
+    order.refine(key)?;
+    Ok(order.into_rows())
 }
 
-/// A column that sorts as this one does: integers, if it has a dictionary.
-fn ordinals(column: &Column) -> Result<Column> {
-    if let Some(bools) = column.bools() {
-        return Ok(Column::from_ints(DataType::Int32, bools_as_ints(bools), column.nulls().cloned()));
+/// A column that sorts as this one does: if possible, integers that ascend.
+fn ordinals(column: &Column, descending: bool) -> (Column, Direction) {
+    let Some(mut ints) = batch_ordinals(column, false).filter(|_| !column.data_type().is_floating()) else {
+        return (column.clone(), Direction { descending, ..Direction::ASCENDING });
+    };
+    if descending {
+        ints = with_ints!(ints, |slots| Ints::bounded(simd::map(slots, |slot| !slot), !ints.max(), !ints.min()));
     }
-    let Values::Dictionary(codes, dictionary) = column.values() else { return Ok(column.clone()) };
-    let texts = Column::new(DataType::Utf8, Values::Text(dictionary.values().clone()), None);
-    let ranks = Digits::new(&texts, Direction::ASCENDING, Kernels::Fast)?.values;
-    let ranks = Column::from_ints(DataType::Int32, Ints::new(simd::map(&ranks, |rank| rank as i32)).narrowed(), None);
-    Ok(ranks.take(&Selection::from_ints(codes.clone(), column.nulls().cloned())).materialise())
+    (Column::from_ints(DataType::Int64, ints, column.nulls().cloned()), Direction::ASCENDING)
 }
 
 /// How many of these sorted rows the next batch gets. It ends where `key` changes, unless that would leave it half
 /// empty, so that a lane can punctuate after it.
-fn batch_rows(key: &Column, rows: &[u64]) -> usize {
-    let hash = |&row: &u64| hash_rows(&[key.slice(row as usize, 1)], 1)[0];
+fn batch_rows(key: &Column, rows: &[u32]) -> usize {
+    let hash = |&row: &u32| hash_rows(&[key.slice(row as usize, 1)], 1)[0];
     let Some(next) = rows.get(BATCH_ROWS).map(hash) else { return rows.len() };
     let end = rows[..BATCH_ROWS].partition_point(|row| hash(row) != next);
     if end >= BATCH_ROWS / 2 { end } else { BATCH_ROWS }
@@ -103,6 +104,14 @@ fn batch_rows(key: &Column, rows: &[u64]) -> usize {
 fn joined(parts: &[Column]) -> Result<Column> {
     let are_constants = parts.iter().all(|part| part.as_constant().is_some());
     if parts[0].data_type() != &DataType::Utf8 || are_constants {
+        return Ok(Column::concat(parts));
+    }
+    let entries = |part: &Column| match part.values() {
+        Values::Dictionary(_, dictionary) => dictionary.values().len(),
+        _ => part.rows(),
+    };
+    // With so few, `concat` merges the dictionaries itself.
+    if parts.iter().all(|part| 16 * entries(part) <= part.rows()) {
         return Ok(Column::concat(parts));
     }
     let (mut texts, mut codes) = (ColumnIds::new(&DataType::Utf8, Kernels::Fast), Vec::new());

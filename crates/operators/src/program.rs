@@ -28,9 +28,9 @@ use crate::{
 pub struct Program {
     stages: Vec<CompiledStage>,
     /// For each table, the columns by which [`Self::arrange`] sorts it.
-    cluster_keys: Vec<Vec<usize>>,
+    cluster_keys: Vec<Vec<(usize, bool)>>,
     /// Likewise, but only as far as they have few values.
-    categories: Vec<Vec<usize>>,
+    categories: Vec<Vec<(usize, u64)>>,
     kernels: Kernels,
 }
 

@@ -3,6 +3,8 @@
 //! Where neighbouring rows have the same region or type of claim, a look-up in the state gives a constant, and the terms of
 //! a sum are added in registers.
 
+use std::collections::BTreeMap;
+
 use arrow::datatypes::DataType;
 
 use crate::{Columns, Expr, ExprKind, Operator, Pipe, Placement, Plan, Role, Scope, Source, TableId, columns_of};
@@ -11,9 +13,10 @@ use crate::{Columns, Expr, ExprKind, Operator, Pipe, Placement, Plan, Role, Scop
 const SORTING_COST: u64 = 40;
 
 impl Plan {
-    /// The columns of `table` by which all its rows are grouped, joined or filtered in each iteration, to add up terms that move
-    /// with the state. Other loops skip most rows. Only those columns that turn out to have few values are of use.
-    pub fn categories(&self, table: TableId) -> Vec<usize> {
+    /// The columns of `table` by which all its rows are grouped, joined or filtered in each iteration, to add up floats, or terms that
+    /// move with the state. Other loops skip most rows. Only those columns that turn out to have few values are of use.
+    /// Each comes with the number of calls and joins that go by it.
+    pub fn categories(&self, table: TableId) -> Vec<(usize, u64)> {
         let described = &self.tables[table];
         if (described.role, described.scope, described.placement) != (Role::Rows, Scope::Once, Placement::Scattered) {
             return Vec::new();
@@ -25,7 +28,7 @@ impl Plan {
                 found.search(&stage.pipes, &origins);
             }
         }
-        let pays = found.has_moving_sums && found.uses.saturating_mul(self.graph.iterations) >= 2 * SORTING_COST;
+        let pays = found.has_costly_sums && found.uses.saturating_mul(self.graph.iterations) >= 2 * SORTING_COST;
         found.columns.into_iter().filter(|_| pays).collect()
     }
 }
@@ -62,10 +65,10 @@ impl Origin {
 
 #[derive(Default)]
 struct Found {
-    columns: Columns,
-    /// How many calls and joins go by those.
+    /// How many calls and joins go by each, and by any.
+    columns: BTreeMap<usize, u64>,
     uses: u64,
-    has_moving_sums: bool,
+    has_costly_sums: bool,
 }
 
 impl Found {
@@ -76,8 +79,9 @@ impl Found {
             match &pipe.operator {
                 Operator::PartialAggregate(aggregation) => {
                     let sums = aggregation.calls.iter().filter(|call| !call.function.ignores_duplicates());
-                    self.has_moving_sums |=
-                        sums.flat_map(|call| &call.arguments).any(|term| Origin::moves(term, origins));
+                    self.has_costly_sums |= sums
+                        .flat_map(|call| &call.arguments)
+                        .any(|term| Origin::moves(term, origins) || term.data_type.is_floating());
                     self.add(aggregation.keys.iter().map(origin), 1 + aggregation.calls.len());
                 }
                 Operator::Join(_, join) if join.condition.is_none() && join.kind.gives_right_columns() => {
@@ -88,7 +92,8 @@ impl Found {
                 }
                 // The rows of a fixed subset are then read one after the other.
                 Operator::Filter(condition) if !condition.depends_on_version() => {
-                    self.add(columns_of([condition]).into_iter().map(|at| origins[at]), 1)
+                    self.add(columns_of([condition]).into_iter().map(|at| origins[at]), 1);
+                    self.search(&pipe.readers, origins);
                 }
                 Operator::UnlessLast => self.search(&pipe.readers, origins),
                 Operator::Project(values) => self.search(&pipe.readers, &Vec::from_iter(values.iter().map(origin))),
@@ -100,7 +105,7 @@ impl Found {
     fn add(&mut self, key: impl Iterator<Item = Origin>, uses: usize) {
         let key: Option<Columns> = key.map(|of| if let Origin::Column(at) = of { Some(at) } else { None }).collect();
         if let Some(key) = key.filter(|key| !key.is_empty()) {
-            self.columns.extend(key);
+            key.into_iter().for_each(|column| *self.columns.entry(column).or_default() += uses as u64);
             self.uses += uses as u64;
         }
     }

@@ -22,8 +22,8 @@ pub struct Reuse {
 
 impl Plan {
     /// The columns by which to sort each shard of `table`, or none. They are the first key that the loop groups or
-    /// joins it by.
-    pub fn sort_key(&self, table: TableId) -> Vec<usize> {
+    /// joins it by. Each comes with whether it descends.
+    pub fn sort_key(&self, table: TableId) -> Vec<(usize, bool)> {
         let described = &self.tables[table];
         if (described.role, described.scope, described.placement) != (Role::Rows, Scope::Once, Placement::Sharded) {
             return Vec::new();
@@ -35,7 +35,7 @@ impl Plan {
         // Every key that is used shard by shard has the hashed columns, so the other readers gain from those too.
         let edge = self.edges.iter().find(|edge| edge.to == Target::Table(table));
         if let Some(Route::Hash(hashed)) = edge.map(|edge| &edge.route) {
-            key.sort_by_key(|column| !hashed.contains(column));
+            key.sort_by_key(|(column, _)| !hashed.contains(column));
         }
         key
     }
@@ -44,16 +44,19 @@ impl Plan {
     pub fn sorted_column(&self, stage: StageId) -> Option<usize> {
         let stage = &self.stages[stage];
         match (&stage.source, stage.scope, stage.placement) {
-            (Source::Table(table), Scope::EachVersion, Placement::Sharded) => self.sort_key(*table).first().copied(),
+            (Source::Table(table), Scope::EachVersion, Placement::Sharded) => {
+                self.sort_key(*table).first().map(|(column, _)| *column)
+            }
             _ => None,
         }
     }
 
     /// The table's columns in the first key that is used shard by shard. `origins` has the one behind each input column.
-    fn first_key(&self, pipes: &[Pipe], origins: &[Option<usize>]) -> Option<Vec<usize>> {
+    fn first_key(&self, pipes: &[Pipe], origins: &[Option<usize>]) -> Option<Vec<(usize, bool)>> {
         let origin = |value: &Expr| *origins.get(value.as_column()?)?;
+        let ascending = |column: usize| (column, false);
         let key = |values: Vec<&Expr>| {
-            Some(values.into_iter().filter_map(origin).collect::<Vec<_>>()).filter(|key| !key.is_empty())
+            Some(values.into_iter().filter_map(origin).map(ascending).collect::<Vec<_>>()).filter(|key| !key.is_empty())
         };
         // A key that is computed from one column, such as the week of a day, often ascends with it.
         let computed_from = |value: &Expr| {
@@ -61,11 +64,12 @@ impl Plan {
             if let ([only], None) = (&columns[..], value.as_column()) { Some(*only) } else { None }
         };
         pipes.iter().find_map(|pipe| match &pipe.operator {
-            Operator::Aggregate(aggregation) => key(aggregation.keys.iter().collect())
-                .map(|plain| plain.into_iter().chain(aggregation.keys.iter().filter_map(computed_from)).collect()),
+            Operator::Aggregate(aggregation) => key(aggregation.keys.iter().collect()).map(|plain| {
+                plain.into_iter().chain(aggregation.keys.iter().filter_map(computed_from).map(ascending)).collect()
+            }),
             Operator::Window(window) => key(window.partition_by.iter().collect()).map(|partition| {
-                let ascending = window.order_by.iter().map_while(|key| origin(&key.value).filter(|_| !key.descending));
-                partition.into_iter().chain(ascending).collect()
+                let order = window.order_by.iter().map_while(|key| Some((origin(&key.value)?, key.descending)));
+                partition.into_iter().chain(order).collect()
             }),
             Operator::Join(table, join) if self.tables[*table].placement == Placement::Sharded => {
                 key(join.keys.iter().map(|(left, _)| left).collect())

@@ -12,7 +12,11 @@ steps:
            max(label) OVER w AS last_label, bool_and(v > 20) OVER w AS all_high
     FROM t WINDOW w AS (PARTITION BY k, id % 2 ORDER BY day NULLS LAST RANGE BETWEEN 7 PRECEDING AND 2 PRECEDING)
   around: SELECT id, min(v) OVER (ORDER BY f DESC GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING) AS least FROM t
+  at_risk: >
+    SELECT id, sum(f * v * $iteration) OVER w AS total, avg(f * v) OVER w AS mean, rank() OVER w AS place
+    FROM t WINDOW w AS (PARTITION BY k ORDER BY day)
 sinks:
+  at_risk: {from: at_risk, order_by: [id]}
   ranks: {from: ranks, order_by: [id]}
   weeks: {from: weeks, order_by: [id]}
   around: {from: around, order_by: [id]}

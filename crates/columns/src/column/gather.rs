@@ -46,6 +46,8 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
 }
 
 pub(crate) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
+    let narrowed = (values.len() <= selection.rows() / 8).then(|| values.narrowed());
+    let values = narrowed.as_ref().unwrap_or(values);
     let (min, max) = (values.min(), values.max());
     with_ints!(values, |slots| in_bulk(slots, selection).map(|kept| Ints::bounded(kept, min, max)))
         .unwrap_or_else(|| ints(values, selection.positions()))
@@ -55,6 +57,10 @@ pub(crate) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
 fn in_bulk<T: Copy>(values: &[T], selection: &Selection) -> Option<Vec<T>> {
     if let Some(period) = selection.period() {
         return Some(values.repeat(selection.rows() / period));
+    }
+    if let Some(starts) = selection.long_runs() {
+        let value = |&start: &u32| values[(selection.positions().get(start as usize) as usize).min(values.len() - 1)];
+        return Some(simd::fill_runs(&Vec::from_iter(starts[..starts.len() - 1].iter().map(value)), starts));
     }
     // A register costs about as much as two rows that are fetched by their positions.
     simd::compress(values, selection.dense_mask(32 / size_of::<T>())?, selection.rows())

@@ -179,6 +179,27 @@ impl Ints {
         })
     }
 
+    /// How many slots have each value. All are in `0..count`.
+    pub fn tally(&self, count: usize) -> std::sync::Arc<[u32]> {
+        // A pass in vector instructions costs about a fortieth of counting row by row.
+        if with_ints!(self, |codes| count * size_of_val(codes) <= 32 * codes.len()) {
+            fn rows<T: Int>(codes: &[T], wanted: T) -> u32 {
+                simd::count_set(&simd::bits(codes, move |code| code == wanted)) as u32
+            }
+            return (0..count as i64).map(|code| with_ints!(self, |codes| rows(codes, Int::wrap(code)))).collect();
+        }
+        // Neighbours often have one code. With a counter each, an increment need not wait for the one before.
+        let mut counters = vec![[0u32; 4]; count];
+        with_ints!(self, |codes| {
+            let (fours, rest) = codes.as_chunks::<4>();
+            for four in fours {
+                (0..4).for_each(|at| counters[four[at].wide() as usize][at] += 1);
+            }
+            rest.iter().for_each(|code| counters[code.wide() as usize][0] += 1);
+        });
+        counters.iter().map(|four| four.iter().sum()).collect()
+    }
+
     /// The item of `table` at each slot.
     pub fn look_up<T: ArrowNativeTypeOp>(&self, table: &[T]) -> Vec<T> {
         super::gather::slots(table, self)

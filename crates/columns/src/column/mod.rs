@@ -13,6 +13,7 @@ mod hits;
 mod ints;
 mod look_up;
 mod operand;
+mod overwrite;
 mod program;
 mod scrub;
 mod selection;
@@ -65,6 +66,7 @@ struct Inner {
     rows: usize,
     form: Form,
     tally: OnceLock<Arc<[u32]>>,
+    as_positions: OnceLock<Selection>,
     /// Of its values. For texts, finding that out reads every row.
     bytes: OnceLock<usize>,
     /// The length of its longest text, which takes as long to find.
@@ -142,8 +144,20 @@ impl Column {
 
     #[inline(always)]
     fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
-        let (tally, bytes, longest, answers, age, fixedness, charge) = Default::default();
-        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, longest, answers, age, fixedness, charge }))
+        let (tally, as_positions, bytes, longest, answers, age, fixedness, charge) = Default::default();
+        Self(Arc::new(Inner {
+            data_type,
+            rows,
+            form,
+            tally,
+            as_positions,
+            bytes,
+            longest,
+            answers,
+            age,
+            fixedness,
+            charge,
+        }))
     }
 
     /// Its type in the plan.
@@ -224,6 +238,13 @@ impl Column {
     /// How many rows have each slot, from zero up. `count` is called once for the column and all its clones.
     pub fn tally(&self, count: impl FnOnce() -> Arc<[u32]>) -> &Arc<[u32]> {
         self.0.tally.get_or_init(count)
+    }
+
+    /// Its integers or codes as positions, whether or not they are under NULLs. All its clones give the same selection,
+    /// so the runs of a prepared column are found only once.
+    pub fn as_positions(&self) -> Option<&Selection> {
+        let (Values::Int(slots) | Values::Dictionary(slots, _)) = self.values() else { return None };
+        Some(self.0.as_positions.get_or_init(|| Selection::from_ints(slots.clone(), None)))
     }
 
     /// Its values, if they are [`Values::Int`].

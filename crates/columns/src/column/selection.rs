@@ -8,6 +8,9 @@ use parking_lot::Mutex;
 use super::{Ints, gather};
 use crate::simd;
 
+/// Runs are long if they have so many rows on average.
+const RUN_ROWS: usize = 128;
+
 /// Row positions, in any order and with any repeats; some may be NULL. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Selection(Arc<Inner>);
@@ -56,29 +59,35 @@ impl Selection {
         Self(Arc::new(Inner { rows: rows * times, period: Some(rows), ..Inner::default() }))
     }
 
+    /// Each of these `rows`, so many `times` in a row. There is at least one.
+    pub fn each_repeated(rows: std::ops::Range<i64>, times: usize) -> Self {
+        let positions = simd::with_width!(simd::Width::holding(0, rows.end - 1), |T| {
+            let mut positions = Vec::<T>::with_capacity(rows.clone().count() * times);
+            rows.clone().for_each(|row| positions.resize(positions.len() + times, super::Int::wrap(row)));
+            Ints::bounded(positions, rows.start, rows.end - 1)
+        });
+        let starts = (0..=positions.len() as u32).step_by(times.max(1));
+        let long_runs = (times >= RUN_ROWS).then(|| starts.collect()).into();
+        Self(Arc::new(Inner { rows: positions.len(), positions: positions.into(), long_runs, ..Inner::default() }))
+    }
+
     /// The rows of one round, if it is a [`Selection::cycle`].
     pub fn period(&self) -> Option<usize> {
         self.0.period
     }
 
     /// Where each run of equal positions starts, and then the number of rows; if the runs are long.
-    pub(super) fn long_runs(&self) -> Option<&[u32]> {
-        const RUN_ROWS: usize = 128;
+    pub fn long_runs(&self) -> Option<&[u32]> {
         let changes = |rows: usize| {
             let changes = self.positions().changes(rows);
             ((simd::count_set(&changes) + 1) * RUN_ROWS <= rows).then_some(changes)
         };
         let find = || {
             changes(self.rows().min(32 * RUN_ROWS))?;
-            let changes = changes(self.rows())?;
-            Some(
-                [0].into_iter()
-                    .chain(changes.set_indices_u32().map(|row| row + 1))
-                    .chain([self.rows() as u32])
-                    .collect(),
-            )
+            Some(simd::run_bounds(&changes(self.rows())?))
         };
-        (self.rows() >= RUN_ROWS).then(|| self.0.long_runs.get_or_init(find).as_deref())?
+        let may_repeat = !self.is_filter() && self.period().is_none();
+        (may_repeat && self.rows() >= RUN_ROWS).then(|| self.0.long_runs.get_or_init(find).as_deref())?
     }
 
     /// How many rows it gives.
@@ -106,7 +115,8 @@ impl Selection {
         self.0.mask.is_some()
     }
 
-    pub(super) fn mask(&self) -> Option<&BooleanBuffer> {
+    /// The mask that it was made from.
+    pub fn mask(&self) -> Option<&BooleanBuffer> {
         self.0.mask.as_ref()
     }
 

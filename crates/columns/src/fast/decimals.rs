@@ -3,8 +3,8 @@
 use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
-use super::{arithmetic, operand::IntOperand};
-use crate::{Column, Int, Ints, simd, with_ints};
+use super::{arithmetic, divide, operand::IntOperand};
+use crate::{Column, Int, Ints, column::constant_int, simd, with_ints};
 
 /// A sum, a difference or a product.
 pub(super) fn binary(operator: Operator, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
@@ -21,10 +21,44 @@ pub(super) fn binary(operator: Operator, left: &Column, right: &Column, data_typ
     of_units(&arithmetic::binary(operator, &left, &right, &DataType::Int64)?, data_type)
 }
 
-/// A cast of an integer or a decimal to a decimal that loses no digit.
+/// A cast of an integer, a float or a decimal to a decimal. It rounds halves away from zero.
 pub(super) fn cast(column: &Column, data_type: &DataType) -> Option<Column> {
     let &DataType::Decimal128(_, scale) = data_type else { return None };
-    of_units(&units(column, scale)?, data_type)
+    if let (DataType::Float64, 0..=15) = (column.data_type(), scale) {
+        let (floats, unit) = (column.floats()?, 10i64.pow(scale as u32) as f64);
+        // A larger product may be off by a half.
+        (!simd::bits(floats, move |float| float.abs() * unit < 1e15).has_false()).then_some(())?;
+        let units =
+            Column::from_floats(simd::map(floats, move |float| (float * unit).round()), column.nulls().cloned());
+        return of_units(&arithmetic::cast(&units, &DataType::Int64)?, data_type);
+    }
+    let own_scale = if let &DataType::Decimal128(_, own) = column.data_type() { own } else { scale };
+    if own_scale <= scale {
+        return of_units(&units(column, scale)?, data_type);
+    }
+    let (factor, ints) = (10i64.checked_pow(own_scale.abs_diff(scale).into())?, column.ints()?);
+    let (min, max) = (ints.min().checked_sub(factor / 2)?, ints.max().checked_add(factor / 2)?);
+    let outward = move |units: i64| units + if units < 0 { -factor / 2 } else { factor / 2 };
+    let moved = with_ints!(ints, |slots| Ints::of_each(slots, min, max, move |slot| outward(slot.wide())));
+    let moved = Column::from_ints(DataType::Int64, moved, column.nulls().cloned());
+    let factor = Column::constant(factor.into(), column.rows());
+    of_units(&divide::apply(Operator::Divide, &moved, &factor, &DataType::Int64)?, data_type)
+}
+
+/// `abs`, and `round` to the places of its result.
+pub(super) fn function(name: &str, arguments: &[Column], data_type: &DataType) -> Option<Column> {
+    let &DataType::Decimal128(_, scale @ 0..) = data_type else { return None };
+    match (name, arguments) {
+        ("abs", [x]) => of_units(&arithmetic::abs(&units(x, scale)?, &DataType::Int64)?, data_type),
+        ("round", [x]) if scale == 0 => cast(x, data_type),
+        ("round", [x, places]) if constant_int(places.as_constant()?) == Some(scale.into()) => cast(x, data_type),
+        _ => None,
+    }
+}
+
+pub(super) fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
+    let &DataType::Decimal128(_, scale) = data_type else { return None };
+    of_units(&arithmetic::extreme(is_least, &units(left, scale)?, &units(right, scale)?, &DataType::Int64)?, data_type)
 }
 
 /// A cast to `Float64`. Within these bounds both the units and the power of ten are exact, so it rounds only once.

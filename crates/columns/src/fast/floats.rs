@@ -90,6 +90,10 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
             #[inline(always)]
             |x| simd::log10(x),
         ),
+        ("log", [base, x]) if let Some(&ScalarValue::Float64(Some(base))) = base.as_constant() => {
+            let unit = Column::constant(simd::log10(base).into(), x.rows());
+            zip(Op::Divide, &function("log10", std::slice::from_ref(x))?, &unit)
+        }
         ("power", [x, y]) if y.as_constant() == Some(&ScalarValue::from(2.0)) => apply(Op::Square, x),
         ("power", [x, y]) => power(x, y),
         _ => None,

@@ -103,6 +103,9 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         }
         (Function::RangeBucket(buckets), [x]) => floats::range_bucket(x, *buckets),
         (Function::Scalar(function), _) if is_float => floats::function(function.name(), arguments),
+        (Function::Scalar(function), _) if data_type.is_decimal() => {
+            decimals::function(function.name(), arguments, data_type)
+        }
         (Function::Scalar(function), [x]) if function.name() == "abs" => arithmetic::abs(x, data_type),
         _ => None,
     }
@@ -121,6 +124,7 @@ pub(crate) fn extreme(is_least: bool, left: &Column, right: &Column, data_type: 
     let (left, right) = (or_else(left, right)?, or_else(right, left)?);
     match data_type {
         DataType::Float64 => floats::extreme(is_least, &left, &right),
+        DataType::Decimal128(..) => decimals::extreme(is_least, &left, &right, data_type),
         _ => arithmetic::extreme(is_least, &left, &right, data_type),
     }
 }

@@ -1,4 +1,4 @@
-//! Powers and logarithms, which a model takes of every row, without branches or tables, so that they suit vectors.
+//! Powers and logarithms, which a model takes of every row, without tables or a branch for each row, so that they suit vectors.
 //!
 //! They carry their leading terms in two floats and round once at the end. That makes them almost always the nearest
 //! float, and so the same as in other databases.
@@ -7,6 +7,8 @@ use super::{
     floats::Floats,
     register::{EQUAL, LESS, NOT_AT_MOST, ROUNDER, Register},
 };
+
+const SIGN: u64 = 1 << 63;
 
 /// ln 2 in two parts. The first has 32 bits, so its product with an exponent is exact.
 const LN_2_HIGH: f64 = f64::from_bits(std::f64::consts::LN_2.to_bits() & !0x1f_ffff);
@@ -56,7 +58,7 @@ pub(crate) fn is_ordinary_power(x: f64, y: f64) -> bool {
 impl<R: Register, const N: usize> Floats<R, N> {
     #[inline(always)]
     pub fn exp(self) -> Self {
-        Self::exp_of_sum(self, Self::from(0.0))
+        Self::exp_of_sum(self, Self::from(-0.0))
     }
 
     #[inline(always)]
@@ -82,14 +84,19 @@ impl<R: Register, const N: usize> Floats<R, N> {
     #[inline(always)]
     fn exp_of_sum(x: Self, x_low: Self) -> Self {
         // x = k ln 2 + r. Beyond these limits the result is zero or infinite anyway.
-        let x = Self::from(720.0).min(Self::from(-760.0).max(x));
-        let k = x * std::f64::consts::LOG2_E + ROUNDER - ROUNDER;
-        let (r, r_low) = Self::two_sum(x - k * LN_2_HIGH, x_low - k * LN_2_LOW);
+        let are_usual = R::LANES > 1 && !x.abs().add_bits(SIGN - 700f64.to_bits()).has_any(SIGN);
+        let x = if are_usual { x } else { Self::from(720.0).min(Self::from(-760.0).max(x)) };
+        let rounded = x * std::f64::consts::LOG2_E + ROUNDER;
+        let k = rounded - ROUNDER;
+        let (r, r_low) = Self::ordered_sum(x.plus_exact_product(k, -LN_2_HIGH), x_low + k * -LN_2_LOW);
         let square = r * r;
         let tail = square * r * r.polynomial(&INVERSE_FACTORIALS);
         let (linear, linear_low) = Self::ordered_sum(Self::from(1.0), r);
         let (head, head_low) = Self::ordered_sum(linear, square * 0.5);
         let mantissa = head + (tail + (linear_low + head_low + r_low * linear));
+        if are_usual {
+            return mantissa.add_to_exponents(rounded);
+        }
         // The result is the same zero, but an underflow takes the processor very long.
         x.choose::<LESS>(-750.0, 0.0, mantissa).scale(k)
     }
@@ -99,9 +106,12 @@ impl<R: Register, const N: usize> Floats<R, N> {
     fn precise_ln(self) -> (Self, Self) {
         // x = 2^k (1 + f), with 1 + f between the roots of 1/2 and of 2.
         const ROOT: u64 = std::f64::consts::FRAC_1_SQRT_2.to_bits();
-        let normal = self.choose::<LESS>(f64::MIN_POSITIVE, self * (1u64 << 54) as f64, self);
+        let (mut normal, mut bias) = (self, Self::from(ROUNDER + 1024.0));
+        if !self.are_positive_and_normal() {
+            normal = self.choose::<LESS>(f64::MIN_POSITIVE, self * (1u64 << 54) as f64, self);
+            bias = self.choose::<LESS>(f64::MIN_POSITIVE, bias + 54.0, bias);
+        }
         let above = normal.add_bits((1024 << 52) - ROOT);
-        let bias = self.choose::<LESS>(f64::MIN_POSITIVE, ROUNDER + 1024.0 + 54.0, ROUNDER + 1024.0);
         let k = (above.shift_down() | ROUNDER) - bias;
         let f = (above & Self::from_bits((1 << 52) - 1)).add_bits(ROOT) - 1.0;
         let inverse = Self::from(1.0) / (f + 2.0);
@@ -109,19 +119,36 @@ impl<R: Register, const N: usize> Floats<R, N> {
         // division is exact, and gives the rest of s.
         let (s, f_high) = (f * inverse, f.leading_bits());
         let s_high = s.leading_bits();
-        let s_low = (f - s_high * 2.0 - s_high * f_high - s_high * (f - f_high)) * inverse;
+        let remainder = f.plus_exact_product(s_high, -2.0).plus_exact_product(-s_high, f_high);
+        let s_low = remainder.plus_exact_product(-s_high, f - f_high) * inverse;
         let square = s * s;
         let tail = s * square * square.polynomial(&TWICE_ODD_INVERSES);
         let (head, head_low) = Self::ordered_sum(k * LN_2_HIGH, s_high * 2.0);
-        Self::ordered_sum(head, tail + (head_low + s_low * 2.0 + k * LN_2_LOW))
+        Self::ordered_sum(head, tail + (head_low.plus_exact_product(s_low, 2.0) + k * LN_2_LOW))
     }
 
     /// `result`, or the logarithm of what is not a positive number.
     #[inline(always)]
     fn logarithm(self, result: Self) -> Self {
+        if self.are_positive_and_normal() {
+            return result;
+        }
         // "Less than infinity" is compiled to a comparison that Valgrind gets wrong for a NaN.
         let result = self.choose::<NOT_AT_MOST>(f64::MAX, self, result);
         self.choose::<LESS>(0.0, f64::NAN, self.choose::<EQUAL>(0.0, f64::NEG_INFINITY, result))
+    }
+
+    /// False for single lanes, as the compiler can vectorise a loop over those only if it has no branch.
+    #[inline(always)]
+    fn are_positive_and_normal(self) -> bool {
+        let least = f64::MIN_POSITIVE.to_bits();
+        R::LANES > 1 && !(self.add_bits(least) | self.add_bits(least.wrapping_neg())).has_any(SIGN)
+    }
+
+    /// The product needs no rounding, so the bits are the same whether or not the two steps are fused.
+    #[inline(always)]
+    fn plus_exact_product(self, a: Self, b: impl Into<Self>) -> Self {
+        if R::LANES > 1 { a.mul_add(b.into(), self) } else { self + a * b.into() }
     }
 
     /// In pairs and fours, so that the steps do not all wait for each other.
@@ -136,15 +163,7 @@ impl<R: Register, const N: usize> Floats<R, N> {
         (self * terms[1] + terms[0]) + (self * terms[3] + terms[2]) * (self * self)
     }
 
-    /// A sum, and what rounding took from it.
-    #[inline(always)]
-    fn two_sum(a: Self, b: Self) -> (Self, Self) {
-        let sum = a + b;
-        let b_taken = sum - a;
-        (sum, (a - (sum - b_taken)) + (b - b_taken))
-    }
-
-    /// As [`Self::two_sum`], if `large` is zero or no smaller than `small`.
+    /// A sum, and what rounding took from it. `large` is a multiple of the last bit of `small`, as any larger number is.
     #[inline(always)]
     fn ordered_sum(large: Self, small: Self) -> (Self, Self) {
         let sum = large + small;

@@ -49,6 +49,7 @@ impl<R: Register, const N: usize> Floats<R, N> {
         pub fn max(self, other: Self) -> Self { each!(|at| self.0[at].max(other.0[at])) }
         pub fn mul_add(self, by: Self, term: Self) -> Self { each!(|at| self.0[at].mul_add(by.0[at], term.0[at])) }
         pub fn add_bits(self, bits: u64) -> Self { each!(|at| self.0[at].add_bits(R::splat(f64::from_bits(bits)))) }
+        pub fn add_to_exponents(self, low_bits: Self) -> Self { each!(|at| self.0[at].add_bits(low_bits.0[at].shift_up())) }
         pub fn shift_down(self) -> Self { each!(|at| self.0[at].shift_down()) }
     }
 

@@ -13,6 +13,7 @@ mod loops;
 mod machine;
 mod masks;
 mod register;
+mod runs;
 #[cfg(target_arch = "x86_64")]
 mod shuffles;
 mod width;
@@ -32,6 +33,7 @@ pub(crate) use machine::{Cursor, Instruction, Kernel, Machine, Op, STRIP_ROWS};
 pub use masks::{Side, bits, blend, count_set, zip_bits};
 pub(crate) use masks::{Words, add_where, set_positions};
 pub(crate) use register::SMALL_TABLE_ROWS;
+pub use runs::{fill_runs, run_bounds, run_firsts, run_numbers};
 pub(crate) use width::{Width, with_width};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.

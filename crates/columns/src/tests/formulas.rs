@@ -114,6 +114,21 @@ fn every_way_to_read_formulas_gives_their_bits() {
 }
 
 #[test]
+fn strips_of_usual_values_have_the_powers_and_logarithms_of_single_ones() {
+    let mut random = StdRng::seed_from_u64(1);
+    let edges = [699.0, 700.0, 709.0, 745.0, 1.0, 1e-17, f64::MIN_POSITIVE, 2.0 * f64::MIN_POSITIVE, f64::MAX];
+    for around in edges.into_iter().flat_map(|edge| [edge, -edge]) {
+        let values = Vec::from_iter((0..256).map(|_| around * random.random_range(0.999..1.001)));
+        for (op, single) in [(Op::Exp, simd::exp as fn(f64) -> f64), (Op::Ln, simd::ln)] {
+            at_each_level(|| {
+                let all = Column::formula(Step::Apply(op), &[&Column::from_floats(values.clone(), None)], None);
+                assert_eq!(bits(all.floats().unwrap()), bits(&simd::map(&values, single)), "{op:?} of {around:e}");
+            });
+        }
+    }
+}
+
+#[test]
 fn quotients_have_the_bits_of_a_division() {
     let mut random = StdRng::seed_from_u64(1);
     // Valgrind's fused multiply gives zeros the wrong sign. Adding 0.0 takes that sign away, and adding -0.0 changes nothing.

@@ -10,7 +10,7 @@ use baton_expr::{Expr, ExprKind};
 use datafusion_expr::{Operator, ReturnFieldArgs, ScalarUDF, Volatility, type_coercion::functions::fields_with_udf};
 
 use super::{
-    build::{binary, case, evaluate, ints, iteration, lit, show, typed},
+    build::{binary, call, case, cast, evaluate, ints, iteration, lit, show, typed},
     random::{COLUMNS, Random},
 };
 use crate::{
@@ -207,11 +207,25 @@ fn decimals_agree_on_both_paths() {
         let arithmetic = |operator, scale| {
             typed(ExprKind::Binary(operator, column(x).into(), column(y).into()), &Decimal128(digits, scale))
         };
-        let to = random.pick(&[Decimal128(12, 2), Decimal128(20, 6), Decimal128(38, 22), Float64]);
+        let places = random.below(4) as i8;
+        let to = random.pick(&[
+            Decimal128(4, 0),
+            Decimal128(17, 0),
+            Decimal128(12, 2),
+            Decimal128(20, 6),
+            Decimal128(38, 22),
+            Float64,
+        ]);
         let constant = Expr::literal(random.value(&types[x], 2));
         for expression in [
             arithmetic(random.pick(&[Operator::Plus, Operator::Minus]), scales[x].max(scales[y])),
             arithmetic(Operator::Multiply, scales[x] + scales[y]),
+            cast(binary(cast(column(x), &Float64), Operator::Multiply, lit(random.pick(&[0.05, 0.0005, 1.0]))), &to),
+            call("round", vec![column(2), lit(i32::from(places))], &Decimal128(30, places)),
+            call("round", vec![column(2)], &Decimal128(30, 0)),
+            call("abs", vec![column(x)], &types[x]),
+            call(random.pick(&["least", "greatest"]), vec![column(0), column(3)], &types[0]),
+            call("log", vec![lit(f64::from(places)), typed(ExprKind::Cast(column(0).into()), &Float64)], &Float64),
             typed(ExprKind::Cast(column(random.below(5)).into()), &to),
             typed(ExprKind::TryCast(column(random.below(5)).into()), &to),
             binary(column(0), random.pick(&[Operator::Lt, Operator::Eq]), column(3)),

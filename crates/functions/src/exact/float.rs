@@ -62,8 +62,12 @@ impl FloatSum {
     }
 
     /// The `f64` nearest to the sum. A zero is positive.
+    #[inline]
     pub fn round(&self) -> f64 {
-        let Some(rest) = &self.rest else { return self.high + self.low };
+        self.rest.as_ref().map_or(self.high + self.low, |rest| self.round_with(rest))
+    }
+
+    fn round_with(&self, rest: &BigSum) -> f64 {
         let mut all = BigSum::clone(rest);
         all.add(self.high, 1);
         all.add(self.low, 1);

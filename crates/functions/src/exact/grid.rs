@@ -65,13 +65,23 @@ impl Grid {
     pub fn cut_each(self, terms: &[f64], all: &mut [Parts]) {
         simd::vectorised(
             #[inline(always)]
-            move |_| {
-                let grid = self;
-                for (slot, &term) in all.iter_mut().zip(terms) {
-                    *slot = grid.parts(grid.cut(term).0, 1);
-                }
-            },
+            move |_| self.cut_inline(terms, all),
         )
+    }
+
+    /// The same, within a kernel.
+    #[inline(always)]
+    pub fn cut_inline(self, terms: &[f64], all: &mut [Parts]) {
+        for (slot, &term) in all.iter_mut().zip(terms) {
+            *slot = self.parts(self.cut(term).0, 1);
+        }
+    }
+
+    /// The [values](Self::values) of the parts of a term that has no remainder.
+    #[inline(always)]
+    pub fn split(self, term: f64) -> [f64; 2] {
+        let coarse = term + self.coarse - self.coarse;
+        [coarse, term - coarse]
     }
 
     /// What the parts stand for. That is exact if each has at most 53 significant bits.

@@ -3,24 +3,27 @@
 //! Terms come a tile at a time, and are cut along a [`Grid`]. Their parts wait as integers, and reach a group's
 //! [`FloatSum`] only when they might overflow, when a term is too large for the grid, or at the end.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
-use baton_columns::{Column, TILE_ROWS, condense_runs, each_tile, simd};
+use baton_columns::{Column, condense_runs, each_tile, simd};
 
 use super::{
     FloatSum,
-    grid::{Grid, Parts, accumulate, exponents, minus, plus},
+    grid::{Grid, Parts, exponents, minus},
+    parts::{MOST_SUMS, PartsTable, places_of},
 };
-use crate::Grouping;
+use crate::{Grouping, grouping::PLACES};
 
 /// A grid has room for terms that are 2 to this power times as large as any in the tile that it is made for.
 const SLACK_BITS: u64 = 4;
 /// Parts wait for at least so many terms, and for so many of each group.
 const LEAST_ROOM: usize = 1 << 16;
 const ROOM_PER_GROUP: usize = 64;
-/// An addition in memory must wait for the last one to the same place, so few groups get several places each.
-const FEW_GROUPS: usize = 64;
-const PLACES_OF_FEW: usize = 4;
+/// Without so many low bits, a float holds any sum of parts.
+const ROUNDED_BITS: u32 = 11;
 /// Runs are added up in registers if they have so many rows on average.
 const LONG_RUN_ROWS: usize = 128;
 
@@ -29,6 +32,8 @@ pub(crate) struct GroupedSums {
     /// Less the parts that wait.
     pub sums: Vec<FloatSum>,
     waiting: Option<Waiting>,
+    /// Where its parts wait, and its position among the sums that share that. Only one thread has them at a time.
+    table: Option<(Arc<Mutex<PartsTable>>, usize)>,
 }
 
 struct Waiting {
@@ -36,16 +41,13 @@ struct Waiting {
     /// The greatest exponent that a term may have, and how many more terms there is room for.
     exponent: u64,
     room: usize,
-    /// So many for each group.
-    places: usize,
-    parts: Vec<Parts>,
 }
 
 /// Where the terms of a batch go.
 enum Targets<'a> {
     /// As [`Grouping::Runs`].
     Runs(&'a [u32], &'a [u32]),
-    /// Each row's position in [`Waiting::parts`], where each group has so many places.
+    /// Each row's place in a [`PartsTable`], where each group has so many places.
     Places(&'a [u32], usize),
 }
 
@@ -60,16 +62,37 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
         Grouping::Runs { groups, starts } => Targets::Runs(groups, starts),
         _ => {
             ids = grouping.ids();
-            if groups <= FEW_GROUPS {
+            if places_of(groups) > 1 {
                 spread(ids.to_mut());
             }
-            Targets::Places(&ids, if groups <= FEW_GROUPS { PLACES_OF_FEW } else { 1 })
+            Targets::Places(&ids, places_of(groups))
         }
     };
-    let mut scratch = vec![[0; 2]; TILE_ROWS.min(terms[0].rows()) + 1];
+    for new in Vec::from_iter(sums.iter_mut().filter(|sums| sums.table.is_none())).chunks_mut(MOST_SUMS) {
+        let table = Arc::new(Mutex::new(PartsTable::new(new.len())));
+        new.iter_mut().enumerate().for_each(|(at, sums)| sums.table = Some((table.clone(), at)));
+    }
+    let mut members = Vec::from_iter(sums.iter().filter_map(|sums| sums.table.clone()).enumerate());
+    members.sort_by_key(|(_, (table, _))| Arc::as_ptr(table));
+    let mut scratch = Vec::new();
     each_tile(terms, |rows, tiles| {
-        sums.iter_mut().zip(tiles).for_each(|(sums, terms)| sums.add_tile(&targets, rows.clone(), terms, &mut scratch))
+        for members in members.chunk_by(|(_, one), (_, other)| Arc::ptr_eq(&one.0, &other.0)) {
+            let mut cuts = [None; MOST_SUMS];
+            for &(at, (_, position)) in members {
+                cuts[position] = sums[at].admit(&targets, rows.clone(), &tiles[at]).zip(Some(&tiles[at][..]));
+            }
+            let mut table = lock(&members[0].1.0);
+            table.resize(groups);
+            match targets {
+                Targets::Runs(groups, starts) => table.add_runs(&cuts, (groups, starts), &rows, &mut scratch),
+                Targets::Places(places, _) => table.add(&cuts, &places[rows.clone()]),
+            }
+        }
     });
+}
+
+fn lock(table: &Mutex<PartsTable>) -> MutexGuard<'_, PartsTable> {
+    table.lock().expect("a lane that has panicked is not used again")
 }
 
 /// Turns groups into places, such that neighbours never have the same.
@@ -78,7 +101,7 @@ fn spread(ids: &mut [u32]) {
         #[inline(always)]
         |_| {
             for (row, id) in ids.iter_mut().enumerate() {
-                *id = *id * PLACES_OF_FEW as u32 + row as u32 % PLACES_OF_FEW as u32;
+                *id = *id * PLACES as u32 + row as u32 % PLACES as u32;
             }
         },
     );
@@ -96,81 +119,43 @@ impl Targets<'_> {
 impl GroupedSums {
     /// The whole sums.
     pub fn settle(&mut self) -> &[FloatSum] {
-        if let Some(Waiting { grid, places, parts, .. }) = self.waiting.take() {
-            for (sum, parts) in self.sums.iter_mut().zip(parts.chunks(places)) {
-                let total = parts.iter().copied().fold([0; 2], plus);
-                let rounded = total.map(|part| part as f64 as i64);
-                for parts in [rounded, minus(total, rounded)].into_iter().filter(|parts| *parts != [0; 2]) {
-                    sum.add_pair(grid.values(parts));
+        if let Some((Waiting { grid, .. }, (table, position))) = self.waiting.take().zip(self.table.as_ref()) {
+            lock(table).drain(*position, &mut self.sums, |sum, total: Parts| {
+                let rounded = total.map(|part| part >> ROUNDED_BITS << ROUNDED_BITS);
+                if total.iter().all(|part| part.unsigned_abs() < 1 << f64::MANTISSA_DIGITS) {
+                    sum.add_pair(grid.values(total));
+                } else {
+                    sum.add_pair(grid.values(rounded));
+                    sum.add_pair(grid.values(minus(total, rounded)));
                 }
-            }
+            });
         }
         &self.sums
     }
 
-    /// Makes room for these terms to wait, and says whether it could. One may be too large for any grid.
-    fn make_room(&mut self, terms: &[f64], exponent: u64, places: usize) -> bool {
-        let fits = |it: &Waiting| exponent <= it.exponent && terms.len() <= it.room && places == it.places;
-        if !self.waiting.as_ref().is_some_and(fits) {
-            let room = LEAST_ROOM.max(ROOM_PER_GROUP * self.sums.len()).next_power_of_two();
-            let exponent = exponent + SLACK_BITS;
-            let Some(grid) = Grid::new(exponent, 62 - u64::from(room.ilog2())) else { return false };
-            self.settle();
-            self.waiting = Some(Waiting { grid, exponent, room, places, parts: Vec::new() });
-        }
-        true
-    }
-
-    fn add_tile(&mut self, targets: &Targets, rows: Range<usize>, terms: &[f64], scratch: &mut [Parts]) {
+    /// Makes room for the parts of these terms, takes their remainders, and gives the grid to cut them along. If one is
+    /// too large for any grid, it takes the whole terms.
+    fn admit(&mut self, targets: &Targets, rows: Range<usize>, terms: &[f64]) -> Option<Grid> {
         let (least, greatest) = exponents(terms).into_inner();
-        let has_room =
-            self.make_room(terms, greatest, if let Targets::Places(_, places) = targets { *places } else { 1 });
-        let Some(Waiting { grid, room, places, parts, .. }) = self.waiting.as_mut().filter(|_| has_room) else {
-            return rows.zip(terms).for_each(|(row, &term)| self.sums[targets.group(row)].add(term));
-        };
-        *room -= terms.len();
-        parts.resize(*places * self.sums.len(), [0; 2]);
-        match *targets {
-            Targets::Runs(groups, starts) => add_runs(*grid, parts, (groups, starts), &rows, terms, scratch),
-            Targets::Places(positions, _) => {
-                grid.cut_each(terms, scratch);
-                scatter(parts, &positions[rows.clone()], scratch);
-            }
+        if !self.waiting.as_ref().is_some_and(|it| greatest <= it.exponent && terms.len() <= it.room) {
+            let room = LEAST_ROOM.max(ROOM_PER_GROUP * self.sums.len()).next_power_of_two();
+            let exponent = greatest + SLACK_BITS;
+            let Some(grid) = Grid::new(exponent, 62 - u64::from(room.ilog2())) else {
+                rows.zip(terms).for_each(|(row, &term)| self.sums[targets.group(row)].add(term));
+                return None;
+            };
+            self.settle();
+            self.waiting = Some(Waiting { grid, exponent, room });
         }
+        let Waiting { grid, room, .. } = self.waiting.as_mut().expect("room has just been made");
+        *room -= terms.len();
         if grid.may_leave_remainder(least) {
             for at in grid.with_remainder(terms).set_indices() {
                 self.sums[targets.group(rows.start + at)].add(grid.remainder(terms[at]));
             }
         }
+        Some(*grid)
     }
-}
-
-#[inline(never)]
-fn scatter(sums: &mut [Parts], positions: &[u32], terms: &[Parts]) {
-    let mut add = |(&at, &term): (&u32, &Parts)| sums[at as usize] = plus(sums[at as usize], term);
-    let ((fours, rest), terms) = (positions.as_chunks::<4>(), terms[..positions.len()].as_chunks::<4>());
-    fours.iter().zip(terms.0).for_each(|(four, terms)| four.iter().zip(terms).for_each(&mut add));
-    rest.iter().zip(terms.1).for_each(add);
-}
-
-/// Adds the terms of these `rows`.
-fn add_runs(
-    grid: Grid,
-    sums: &mut [Parts],
-    (groups, starts): (&[u32], &[u32]),
-    rows: &Range<usize>,
-    terms: &[f64],
-    scratch: &mut [Parts],
-) {
-    let first = starts.partition_point(|&start| start as usize <= rows.start) - 1;
-    let runs = first..starts.partition_point(|&start| (start as usize) < rows.end);
-    let bound = |run: usize| (starts[run] as usize).clamp(rows.start, rows.end) - rows.start;
-    let mut add = |run: usize, parts| sums[groups[run] as usize] = plus(sums[groups[run] as usize], parts);
-    // No branch depends on the length of a run, which the processor could not guess.
-    grid.cut_each(terms, scratch);
-    scratch[terms.len()] = [0; 2];
-    accumulate(&mut scratch[..=terms.len()]);
-    runs.for_each(|run| add(run, minus(scratch[bound(run + 1)], scratch[bound(run)])));
 }
 
 #[cfg(test)]
@@ -178,6 +163,35 @@ mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn sums_that_share_a_table_may_come_and_go() {
+        let mut random = StdRng::seed_from_u64(2);
+        for count in 1..=9 {
+            let mut all = Vec::from_iter((0..count).map(|_| (GroupedSums::default(), vec![FloatSum::default(); 200])));
+            for groups in [1, 3, 3, 64, 64, 65, 65, 200, 200, 200] {
+                let (rows, run_rows) = (random.random_range(1..3000), [1, 1, 6, 500][random.random_range(0..4)]);
+                let starts = Vec::from_iter((0..rows).step_by(run_rows).chain([rows]));
+                let ids = starts[1..].iter().map(|_| random.random_range(0..groups)).collect();
+                let grouping = if run_rows == 1 { Grouping::Ids(ids) } else { Grouping::Runs { groups: ids, starts } };
+                let (mut present, mut columns) = (Vec::new(), Vec::new());
+                for (sums, want) in &mut all {
+                    sums.sums.resize_with(groups as usize, FloatSum::default);
+                    if random.random_bool(0.8) {
+                        let scale = [1.0, 1.0, 1.0, 1e-12, 1e9, f64::MAX][random.random_range(0..6)];
+                        let terms = Vec::from_iter((0..rows).map(|_| (random.random::<f64>() - 0.3) * scale));
+                        grouping.each(want, &terms, |sum, &term| sum.add(term));
+                        present.push(sums);
+                        columns.push(Column::from_floats(terms, None));
+                    }
+                }
+                add_together(&grouping, &mut present, &Vec::from_iter(&columns));
+            }
+            for (sums, want) in &mut all {
+                assert!(sums.settle().iter().map(FloatSum::round).eq(want.iter().map(FloatSum::round)), "{count} sums");
+            }
+        }
+    }
 
     #[test]
     fn terms_of_any_size_in_any_grouping_lose_nothing() {

@@ -6,6 +6,7 @@ mod float;
 pub(crate) mod grid;
 mod grouped;
 mod layered;
+mod parts;
 mod unrounded;
 mod wide;
 

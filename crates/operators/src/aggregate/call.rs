@@ -31,6 +31,7 @@ pub(crate) struct Call {
     accumulator: Box<dyn Accumulator>,
     /// How many rows each group has seen, if the accumulator needs to know.
     counts: Option<Vec<i64>>,
+    is_counted_later: bool,
     /// Which groups have seen a row. `None` while all have, as they do until the first NULL comes.
     has_seen: Option<Vec<bool>>,
     /// For `DISTINCT`, the combinations of arguments and group so far.
@@ -54,6 +55,7 @@ impl Call {
         let notices_repeats = call.distinct && !call.function.ignores_duplicates();
         let mut new = Self {
             groups: 0,
+            is_counted_later: false,
             has_seen: (groups > 0 && accumulator.width() > 0).then(Vec::new),
             counts: accumulator.needs_counts().then(Vec::new),
             known: notices_repeats
@@ -146,7 +148,28 @@ impl Call {
 
     fn count(&mut self, grouping: &Grouping) {
         self.note_seen(grouping);
-        self.counts.iter_mut().for_each(|counts| grouping.count(counts, |count, rows| *count += rows));
+        if let Some(counts) = self.counts.as_mut().filter(|_| !self.is_counted_later) {
+            grouping.count(counts, |count, rows| *count += rows);
+        }
+    }
+
+    /// Whether it counts each row that has no NULL.
+    pub fn counts_every_row(&self) -> bool {
+        self.counts.is_some() && self.known.is_none()
+    }
+
+    /// Says whether such a call leaves the next rows to [`Self::catch_up_counting`].
+    pub fn put_off_counting(&mut self, is_put_off: bool) {
+        self.is_counted_later = is_put_off && self.counts_every_row();
+    }
+
+    /// Takes the number of those rows in each group.
+    pub fn catch_up_counting(&mut self, rows: &[i64]) {
+        if self.counts_every_row()
+            && let Some(counts) = &mut self.counts
+        {
+            counts.iter_mut().zip(rows).for_each(|(count, rows)| *count += rows);
+        }
     }
 
     /// Gives each call its states of partial groups, after which there are `groups` groups.

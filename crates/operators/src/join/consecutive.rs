@@ -59,7 +59,7 @@ impl Consecutive {
         let is_within = |ints: &&Ints| self.range.contains(&ints.min()) && self.range.contains(&ints.max());
         let (ints, base) = (key.ints().filter(is_within).filter(|_| key.nulls().is_none())?, self.base);
         if base == 0 {
-            return Some(Selection::from_ints(ints.clone(), None));
+            return key.as_positions().cloned();
         }
         let places = with_ints!(ints, |keys| simd::map(keys, move |key| (key.wide() - base) as i32));
         Some(Selection::from_ints(Ints::bounded(places, ints.min() - base, ints.max() - base), None))

@@ -74,12 +74,14 @@ impl FixedJoinSpec {
             (will_stay && lineage.is_dense()).then(|| entries.get_or_make(name, 4 * lineage.base_rows(), make))?
         })?;
         let ids = lineage.follow(matches.ids.as_ref()?);
-        let ids = ids.ints().expect("ids are integers");
+        let ids = ids.as_positions().expect("ids are integers");
         if matches.are_all_found && keys.is_unique() && Arc::ptr_eq(keys, &index.keys) {
             let rows = if self.is_lasting { &index.rows } else { index.narrow_rows() };
-            return Some(Found::One(Selection::from_ints(ids.clone(), None), rows.clone()));
+            return Some(Found::One(ids.clone(), rows.clone()));
         }
-        Some(Found::Ids(index.keys.among_present(with_ints!(ids, |ids| simd::map(ids, |id| id.wide() as Id)))))
+        Some(Found::Ids(
+            index.keys.among_present(with_ints!(ids.positions(), |ids| simd::map(ids, |id| id.wide() as Id))),
+        ))
     }
 
     /// An index of `right` that shares its keys with those of other versions, if they are fixed and none repeats.

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, is_stored_as_ints, simd, with_ints};
+use baton_columns::{Batch, Column, Kernels, Selection, is_stored_as_ints, simd};
 
 use super::{bloom_filter::BloomFilter, consecutive::Consecutive, ranks::Ranks};
 use crate::{
@@ -129,7 +129,7 @@ impl Index {
             return Ok(Found::Ids(vec![MISSING; rows]));
         }
         if key.is_empty() && self.keys.is_unique() {
-            return Ok(Found::One(Selection::from_ints(Ints::repeat(0, rows), None), self.rows.clone()));
+            return Ok(Found::One(Selection::each_repeated(0..1, rows), self.rows.clone()));
         }
         if let (Keys::Consecutive(consecutive), Some(by_place)) = (&*self.keys, &self.by_place)
             && let Some(places) = consecutive.places(&key[0])
@@ -156,12 +156,9 @@ impl Index {
         let possible: Vec<u32> = (0..codes.count as u32).map(|code| code.max(codes.codes.min() as u32)).collect();
         let ids = self.keys.find(&codes.keys(&possible), codes.count, nulls_match)?;
         if self.keys.is_unique() && !ids.contains(&MISSING) {
-            return Ok(Found::One(
-                Selection::from_ints(codes.codes.clone(), None),
-                self.rows.take(&Selection::new(ids)),
-            ));
+            return Ok(Found::One(codes.selection(), self.rows.take(&Selection::new(ids))));
         }
-        Ok(Found::Ids(with_ints!(codes.codes, |codes| codes.iter().map(|code| ids[code.wide() as usize]).collect())))
+        Ok(Found::Ids(codes.codes.look_up(&ids)))
     }
 }
 

@@ -8,11 +8,9 @@ use crate::{Result, keys::Codes, lane::Downstream, layers::Layers, order::change
 
 /// With more, a batch would have too few groups for a loop over each layer to pay.
 const MOST_LAYERS: usize = BATCH_ROWS / 64;
-/// A batch is cut into so many. Smaller pieces would fit the cache better, but starting each operator would cost more.
-const USUAL_PIECES: usize = 4;
 
 impl Join {
-    /// Takes all rows between two punctuations. They are cut into pieces whose pairs fit the cache, and each of those gets a
+    /// Takes all rows between two punctuations. They are cut into pieces whose pairs make one batch, and each of those gets a
     /// punctuation of its own.
     pub(super) fn push_layers(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
         let (index, spec) = (self.index(next)?, self.spec.clone());
@@ -23,7 +21,8 @@ impl Join {
         let Some((_, layers)) = self.first_matches(&left.slice(0, 1), &index, next)? else {
             return self.push_now(left, next);
         };
-        let pieces = layers.min(USUAL_PIECES).max((layers * BATCH_ROWS).div_ceil(Layers::MOST_ROWS));
+        // Smaller pieces would fit the cache better, but starting each operator costs more than that saves.
+        let pieces = (layers * BATCH_ROWS).div_ceil(Layers::MOST_ROWS);
         // Each layer then begins with a word of a bitmap.
         let most_rows = BATCH_ROWS.div_ceil(pieces).next_multiple_of(64).min(Layers::MOST_ROWS / layers / 64 * 64);
         let mut start = 0;
@@ -82,6 +81,10 @@ impl Join {
 
 /// `firsts`, then the row after each, and so on.
 fn in_layers(firsts: &Ints, layers: usize) -> Selection {
+    let bounds = firsts.narrowed();
+    if bounds.min() == bounds.max() {
+        return Selection::each_repeated(bounds.min()..bounds.min() + layers as i64, firsts.len());
+    }
     fn count_on<T: Int>(firsts: &[T], layers: usize) -> Vec<T> {
         let mut rows = Vec::with_capacity(layers * firsts.len());
         (0..layers as i64)

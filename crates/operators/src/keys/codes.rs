@@ -7,7 +7,11 @@ use arrow::{
     array::Array,
     buffer::{BooleanBuffer, NullBuffer},
 };
-use baton_columns::{Column, Int, Ints, Selection, Values, simd, with_ints};
+use baton_columns::{
+    Column, Int, Ints, Selection, Values,
+    simd::{self, Side},
+    with_ints,
+};
 use baton_functions::ordering::bools_as_ints;
 
 /// Codes pay only if each can expect this many rows.
@@ -40,23 +44,27 @@ impl Codes {
         if let Some(codes) = Self::of_selection(key, most) {
             return Some(codes);
         }
-        let ranges = key.iter().map(|column| slot_range(column, most)).collect::<Option<Vec<_>>>()?;
-        let radices =
-            key.iter().zip(&ranges).map(|(column, (_, values))| values + usize::from(column.nulls().is_some()));
-        let count =
-            radices.clone().try_fold(1, |count: usize, radix| Some(count * radix).filter(|&count| count <= most))?;
-        let digits =
-            key.iter().zip(&ranges).map(|(column, &(first, values))| Digit::new(column, first, values)).collect();
-        if let ([column], [(0, _)], None) = (key, &ranges[..], key[0].nulls())
-            && let Values::Int(slots) | Values::Dictionary(slots, _) = column.values()
-        {
-            return Some(Self { codes: slots.clone(), count, digits, source: Some(column.clone()) });
+        let (mut all_slots, mut count) = (Vec::new(), 1);
+        for column in key {
+            let slots = Slots::of(column, most)?;
+            count = Some(count * slots.radix()).filter(|&count| count <= most)?;
+            all_slots.push(slots);
+        }
+        let digits = key.iter().zip(&all_slots).map(|(column, slots)| Digit::new(column, slots)).collect();
+        let varying = Vec::from_iter(key.iter().zip(&all_slots).filter(|(_, slots)| slots.ints.is_some()));
+        if let [(column, Slots { ints: Some(slots), first: 0, nulls: None, .. })] = varying[..] {
+            let source = column.as_positions().map(|_| column.clone());
+            return Some(Self { codes: slots.clone(), count, digits, source });
         }
         let mut codes = vec![0i16; rows];
-        for ((column, &(first, _)), radix) in key.iter().zip(&ranges).zip(radices) {
-            append_digit(&mut codes, column, first, radix as i16);
-        }
+        all_slots.iter().for_each(|slots| slots.append_to(&mut codes));
         Some(Self { codes: Ints::bounded(codes, 0, count as i64 - 1), count, digits, source: None })
+    }
+
+    /// The codes as positions.
+    pub fn selection(&self) -> Selection {
+        let kept = self.source.as_ref().and_then(Column::as_positions).cloned();
+        kept.unwrap_or_else(|| Selection::from_ints(self.codes.clone(), None))
     }
 
     /// After a join, a key's columns are often one unread selection of a few rows, whose positions can serve.
@@ -77,7 +85,7 @@ impl Codes {
 
     /// How many rows have each code. A prepared column is counted only once, for all versions.
     pub fn tally(&self) -> Arc<[u32]> {
-        let tally = || tally(&self.codes, self.count);
+        let tally = || self.codes.tally(self.count);
         self.source.as_ref().map_or_else(tally, |column| {
             column.tally(|| self.tally_by_difference(column).unwrap_or_else(tally)).clone()
         })
@@ -119,72 +127,83 @@ impl Codes {
 
 /// At most how many values a column has, if they can be listed.
 pub(crate) fn possible_values(column: &Column) -> Option<usize> {
-    Some(slot_range(column, i32::MAX as usize)?.1 + usize::from(column.nulls().is_some()))
+    Some(Slots::of(column, i32::MAX as usize)?.radix())
 }
 
-/// The least slot that a column may have, or zero if that is near, and how many there are from there.
-fn slot_range(column: &Column, most: usize) -> Option<(i64, usize)> {
-    match column.values() {
-        Values::Bool(_) => Some((0, 2)),
-        Values::Dictionary(codes, texts) if codes.min() < 0 || codes.max() >= texts.values().len() as i64 => None,
-        Values::Int(slots) | Values::Dictionary(slots, _) => {
-            let span = usize::try_from(slots.max().abs_diff(slots.min())).ok().filter(|&span| span < most)?;
-            let first = if (0..=span as i64 / 4 + 1).contains(&slots.min()) { 0 } else { slots.min() };
-            Some((first, (slots.max() - first) as usize + 1))
+/// One column of a key, as integers.
+struct Slots<'a> {
+    /// `None` for a constant.
+    ints: Option<Ints>,
+    /// The least that there may be, or zero if that is near, and how many there are from there.
+    first: i64,
+    count: usize,
+    nulls: Option<&'a NullBuffer>,
+}
+
+impl<'a> Slots<'a> {
+    fn of(column: &'a Column, most: usize) -> Option<Self> {
+        let is_simple = column.data_type().is_primitive() || column.data_type().is_string();
+        if is_simple && column.as_constant().is_some() {
+            return Some(Self { ints: None, first: 0, count: 1, nulls: None });
         }
-        _ => None,
+        let ints = match column.values() {
+            Values::Bool(bools) => bools_as_ints(bools),
+            Values::Float(floats) => {
+                whole_numbers(&floats[..floats.len().min(16)]).and_then(|_| whole_numbers(floats))?
+            }
+            Values::Dictionary(codes, texts) if codes.min() < 0 || codes.max() >= texts.values().len() as i64 => {
+                return None;
+            }
+            Values::Int(slots) | Values::Dictionary(slots, _) => slots.clone(),
+            _ => return None,
+        };
+        let span = usize::try_from(ints.max().abs_diff(ints.min())).ok().filter(|&span| span < most)?;
+        let first = if (0..=span as i64 / 4 + 1).contains(&ints.min()) { 0 } else { ints.min() };
+        Some(Self { first, count: (ints.max() - first) as usize + 1, ints: Some(ints), nulls: column.nulls() })
     }
+
+    fn radix(&self) -> usize {
+        self.count + usize::from(self.nulls.is_some())
+    }
+
+    /// Gives each code one more digit.
+    fn append_to(&self, codes: &mut [i16]) {
+        let (Some(ints), first, radix) = (&self.ints, self.first as i16, self.radix() as i16) else { return };
+        let with_null = self.nulls.map(|valid| {
+            let null = Side::Constant(first.wrapping_add(radix - 1));
+            Ints::bounded(simd::blend(valid.inner(), Side::Slots(&ints.to_buffer()), null), i64::MIN, i64::MAX)
+        });
+        with_ints!(with_null.as_ref().unwrap_or(ints), |slots| simd::vectorised(
+            #[inline(always)]
+            move |_| {
+                let (first, radix) = (first, radix);
+                for (code, slot) in codes.iter_mut().zip(slots) {
+                    *code = *code * radix + (slot.wide() as i16).wrapping_sub(first);
+                }
+            },
+        ))
+    }
+}
+
+/// The same numbers, if all are small and whole, as those of `floor` are. As keys, the two zeros are equal.
+fn whole_numbers(floats: &[f64]) -> Option<Ints> {
+    /// Adding this rounds a small float, and leaves the result in the low bits.
+    const ROUNDER: f64 = (3u64 << 51) as f64;
+    let are_whole = simd::bits(floats, |float| (float + ROUNDER - ROUNDER == float) & (float.abs() < 1e9));
+    (!are_whole.has_false()).then(|| Ints::new(simd::map(floats, |float| (float + ROUNDER).to_bits() as i32)))
 }
 
 impl Digit {
-    fn new(column: &Column, first: i64, count: usize) -> Self {
-        let slots = || Ints::new((0..count as i64).map(|at| first + at).collect::<Vec<_>>());
-        let values = match column.values() {
-            Values::Int(_) => Values::Int(slots()),
-            Values::Dictionary(_, dictionary) => Values::Dictionary(slots(), dictionary.clone()),
+    fn new(column: &Column, &Slots { ref ints, first, count, nulls }: &Slots) -> Self {
+        let slots = || Vec::from_iter((0..count as i64).map(|at| first + at));
+        let values = || match column.values() {
+            Values::Int(_) => Values::Int(Ints::new(slots())),
+            Values::Float(_) => Values::Float(slots().into_iter().map(|slot| slot as f64).collect()),
+            Values::Dictionary(_, dictionary) => Values::Dictionary(Ints::new(slots()), dictionary.clone()),
             _ => Values::Bool(BooleanBuffer::from(vec![false, true])),
         };
-        let columns = vec![Column::new(column.data_type().clone(), values, None)];
-        Self { columns, values: count, has_null: column.nulls().is_some() }
+        let listed =
+            if ints.is_some() { Column::new(column.data_type().clone(), values(), None) } else { column.slice(0, 1) };
+        Self { columns: vec![listed], values: count, has_null: nulls.is_some() }
     }
-}
-
-fn append_digit(codes: &mut [i16], column: &Column, first: i64, radix: i16) {
-    let slots = match column.values() {
-        Values::Int(slots) | Values::Dictionary(slots, _) => slots.clone(),
-        _ => bools_as_ints(column.bools().expect("only these three have a range of slots")),
-    };
-    with_ints!(slots, |slots| {
-        simd::vectorised(
-            #[inline(always)]
-            |_| {
-                for (code, slot) in codes.iter_mut().zip(slots) {
-                    *code = *code * radix + (slot.wide() as i16).wrapping_sub(first as i16);
-                }
-            },
-        );
-        for row in column.nulls().map(|nulls| !nulls.inner()).iter().flat_map(BooleanBuffer::set_indices) {
-            codes[row] += radix - 1 - (slots[row].wide() - first) as i16;
-        }
-    })
-}
-
-fn tally(codes: &Ints, count: usize) -> Arc<[u32]> {
-    // A pass in vector instructions costs about a fortieth of counting row by row.
-    if with_ints!(codes, |codes| count * size_of_val(codes) <= 32 * codes.len()) {
-        fn rows<T: Int>(codes: &[T], wanted: T) -> u32 {
-            simd::count_set(&simd::bits(codes, move |code| code == wanted)) as u32
-        }
-        return (0..count as i64).map(|code| with_ints!(codes, |codes| rows(codes, Int::wrap(code)))).collect();
-    }
-    // Neighbours often have one code. With a counter each, an increment need not wait for the one before.
-    let mut counters = vec![[0u32; 4]; count];
-    with_ints!(codes, |codes| {
-        let (fours, rest) = codes.as_chunks::<4>();
-        for four in fours {
-            (0..4).for_each(|at| counters[four[at].wide() as usize][at] += 1);
-        }
-        rest.iter().for_each(|code| counters[code.wide() as usize][0] += 1);
-    });
-    counters.iter().map(|four| four.iter().sum()).collect()
 }

@@ -6,10 +6,13 @@
 use baton_columns::{Batch, Column, simd};
 
 use super::{Id, Words};
-use crate::order::radix;
+use crate::order::{Buckets, radix};
 
 /// A bit for each possible key is used while that takes no more memory than sorting would.
 const MOST_BITS_PER_ROW: usize = 64;
+
+/// Keys of so few bits are sorted in one pass.
+const MOST_COUNTED_BITS: u32 = 14;
 
 /// A bucket has at least so many rows on average, and is told by at most so many bits.
 const BUCKET_ROWS: usize = 2048;
@@ -36,10 +39,14 @@ impl PackedKeys {
     }
 
     /// The rows of all batches, counted from the first, in the order of their keys.
-    pub fn sorted_rows(&self) -> Vec<u64> {
-        let (mut sorted, mask) = (self.sorted(), (1 << self.row_bits) - 1);
-        sorted.iter_mut().for_each(|word| *word &= mask);
-        sorted
+    pub fn sorted_rows(&self) -> Vec<u32> {
+        if self.words.bits() <= MOST_COUNTED_BITS {
+            let mut keys = Vec::with_capacity(self.rows);
+            self.packed().for_each(|words| simd::extend(&mut keys, &words, |word| word as u32));
+            return Buckets::new(&keys, 1 << self.words.bits()).rows;
+        }
+        let mask = (1 << self.row_bits) - 1;
+        simd::map(&self.sorted(), move |word| (word & mask) as u32)
     }
 
     /// For each batch, the rank of each row's key among the distinct keys; and those, ascending.

@@ -75,12 +75,15 @@ impl Layers {
     /// The row of each group, if `mask` has just one.
     fn only_rows(&self, mask: &BooleanBuffer) -> Option<Selection> {
         (self.count > 1 && simd::count_set(mask) == self.groups).then_some(())?;
-        let mut rows = vec![-1; self.groups];
-        for first in (0..mask.len()).step_by(self.groups) {
-            rows = simd::blend(&mask.slice(first, self.groups), Side::Constant(first as i32), Side::Slots(&rows));
+        let mut layers = vec![-1; self.groups];
+        for layer in 0..self.count {
+            let (own, layer) = (mask.slice(layer * self.groups, self.groups), i16::try_from(layer).ok()?);
+            layers = simd::blend(&own, Side::Constant(layer), Side::Slots(&layers));
         }
-        (!simd::bits(&rows, |row| row < 0).has_true()).then_some(())?;
-        rows.iter_mut().zip(0..).for_each(|(row, group)| *row += group);
+        (!simd::bits(&layers, |layer| layer < 0).has_true()).then_some(())?;
+        let (count, groups) = (self.groups as i32, Vec::from_iter(0..self.groups as i32));
+        let row = move |layer: i16, group: i32| i32::from(layer) * count + group;
+        let rows = simd::zip(Side::Slots(&layers), Side::Slots(&groups), self.groups, row);
         Some(Selection::from_ints(Ints::bounded(rows, 0, mask.len() as i64 - 1), None))
     }
 }

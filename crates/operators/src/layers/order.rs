@@ -2,8 +2,9 @@
 
 use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
 use baton_columns::{
-    Column, Ints,
+    Column, Int, Ints,
     simd::{self, Side},
+    with_ints,
 };
 
 use super::Layers;
@@ -26,6 +27,16 @@ impl Layers {
                         true => self.best(floats, |best, next| (next > best) | next.is_nan(), ties),
                     }
                 }
+                _ if let Some(ints) = column.ints().filter(|_| column.nulls().is_none()) => with_ints!(ints, |slots| {
+                    let worst = Side::Constant(Int::wrap(if direction.descending { ints.min() } else { ints.max() }));
+                    let left = firsts.has_false().then(|| simd::blend(&firsts, Side::Slots(slots), worst));
+                    let slots = left.as_deref().unwrap_or(slots);
+                    &firsts
+                        & &match direction.descending {
+                            false => self.best(slots, |best, next| next < best, |a, b| a == b),
+                            true => self.best(slots, |best, next| next > best, |a, b| a == b),
+                        }
+                }),
                 _ => {
                     let Some(standings) = standings(column, direction) else { break };
                     let standings = simd::blend(&firsts, Side::Slots(&standings), Side::Constant(i64::MAX));
@@ -83,17 +94,8 @@ impl Layers {
         yields_to: impl Fn(T, T) -> bool + Copy,
         ties: impl Fn(T, T) -> bool + Copy,
     ) -> BooleanBuffer {
-        let mut best = values[..self.groups].to_vec();
-        for layer in values.chunks(self.groups).skip(1) {
-            simd::vectorised(
-                #[inline(always)]
-                |_| {
-                    for (best, &next) in best.iter_mut().zip(layer) {
-                        *best = std::hint::select_unpredictable(yields_to(*best, next), next, *best);
-                    }
-                },
-            );
-        }
+        let better = move |best, next| std::hint::select_unpredictable(yields_to(best, next), next, best);
+        let best = self.fold(values, |value| value, better);
         let mut rows = BooleanBufferBuilder::new(values.len());
         for layer in values.chunks(self.groups) {
             rows.append_buffer(&simd::zip_bits(Side::Slots(layer), Side::Slots(&best), self.groups, ties));

@@ -5,8 +5,9 @@ use std::cmp::Ordering;
 use arrow::{
     array::{Array, ArrayRef, make_comparator},
     compute::{SortOptions, sort_to_indices},
+    datatypes::DataType,
 };
-use baton_columns::{Column, Int, Ints, Kernels, Values, simd, with_ints};
+use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, simd, with_ints};
 use baton_functions::ordering::{canonical, fixed_ordinals};
 use baton_plan::SortKey;
 
@@ -68,6 +69,16 @@ impl Digits {
         }
         self.bits += less_significant.bits;
     }
+}
+
+/// [`fixed_ordinals`], or the ranks of texts with a small dictionary, which mean nothing in another batch.
+pub(crate) fn batch_ordinals(column: &Column, splits_zeros: bool) -> Option<Ints> {
+    const ROWS_PER_TEXT: usize = 16;
+    let Values::Dictionary(codes, dictionary) = column.values() else { return fixed_ordinals(column, splits_zeros) };
+    let texts = Some(dictionary.values()).filter(|texts| (1..=codes.len() / ROWS_PER_TEXT).contains(&texts.len()))?;
+    let ranks = ranks_by(texts.len(), |a, b| texts.value(a).cmp(texts.value(b)));
+    let rows = Selection::from_ints(codes.clone(), column.nulls().cloned());
+    Column::from_ints(DataType::Int32, ranks, None).take(&rows).ints().cloned()
 }
 
 /// Compares each distinct text only once, unless they are long.

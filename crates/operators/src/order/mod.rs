@@ -12,7 +12,7 @@ use std::ops::Range;
 use baton_columns::{Column, Kernels, Selection, is_stored_as_ints};
 use baton_plan::has_floats;
 pub(crate) use buckets::Buckets;
-pub(crate) use digits::{Digits, Direction};
+pub(crate) use digits::{Digits, Direction, batch_ordinals};
 use packing::Packing;
 pub(crate) use presorted::{Presorted, changes_if_sorted};
 

@@ -8,6 +8,8 @@ use super::{presorted::neighbours, radix};
 
 /// With so many values, a pass over them in vector instructions repays its start.
 const MANY: usize = 128;
+/// So few are best sorted by comparing each with each.
+const FEW: usize = 48;
 
 /// The value may lose its lowest bits.
 #[derive(Clone, Copy)]
@@ -57,7 +59,9 @@ impl Packing {
                 }
             }
         }
-        if sorted == words.len() && self.kernels == Kernels::Fast {
+        if sorted == words.len() && sorted <= FEW && self.kernels == Kernels::Fast {
+            sort_few(words);
+        } else if sorted == words.len() && self.kernels == Kernels::Fast {
             radix::sort(words, spare, self.place_bits, self.value_bits);
         } else {
             words[..sorted].sort_unstable();
@@ -86,5 +90,38 @@ impl Packing {
             }
             start += run.len();
         }
+    }
+}
+
+/// A word's place is the number of lesser ones, which takes no branch to count. No two are equal.
+fn sort_few(words: &mut [u64]) {
+    simd::vectorised(
+        #[inline(always)]
+        move |_| {
+            let (mut all, count) = ([0; FEW], words.len());
+            all[..count].copy_from_slice(words);
+            for (step, &own) in all.as_chunks::<16>().0[..count.div_ceil(16)].iter().enumerate() {
+                let mut places = [0; 16];
+                for &other in &all[..count] {
+                    // Keeps the compiler from vectorising the outer loop.
+                    std::hint::black_box(());
+                    for at in 0..16 {
+                        places[at] += usize::from(other < own[at]);
+                    }
+                }
+                all[16 * step..count].iter().zip(places).for_each(|(&word, place)| words[place] = word);
+            }
+        },
+    )
+}
+
+#[test]
+fn few_words_are_sorted() {
+    for count in 0..=FEW as u64 {
+        let mut words = Vec::from_iter((0..count).map(|at| at.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let mut want = words.clone();
+        want.sort();
+        sort_few(&mut words);
+        assert_eq!(words, want);
     }
 }

@@ -8,10 +8,9 @@ use baton_columns::{
     simd::{self, Side},
     with_ints,
 };
-use baton_functions::ordering::fixed_ordinals;
 use baton_plan::has_floats;
 
-use super::{Buckets, Direction, Order};
+use super::{Buckets, Direction, Order, batch_ordinals};
 use crate::{Result, keys::Id};
 
 /// An [`Order`] of all rows, which is not made until some row is found out of its place.
@@ -42,7 +41,7 @@ impl Presorted {
                 keys.next();
             } else {
                 let rows = ties.len() + 1;
-                let buckets = Buckets { starts: self.starts(), ..Buckets::single(rows) };
+                let buckets = Buckets { starts: simd::run_bounds(&self.changes()), ..Buckets::single(rows) };
                 *self = Self::Moved(Order::new(&buckets, usize::MAX, Kernels::Fast));
             }
         }
@@ -62,19 +61,12 @@ impl Presorted {
         }
     }
 
-    /// The places whose row does not tie with the one before, and then the number of rows.
-    pub fn starts(&self) -> Vec<u32> {
-        let ends = match self {
+    /// For each place but the last, whether its row does not tie with the next.
+    pub fn changes(&self) -> BooleanBuffer {
+        match self {
             Self::InPlace(ties) => !ties,
             Self::Moved(order) => simd::bits(&order.is_tied()[1..], |is_tied| !is_tied),
-        };
-        let mut starts = Vec::with_capacity(ends.count_set_bits() + 2);
-        starts.push(0);
-        with_ints!(Selection::from_mask(&ends).positions(), |ends| {
-            simd::extend(&mut starts, ends, |end| baton_columns::Int::wide(end) as u32 + 1)
-        });
-        starts.push(ends.len() as u32 + 1);
-        starts
+        }
     }
 
     /// The rows in order, unless they are so already.
@@ -101,11 +93,12 @@ fn ties_if_sorted(ties: &BooleanBuffer, column: &Column, direction: Direction) -
         let is_sorted = ties.set_indices().all(|row| earlier.value(row) <= later.value(row));
         return is_sorted.then(|| cmp::eq(&earlier, &later).ok().map(|equal| ties & equal.values()))?;
     }
-    let ordinals = fixed_ordinals(column, direction.splits_zeros).filter(|_| column.nulls().is_none())?;
+    let ordinals = batch_ordinals(column, direction.splits_zeros).filter(|_| column.nulls().is_none())?;
     with_ints!(ordinals, |slots| {
-        let misplaced =
-            if direction.descending { neighbours(slots, |a, b| a < b) } else { neighbours(slots, |a, b| a > b) };
-        (!(ties & &misplaced).has_true()).then(|| ties & &neighbours(slots, |a, b| a == b))
+        let ahead =
+            if direction.descending { neighbours(slots, |a, b| a > b) } else { neighbours(slots, |a, b| a < b) };
+        let left = ties & &!&ahead;
+        (!left.has_true() || (ties & &neighbours(slots, |a, b| a == b)) == left).then_some(left)
     })
 }
 

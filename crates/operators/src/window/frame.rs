@@ -93,7 +93,9 @@ fn counted(units: WindowFrameUnits, steps: i64, side: Side, layout: &Layout) -> 
         (WindowFrameUnits::Rows, ..) => step(&layout.rows, layout.partitions.starts(), layout.partitions.ends()),
         (_, 0, Side::Start) => layout.peers.starts().to_vec(),
         (_, 0, Side::End) => layout.peers.ends().to_vec(),
-        _ => look_up(&layout.peers.bounds, &step(layout.peers.numbers(), &layout.first_groups(), &layout.end_groups())),
+        _ => {
+            look_up(layout.peers.bounds(), &step(layout.peers.numbers(), &layout.first_groups(), &layout.end_groups()))
+        }
     }
 }
 
@@ -124,7 +126,7 @@ fn measured(
 fn merged(key: &RangeKey, offset: &ArrayRef, is_ahead: bool, side: Side, layout: &Layout) -> Option<Vec<u32>> {
     let (values, offset) = whole_numbers(key, offset).filter(|_| key.values.null_count() == 0)?;
     let stride = values.max().checked_sub(values.min())?.checked_add(offset.checked_abs()?)?.checked_add(1)?;
-    stride.checked_mul(layout.partitions.bounds.len() as i64)?;
+    stride.checked_mul(layout.partitions.bounds().len() as i64)?;
     let (flip, first) = if key.options.descending { (-1, !values.max()) } else { (0, values.min()) };
     let bases = simd::map(layout.partitions.numbers(), move |number| i64::from(number) * stride);
     let mut places = zip(&values.to_buffer::<i64>(), &bases, move |value, base| (value ^ flip) - first + base);
@@ -144,7 +146,7 @@ fn merged(key: &RangeKey, offset: &ArrayRef, is_ahead: bool, side: Side, layout:
 fn search(layout: &Layout, side: Side, compare: impl Fn(usize, usize) -> Ordering) -> Vec<u32> {
     let (starts, ends) = (layout.partitions.starts(), layout.partitions.ends());
     let (mut edges, mut edge) = (Vec::with_capacity(starts.len()), 0);
-    for peers in layout.peers.bounds.windows(2) {
+    for peers in layout.peers.bounds().windows(2) {
         let row = peers[0] as usize;
         let is_before = |other: u32| match compare(other as usize, row) {
             Ordering::Equal => side == Side::End,

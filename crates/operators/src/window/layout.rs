@@ -5,11 +5,9 @@
 
 use std::cell::OnceCell;
 
+use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
 use baton_columns::simd;
 pub(super) use baton_functions::{look_up, zip};
-
-/// Stretches of at least this many rows on average are filled one by one.
-const LONG_ROWS: usize = 32;
 
 pub(super) struct Layout {
     /// Each row's own number.
@@ -20,16 +18,17 @@ pub(super) struct Layout {
 
 /// A cut of all rows into stretches.
 pub(super) struct Stretches {
-    /// The first row of each, and then the number of rows.
-    pub bounds: Vec<u32>,
+    /// For each row but the last, whether it ends one.
+    changes: BooleanBuffer,
+    bounds: OnceCell<Vec<u32>>,
     numbers: OnceCell<Vec<u32>>,
     starts: OnceCell<Vec<u32>>,
     ends: OnceCell<Vec<u32>>,
 }
 
 impl Layout {
-    /// Both lists are [`Stretches::bounds`].
-    pub fn new(partitions: Vec<u32>, peers: Vec<u32>) -> Self {
+    /// Both are [`Stretches::changes`].
+    pub fn new(partitions: BooleanBuffer, peers: BooleanBuffer) -> Self {
         let (partitions, peers) = (Stretches::new(partitions), Stretches::new(peers));
         Self { rows: (0..partitions.rows() as u32).collect(), partitions, peers }
     }
@@ -47,52 +46,49 @@ impl Layout {
 }
 
 impl Stretches {
-    fn new(bounds: Vec<u32>) -> Self {
-        Self { bounds, numbers: OnceCell::new(), starts: OnceCell::new(), ends: OnceCell::new() }
+    fn new(changes: BooleanBuffer) -> Self {
+        let (bounds, numbers, starts, ends) = Default::default();
+        Self { changes, bounds, numbers, starts, ends }
+    }
+
+    /// The first row of each, and then the number of rows.
+    pub fn bounds(&self) -> &[u32] {
+        self.bounds.get_or_init(|| simd::run_bounds(&self.changes))
     }
 
     /// For each row, how many stretches come before its own.
     pub fn numbers(&self) -> &[u32] {
-        self.numbers.get_or_init(|| {
-            let mut numbers = vec![0; self.rows()];
-            self.bounds[1..self.count()].iter().for_each(|&start| numbers[start as usize] = 1);
-            let mut number = 0;
-            for slot in &mut numbers {
-                number += *slot;
-                *slot = number;
-            }
-            numbers
-        })
+        self.numbers.get_or_init(|| simd::run_numbers(&self.changes))
     }
 
     /// For each row, the first of its stretch.
     pub fn starts(&self) -> &[u32] {
-        self.starts.get_or_init(|| self.spread(&self.bounds[..self.count()]))
+        self.starts.get_or_init(|| simd::run_firsts(&self.changes))
     }
 
     /// For each row, the first after its stretch.
     pub fn ends(&self) -> &[u32] {
-        self.ends.get_or_init(|| self.spread(&self.bounds[1..]))
+        self.ends.get_or_init(|| match self.changes.has_false() {
+            true => look_up(&self.bounds()[1..], self.numbers()),
+            false => (1..self.rows() as u32 + 1).collect(),
+        })
     }
 
-    fn count(&self) -> usize {
-        self.bounds.len() - 1
+    /// For each row, whether the one `offset` further on is in its stretch. That is fewer than all rows, and takes a pass
+    /// over a bitmap for each.
+    pub fn reaches(&self, offset: i64) -> BooleanBuffer {
+        let distance = offset.unsigned_abs() as usize;
+        let pairs = self.rows() - distance;
+        let crosses =
+            (0..distance).fold(BooleanBuffer::new_unset(pairs), |any, at| &any | &self.changes.slice(at, pairs));
+        let mut reaches = BooleanBufferBuilder::new(self.rows());
+        reaches.append_n(if offset < 0 { distance } else { 0 }, false);
+        reaches.append_buffer(&!&crosses);
+        reaches.append_n(self.rows() - reaches.len(), false);
+        reaches.finish()
     }
 
     fn rows(&self) -> usize {
-        self.bounds[self.count()] as usize
-    }
-
-    /// Gives each row the value of its stretch.
-    fn spread(&self, values: &[u32]) -> Vec<u32> {
-        if self.count() == self.rows() {
-            return values.to_vec();
-        }
-        if self.count() * LONG_ROWS > self.rows() {
-            return look_up(values, self.numbers());
-        }
-        let mut spread = Vec::with_capacity(self.rows());
-        values.iter().zip(&self.bounds[1..]).for_each(|(&value, &end)| spread.resize(end as usize, value));
-        spread
+        self.changes.len() + 1
     }
 }

@@ -72,6 +72,17 @@ impl WindowSpec {
         }
     }
 
+    /// `rows` with the results beside them, if their partitions can be told apart without a table.
+    fn of_whole_partitions(&self, rows: &Batch, next: &mut Downstream) -> Result<Option<Batch>> {
+        if self.takes_layers
+            && let Some(results) = self.of_layers(rows, next.iteration)?
+        {
+            return Ok(Some(results));
+        }
+        let key = self.partition_by.evaluate_unless_wide(rows, next.iteration)?;
+        Piece::if_sorted(rows, &key).map(|piece| self.evaluate(&piece, next)).transpose()
+    }
+
     /// The rows of `piece`, with the results beside them.
     fn evaluate(&self, piece: &Piece, next: &mut Downstream) -> Result<Batch> {
         let iteration = next.iteration;
@@ -99,9 +110,9 @@ impl WindowSpec {
     /// The rows in the window's order, unless they are in it already; and where its partitions and peers then lie.
     fn sort(&self, piece: &Piece, order_by: &[Column], iteration: &Iteration) -> Result<(Option<Selection>, Layout)> {
         let mut order = Presorted::by_ids(&piece.ids, piece.partitions, self.kernels);
-        let partitions = order.starts();
+        let partitions = order.changes();
         order.refine(order_by.iter().cloned().zip(self.window.order_by.iter().map(Direction::of)))?;
-        let layout = Layout::new(partitions, order.starts());
+        let layout = Layout::new(partitions, order.changes());
         // Even with no column left to break a tie, peers may differ in the sign of a zero among their keys.
         if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(WindowCall::tells_peers_apart) {
             let tie_breakers = || self.window.tie_breakers.iter().map(|&position| piece.rows.column(position));
@@ -218,7 +229,8 @@ impl Operation for Window {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        if self.spec.takes_layers && self.first.is_none() && self.rows.is_empty() {
+        if self.spec.is_streaming && self.spec.kernels == Kernels::Fast && self.first.is_none() && self.rows.is_empty()
+        {
             self.first = Some(batch);
             return Ok(());
         }
@@ -231,7 +243,7 @@ impl Operation for Window {
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
         if let Some(first) = &self.first
-            && let Some(results) = unless_wide(self.spec.of_layers(first, next.iteration))?
+            && let Some(results) = unless_wide(self.spec.of_whole_partitions(first, next))?
         {
             self.first = None;
             return next.emit(results).map(|()| true);

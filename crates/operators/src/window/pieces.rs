@@ -8,7 +8,7 @@ use super::layout::look_up;
 use crate::{
     Result,
     keys::{Id, KeyTable},
-    order::Buckets,
+    order::{Buckets, changes_if_sorted},
 };
 
 /// A piece has at most so many rows, unless it is one partition.
@@ -95,6 +95,13 @@ impl Piece {
         let (first, partitions) = (ids.min() as i32, (ids.max() - ids.min()) as usize + 1);
         let rows = Batch::new(all.columns()[..all.columns().len() - 1].to_vec(), all.rows());
         Self { rows, ids: simd::map(&ids.to_buffer::<i32>(), move |id| (id - first) as Id), partitions }
+    }
+
+    /// These rows, if they are enough for a piece, and ascend by the key of their partitions.
+    pub fn if_sorted(rows: &Batch, key: &[Column]) -> Option<Self> {
+        let begins = (rows.rows() >= PIECE_ROWS / 4).then(|| changes_if_sorted(key, rows.rows()))??;
+        let ids = simd::run_numbers(&begins.slice(1, rows.rows() - 1));
+        Some(Self { rows: rows.clone(), partitions: ids[ids.len() - 1] as usize + 1, ids })
     }
 
     pub fn can_be_halved(&self) -> bool {

@@ -5,7 +5,7 @@ use arrow::{
     datatypes::DataType,
 };
 use baton_columns::{
-    Column, Ints, Selection,
+    Column, Ints, Selection, Values,
     simd::{self, Side},
 };
 
@@ -16,6 +16,8 @@ use super::{
 
 /// Stands for no row, and is beyond every partition.
 const NO_ROW: u32 = u32::MAX;
+/// A shift by fewer rows moves the whole column.
+const NEAR_ROWS: usize = 32;
 
 pub(super) fn row_number(layout: &Layout) -> Column {
     counted_from(&layout.rows, layout.partitions.starts())
@@ -40,7 +42,7 @@ pub(super) fn cume_dist(layout: &Layout) -> Column {
 /// The tiles differ by at most one row, and the larger ones come first.
 pub(super) fn ntile(layout: &Layout, tiles: u64) -> Column {
     let mut numbers = Vec::with_capacity(layout.rows.len());
-    for rows in layout.partitions.bounds.windows(2).map(|ends| (ends[1] - ends[0]) as usize) {
+    for rows in layout.partitions.bounds().windows(2).map(|ends| (ends[1] - ends[0]) as usize) {
         let tiles = tiles.clamp(1, rows as u64) as usize;
         let (size, larger_tiles) = (rows / tiles, rows % tiles);
         for tile in 0..tiles {
@@ -52,6 +54,17 @@ pub(super) fn ntile(layout: &Layout, tiles: u64) -> Column {
 
 /// The value `offset` rows on, or the row's own default if that is outside its partition.
 pub(super) fn shift(layout: &Layout, offset: i64, ignores_nulls: bool, values: &Column, defaults: &Column) -> Column {
+    let (rows, distance) = (values.rows(), offset.unsigned_abs() as usize);
+    if distance < rows.min(NEAR_ROWS)
+        && !ignores_nulls
+        && defaults.as_constant().is_some_and(|default| default.is_null())
+        && matches!(values.values(), Values::Int(_) | Values::Float(_))
+    {
+        let first = if offset < 0 { rows - distance } else { distance };
+        let moved = Column::concat(&[values.slice(first, rows - first), values.slice(0, first)]);
+        let nulls = NullBuffer::union(moved.nulls(), Some(&layout.partitions.reaches(offset).into()));
+        return Column::new(moved.data_type().clone(), moved.values().clone(), nulls);
+    }
     let sources = step(&layout.rows, 0, offset, values.nulls().filter(|_| ignores_nulls));
     let is_inside = within(&sources, layout.partitions.starts(), layout.partitions.ends());
     if defaults.as_constant().is_some_and(|default| default.is_null()) {

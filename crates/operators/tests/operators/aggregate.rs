@@ -180,6 +180,40 @@ fn float_sums_over_short_runs_are_those_of_the_plain_kernels() {
 }
 
 #[test]
+fn keys_that_are_constant_or_in_runs_or_whole_floats_group_as_with_the_plain_kernels() {
+    for_seeds(200, |random| {
+        let types = any_types(random, 4..5);
+        let values = Table::random(random, types, 300);
+        let Some(batch) = values.batches(random).into_iter().next() else { return };
+        let key_types = [(); 2].map(|()| [DataType::Int64, DataType::Float64].choose(random).unwrap().clone());
+        let input = Vec::from_iter((0..3).map(|_| {
+            let rows = random.random_range(200..3000);
+            let any_rows = Selection::new((0..rows).map(|_| random.random_range(0..batch.rows() as u32)).collect());
+            let keys = key_types.clone().map(|key_type| {
+                let odd = *[Some(-0.0), Some(-0.0), Some(9.0), Some(0.5), Some(3e9), Some(f64::NAN), None]
+                    .choose(random)
+                    .unwrap();
+                let (run_rows, mut keys) = (*[1, 1, 7, 40, 300].choose(random).unwrap(), Vec::new());
+                while keys.len() < rows {
+                    let key = *[Some(0.0), Some(1.0), Some(-2.0), odd].choose(random).unwrap();
+                    keys.resize(rows.min(keys.len() + random.random_range(1..2 * run_rows)), key);
+                }
+                let keys = Column::from_arrow(
+                    &arrow::compute::cast(&arrow::array::Float64Array::from(keys), &key_type).unwrap(),
+                );
+                if random.random_bool(0.3) { keys.repeat(0, rows) } else { keys }
+            });
+            Batch::new([batch.take(&any_rows).columns(), &keys].concat(), rows)
+        }));
+        let keys = key_types.into_iter().zip(4..).map(|(key_type, at)| Expr::column(at, key_type)).collect();
+        let calls = values.columns(0..4).into_iter().map(|value| model::any_call(random, value, false)).collect();
+        let chain = Chain::new(vec![Operator::Aggregate(Aggregation { keys, calls })]);
+        let [fast, plain] = KERNELS.map(|kernels| chain.outputs(kernels, input.clone()).map(digest).ok());
+        assert_eq!(fast, plain);
+    });
+}
+
+#[test]
 fn sums_of_mostly_zeros() {
     for_seeds(30, |random| {
         let spread = [3, 1 << 40][random.random_range(0..2)];

@@ -112,3 +112,25 @@ fn a_shard_is_arranged_by_the_key_that_the_loop_groups_it_by() {
         assert_same_rows(rows, table.rows);
     });
 }
+
+#[test]
+fn a_shard_is_arranged_in_the_descending_order_of_a_window() {
+    let table = Table::of_ints((0..3000).map(|row| [row % 7, row * 7919 % 1000 - 300]));
+    let order_by = vec![baton_plan::SortKey { value: table.column(1), descending: true, nulls_first: true }];
+    let window = baton_plan::Window {
+        partition_by: table.columns(0..1),
+        domain: vec![],
+        order_by,
+        tie_breakers: vec![],
+        pruned: None,
+        calls: vec![],
+    };
+    for_seeds(10, |random| {
+        let mut plan = with_prepared_table(Chain::new(vec![Operator::Window(window.clone())]).plan(), &table.types);
+        plan.stages[0].source = Source::Table(0);
+        let arranged = Program::with_kernels(Arc::new(plan), Kernels::Fast).arrange(0, table.batches(random));
+        let mut want = table.rows.clone();
+        want.sort_by(|a, b| model::compare_rows(&a[..1], &b[..1]).then(model::compare_rows(&b[1..], &a[1..])));
+        assert_eq!(Vec::from_iter(arranged.iter().flat_map(rows_of)), want);
+    });
+}

@@ -8,7 +8,7 @@ use std::sync::{
 };
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_columns::{Batch, Column, Ints, Iteration, Kernels, RuleCache};
+use baton_columns::{Batch, Column, Ints, Iteration, Kernels, RuleCache, Selection};
 use baton_operators::{KeyCache, Output, Part, Program, Reservation};
 use baton_plan::*;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom, seq::SliceRandom};
@@ -276,6 +276,63 @@ fn a_large_sorted_shard_is_streamed_and_sent_in_pieces() {
         for version in 1..=3 {
             grouped.check(version, [&batches; 2].map(Vec::as_slice), None);
             sent.check(version, [&filtered(random, &batches); 2].map(Vec::as_slice), None);
+        }
+    });
+}
+
+#[test]
+fn a_window_over_a_large_sorted_shard() {
+    for_seeds(40, |random| {
+        let (table, batches) = (Table::of_ints::<3>([]), large_sorted_shard(random, 12_000));
+        let calls = (0..4).map(|_| crate::window::any_call(random, table.column(2), Some(&DataType::Int64))).collect();
+        let (partition_by, order_by) = (table.columns(0..1), table.any_order(random, 1..2));
+        let window = Window { partition_by, domain: vec![], order_by, tie_breakers: vec![2], pruned: None, calls };
+        let (chain, reuse) =
+            (Chain::new(vec![Operator::Window(window)]), Reuse { is_streaming: true, ..Reuse::default() });
+        Stages::new(&chain, &table.types, Scope::Once, &reuse).check(1, [&batches; 2].map(Vec::as_slice), None);
+    });
+}
+
+#[test]
+fn totals_and_best_rows_of_layers() {
+    for_seeds(300, |random| {
+        let types = any_types(random, 3..4);
+        let values = Table::random(random, types, 300);
+        let Some(batch) = values.batches(random).into_iter().next() else { return };
+        let (groups, layers) = (random.random_range(2..200), random.random_range(1..6));
+        let ids = Column::from_ints(DataType::Int64, Ints::new(Vec::from_iter(0..groups as i64)), None);
+        let any_rows = (0..groups * layers).map(|_| random.random_range(0..batch.rows() as u32)).collect();
+        let columns =
+            [&[ids.take(&Selection::cycle(groups, layers))], batch.take(&Selection::new(any_rows)).columns()].concat();
+        let table = Table { types: columns.iter().map(|column| column.data_type().clone()).collect(), rows: vec![] };
+        let (input, keys) = ([Batch::new(columns, groups * layers)], table.columns(0..1));
+        let calls = table.columns(1..4).into_iter().map(|value| model::any_call(random, value, false)).collect();
+        let order_by = table.any_order(random, 1..4);
+        let rank = WindowCall {
+            function: WindowFunction::Rank,
+            frame: datafusion_expr::WindowFrame::new(Some(false)),
+            data_type: DataType::Int64,
+        };
+        let is_first = ExprKind::Binary(
+            datafusion_expr::Operator::Eq,
+            Expr::column(4, DataType::Int64).into(),
+            Expr::literal(1i64.into()).into(),
+        );
+        let best = vec![
+            Operator::PartialTopK { keys: keys.clone(), order_by: order_by.clone(), limit: Limit::Rows(1) },
+            Operator::Window(Window {
+                partition_by: keys.clone(),
+                domain: vec![],
+                order_by,
+                tie_breakers: vec![],
+                pruned: None,
+                calls: vec![rank],
+            }),
+            Operator::Filter(Expr { kind: is_first, data_type: DataType::Boolean }),
+        ];
+        for operators in [vec![Operator::Aggregate(Aggregation { keys, calls })], best] {
+            let reuse = Reuse { is_streaming: true, ..Reuse::default() };
+            Stages::new(&Chain::new(operators), &table.types, Scope::Once, &reuse).check(1, [&input; 2], None);
         }
     });
 }

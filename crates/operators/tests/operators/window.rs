@@ -31,7 +31,7 @@ fn any_frame(random: &mut StdRng, first_key: Option<&DataType>) -> WindowFrame {
     WindowFrame::new_bounds(units, bound(Bound::Preceding), bound(Bound::Following))
 }
 
-fn any_call(random: &mut StdRng, value: Expr, first_key: Option<&DataType>) -> WindowCall {
+pub fn any_call(random: &mut StdRng, value: Expr, first_key: Option<&DataType>) -> WindowCall {
     use WindowFunction::*;
     let own_type = value.data_type.clone();
     let (function, data_type) = match random.random_range(0..8) {

@@ -8,7 +8,10 @@ use arrow::{
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DataType, Decimal256Type, i256},
 };
-use baton_columns::Column;
+use baton_columns::{
+    Column,
+    simd::{self, Side},
+};
 use baton_expr::EvalError;
 
 use crate::{
@@ -24,7 +27,9 @@ pub(super) fn float_results(
     counts: Option<&[i64]>,
     nulls: Option<NullBuffer>,
 ) -> Result<Column> {
-    sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum /= count.max(1) as f64);
+    if let Some(counts) = counts {
+        sums = simd::zip(Side::Slots(&sums), Side::Slots(counts), sums.len(), |sum, count| sum / count.max(1) as f64);
+    }
     let results = Column::from_floats(sums, nulls);
     match &call.result {
         DataType::Float64 => Ok(results),

@@ -13,10 +13,9 @@ use crate::{
     Frames, Result, Signature,
     exact::{
         FloatSum, UnroundedSums, WideSum, float_terms,
-        grid::{Grid, accumulate, exponents, minus},
+        grid::{Grid, exponents},
         wide_terms,
     },
-    look_up,
     ordering::fixed_ordinals,
     unrounded_sum_type, zip,
 };
@@ -92,14 +91,14 @@ fn on_grid(frames: &Frames, terms: &[f64]) -> Option<Vec<f64>> {
     // The parts of any frame must fit in a float.
     let part_bits = 52 - u64::from(terms.len().max(4).next_power_of_two().ilog2());
     let grid = Grid::new(*exponents(terms).end(), part_bits).filter(|grid| !grid.with_remainder(terms).has_true())?;
-    let mut totals = vec![[0; 2]; terms.len() + 1];
-    grid.cut_each(terms, &mut totals);
-    accumulate(&mut totals);
-    let (ends, starts) = (look_up(&totals, frames.ends), look_up(&totals, frames.starts));
-    Some(zip(&ends, &starts, move |end, start| {
-        let [coarse, fine] = grid.values(minus(end, start));
-        coarse + fine
-    }))
+    let (mut totals, mut total) = (Vec::with_capacity(terms.len() + 1), [0.0; 2]);
+    totals.push(total);
+    totals.extend(terms.iter().map(move |&term| {
+        let [coarse, fine] = grid.split(term);
+        total = [total[0] + coarse, total[1] + fine];
+        total
+    }));
+    Some(frames.between(&totals, |start, end| (end[0] - start[0]) + (end[1] - start[1])))
 }
 
 /// The rounded sum of each frame and of its partition's `earlier` sum, which is unrounded.

@@ -1,7 +1,8 @@
 //! The groups of some fixed rows: the number of each row's group, and the key of each number.
 
 use std::{
-    collections::HashMap,
+    borrow::Cow,
+    collections::{HashMap, HashSet},
     sync::{Arc, OnceLock},
 };
 
@@ -27,6 +28,8 @@ pub(super) struct Numbering {
     pub groups: usize,
     /// What the fixed calls came to, the first time that no filter had dropped a row.
     pub fixed_results: OnceLock<FixedResults>,
+    /// How many rows each group has in all batches.
+    sizes: OnceLock<Vec<i64>>,
 }
 
 /// The result or the state of each of some calls.
@@ -69,9 +72,9 @@ impl RowGroups {
         match (lineage.filter(|lineage| !lineage.is_whole()), &self.runs) {
             (None, Some(runs)) => take(runs),
             (None, None) => take(&as_codes_or_ids(numbers())),
-            (Some(lineage), Some(Grouping::Runs { groups, starts })) if lineage.is_filter() => {
+            (Some(lineage), Some(runs)) if lineage.is_filter() => {
                 let mask = lineage.mask().expect("the lineage is not whole");
-                take(&Grouping::Runs { groups: groups.clone(), starts: set_before(&mask, starts) })
+                take(&runs.take(&Selection::from_mask(&mask)))
             }
             (Some(lineage), _) => take(&as_codes_or_ids(&lineage.follow(numbers()))),
         }
@@ -83,21 +86,6 @@ impl RowGroups {
             _ => self.numbers.get().map_or(0, Column::bytes),
         }
     }
-}
-
-/// For each of `places`, how many bits of `mask` are set before it.
-fn set_before(mask: &BooleanBuffer, places: &[u32]) -> Vec<u32> {
-    // For each 32 bits: those, and above them how many are set before.
-    let (mut ranks, mut before) = (Vec::with_capacity(mask.len() / 32 + 2), 0);
-    for bits in mask.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> 32) as u32]) {
-        ranks.push(u64::from(before) << 32 | u64::from(bits));
-        before += bits.count_ones();
-    }
-    let (ranks, last) = (ranks.as_slice(), ranks.len() - 1);
-    simd::map(places, move |place| {
-        let rank = ranks[(place as usize / 32).min(last)];
-        (rank >> 32) as u32 + (rank as u32 & ((1 << (place % 32)) - 1)).count_ones()
-    })
 }
 
 fn as_column(numbers: Vec<Id>) -> Column {
@@ -151,13 +139,31 @@ impl Numbering {
         let fixed = |keys: Batch| Batch::new(keys.columns().iter().map(fixed_copy).collect(), keys.rows());
         let rows = numbers.into_iter().zip(runs).map(|(numbers, starts)| Arc::new(RowGroups::new(numbers, starts)));
         let (batches, keys) = (digests.into_iter().zip(rows).collect(), keys.into_iter().map(fixed).collect());
-        Ok(Self { batches, keys, groups, fixed_results: OnceLock::new() })
+        Ok(Self { batches, keys, groups, fixed_results: OnceLock::new(), sizes: OnceLock::new() })
+    }
+
+    /// How many rows each group has in some of its batches, which may repeat.
+    pub fn sizes(&self, batches: &[Arc<RowGroups>]) -> Cow<'_, [i64]> {
+        let count = || {
+            let mut sizes = vec![0; self.groups];
+            for rows in batches {
+                rows.with_grouping(None, |grouping| grouping.count(&mut sizes, |size, rows| *size += rows));
+            }
+            sizes
+        };
+        let different = batches.iter().map(Arc::as_ptr).collect::<HashSet<_>>().len();
+        if [batches.len(), different] == [self.batches.len(); 2] {
+            self.sizes.get_or_init(count).into()
+        } else {
+            count().into()
+        }
     }
 
     /// About how much memory it takes, with fixed results of so many bytes for each group.
     pub fn bytes(&self, group_bytes: usize) -> usize {
         let keys: usize = self.keys.iter().map(Batch::bytes).sum();
-        keys + self.batches.values().map(|rows| rows.bytes()).sum::<usize>() + group_bytes * self.groups
+        keys + self.batches.values().map(|rows| rows.bytes()).sum::<usize>()
+            + (group_bytes + size_of::<i64>()) * self.groups
     }
 }
 

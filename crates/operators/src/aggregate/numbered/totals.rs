@@ -51,7 +51,9 @@ pub(super) struct Totals {
     batches: usize,
     /// The batches that they have put off, with the columns that they read.
     put_off: Vec<(Arc<RowGroups>, Batch)>,
-    /// Of each of their batches so far. `None` once one has not been fixed and whole.
+    /// The batches, whole and without NULLs, that the varying calls have taken but have yet to count.
+    uncounted: Vec<Arc<RowGroups>>,
+    /// Of each of the fixed calls' batches so far. `None` once one has not been fixed and whole.
     digests: Option<Vec<u128>>,
 }
 
@@ -69,6 +71,7 @@ impl Totals {
             numbering,
             batches: 0,
             put_off: Vec::new(),
+            uncounted: Vec::new(),
             digests: Some(Vec::new()),
         })
     }
@@ -105,6 +108,10 @@ impl Totals {
                 return Ok(());
             }
         }
+        let are_plain = spec.plain.phase != Phase::Merge && varying.iter().all(|values| values.nulls().is_none());
+        let is_counted_later = are_plain && lineage.is_whole() && self.varying.iter().any(Call::counts_every_row);
+        self.varying.iter_mut().for_each(|call| call.put_off_counting(is_counted_later));
+        self.uncounted.extend(is_counted_later.then(|| rows.clone()));
         rows.with_grouping(Some(lineage), |grouping| {
             update(&mut self.varying, spec.varying.each(&varying), grouping, &self.seen, spec.plain.phase)?;
             if digest.is_some() { Ok(()) } else { self.update_fixed(grouping, &inputs, iteration) }
@@ -128,6 +135,10 @@ impl Totals {
     /// The keys of the groups that rows have reached, and then their states or else their results.
     pub fn finish(mut self, wants_states: bool, iteration: &Iteration) -> Result<Vec<Batch>> {
         let (spec, numbering) = (self.spec.clone(), &*self.numbering.clone());
+        if !self.uncounted.is_empty() {
+            let sizes = numbering.sizes(&self.uncounted);
+            self.varying.iter_mut().for_each(|call| call.catch_up_counting(&sizes));
+        }
         // What is remembered is in the form that the operator usually gives.
         let digest =
             self.digests.take().map(in_any_order).filter(|_| wants_states == (spec.plain.phase == Phase::Partial));

@@ -144,7 +144,7 @@ fn outputs(builder: &Builder, input: NodeId, window: &Window) -> Vec<Expr> {
 
 /// Whether the partitions, and the first value of the order, are columns of a prepared table that can be kept so.
 fn has_prepared_order(facts: &Facts, mut node: NodeId, window: &Window) -> bool {
-    if window.partition_by.is_empty() || window.order_by[0].descending {
+    if window.partition_by.is_empty() {
         return false;
     }
     let mut keys: Vec<Expr> = window.partition_by.iter().chain([&window.order_by[0].value]).cloned().collect();

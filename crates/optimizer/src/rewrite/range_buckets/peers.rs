@@ -8,7 +8,11 @@ use baton_functions::Decomposition;
 use baton_plan::{
     AggregateCall, AggregateFunction, Expr, NodeId, Relation, SortKey, Window, WindowCall, WindowFunction,
 };
-use datafusion_expr::Operator::{Divide, Minus, Plus};
+use datafusion_common::ScalarValue;
+use datafusion_expr::{
+    Operator::{Divide, Minus, Plus},
+    WindowFrameBound,
+};
 
 use super::{places, running};
 use crate::rewrite::builder::{
@@ -24,6 +28,9 @@ pub(super) fn can_count(call: &WindowCall) -> bool {
             let terms = aggregate.arguments.first().map_or(&Int64, |terms| &terms.data_type);
             running::can_go_on(aggregate)
                 && match aggregate.function.decomposition() {
+                    _ if adds_floats(aggregate) => {
+                        call.frame.start_bound.is_unbounded() && call.frame.end_bound == WindowFrameBound::CurrentRow
+                    }
                     Some(Decomposition::Sum) => !terms.is_floating(),
                     Some(Decomposition::Mean) => terms.is_integer() && call.data_type == Float64,
                     _ => true,
@@ -31,6 +38,11 @@ pub(super) fn can_count(call: &WindowCall) -> bool {
         }
         _ => false,
     }
+}
+
+fn adds_floats(call: &AggregateCall) -> bool {
+    matches!(call.function.decomposition(), Some(Decomposition::Sum | Decomposition::Mean))
+        && call.arguments[0].data_type == Float64
 }
 
 /// Gives the node that has the window's rows. `needed` are the positions of the calls that any reader needs.
@@ -53,7 +65,15 @@ pub(super) fn count_peers(mut builder: Builder, mut rows: NodeId, window: &Windo
 
     let result = |(&at, parts): (&usize, Vec<usize>)| {
         let parts: Vec<&Expr> = parts.into_iter().map(|part| &totals[part]).collect();
-        (builder.owner.schema.field(width + at).name().clone(), result(&window.calls[at], &columns[keys.len()], &parts))
+        let name = builder.owner.schema.field(width + at).name().clone();
+        let value = match &window.calls[at].function {
+            WindowFunction::Aggregate(call) if adds_floats(call) => {
+                let each_group = ordered(columns[..keys.len()].to_vec(), Vec::new());
+                builder.window(&mut groups, each_group, vec![(name.clone(), rounded(call, &parts))]).remove(0)
+            }
+            _ => result(&window.calls[at], &columns[keys.len()], &parts),
+        };
+        (name, value)
     };
     let results = needed.iter().zip(results).map(result).collect();
     builder.append(&mut groups, results);
@@ -109,4 +129,11 @@ fn result(written: &WindowCall, peers: &Expr, parts: &[&Expr]) -> Expr {
         WindowFunction::CumeDist => places::result(written, first, parts[1]),
         _ => places::result(written, binary(Plus, &binary(Minus, &first, peers), &integer(1)), parts[1]),
     }
+}
+
+/// A sum or a mean of floats, from its exact sum and its count: it goes on from those, with no further term.
+fn rounded(call: &AggregateCall, parts: &[&Expr]) -> WindowCall {
+    let call = AggregateCall { arguments: vec![Expr::literal(ScalarValue::Float64(None))], ..call.clone() };
+    let function = WindowFunction::Continued { call: call.clone(), sum: parts[0].clone(), count: parts[1].clone() };
+    WindowCall { function, ..over_rows(call, None, None) }
 }
