@@ -3,6 +3,8 @@
 //! A kernel for each step would load and store every value at every step. Here an instruction takes at most its operand
 //! from memory, and choosing the next instruction overlaps with the eight vector instructions of this one.
 
+use std::mem::MaybeUninit;
+
 use super::{
     condense::{Condensed, Condenser},
     divide::Divisor,
@@ -210,6 +212,16 @@ unsafe fn run<R: Register, const N: usize>(machine: Machine, rows: std::ops::Ran
                 }
                 Op::Least => x = with!(a = a, x.choose::<EQUAL>(a, x | a, a.choose::<EQUAL>(a, x.min(a), x))),
                 Op::Greatest => x = with!(a = a, x.choose::<EQUAL>(a, x & a, x.choose::<EQUAL>(x, x.max(a), x))),
+                // With 16 registers, these would make the compiler keep the accumulator in memory for all steps.
+                Op::Exp | Op::Ln | Op::Power if R::LANES == 4 => {
+                    let mut exponents = MaybeUninit::<Floats<R, N>>::uninit();
+                    x.store(parked);
+                    if op == Op::Power {
+                        exponents.write(with!(a = a, a));
+                    }
+                    apply_apart(op, parked, exponents.as_ptr().cast());
+                    x = Floats::load(parked);
+                }
                 Op::Power => x = x.ordinary_power(with!(a = a, a)),
                 Op::Keep => x = with!(a = a, Floats::blend(b!(read bits), x, a)),
                 Op::Replace => x = with!(a = a, Floats::blend(b!(read bits), a, x)),
@@ -259,5 +271,35 @@ unsafe fn add_slowly(condenser: &mut Condenser, row: usize, terms: *mut u8, give
         #[inline(always)]
         // SAFETY: the caller's promise.
         |simd| unsafe { with_floats!(simd, add(condenser, row, terms, give)) },
+    )
+}
+
+/// [`Op::Exp`], [`Op::Ln`] or [`Op::Power`], four registers at a time.
+///
+/// # Safety
+///
+/// `x` is an accumulator, and for a power so is `exponents`.
+#[inline(never)]
+unsafe fn apply_apart(op: Op, x: *mut u8, exponents: *const u8) {
+    #[inline(always)]
+    unsafe fn apply<R: Register, const N: usize>(op: Op, x: *mut u8, exponents: *const u8) {
+        for part in 0..N / 4 {
+            // SAFETY: the caller's promise.
+            unsafe {
+                let offset = part * size_of::<Floats<R, 4>>();
+                let own = Floats::<R, 4>::load(x.add(offset));
+                match op {
+                    Op::Exp => own.exp(),
+                    Op::Ln => own.ln(),
+                    _ => own.ordinary_power(Floats::load(exponents.add(offset))),
+                }
+                .store(x.add(offset))
+            }
+        }
+    }
+    vectorised(
+        #[inline(always)]
+        // SAFETY: the caller's promise.
+        move |simd| unsafe { with_floats!(simd, apply(op, x, exponents)) },
     )
 }

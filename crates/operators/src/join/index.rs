@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// An extension has one key for at least so many in the one before, so a missing key is looked for in only a few.
-const KEYS_PER_ADDED: usize = 3;
+const KEYS_PER_ADDED: usize = 2;
 
 /// A table's rows, and the way to them.
 pub(crate) struct Index {
@@ -250,7 +250,9 @@ impl Keys {
                 earlier.extended(key, kernels)
             }
             _ if added.rows() * KEYS_PER_ADDED <= self.count() => {
-                let (mut table, _) = KeyTable::of(added.columns(), added.rows(), kernels)?;
+                let mut table = KeyTable::new(added.columns().iter().map(Column::data_type), kernels);
+                table.expect(added.rows());
+                table.insert(added.columns(), added.rows())?;
                 table.prepare_to_find();
                 Ok(Some(Arc::new(Self::Extended(self.clone(), table))))
             }

@@ -1,7 +1,7 @@
 //! Aggregates the rows of each group, a whole layer at a time.
 
 use arrow::datatypes::DataType;
-use baton_columns::{Column, Int, Ints, Kernels, simd, with_ints};
+use baton_columns::{Column, Int, Ints, Kernels, Selection, simd, with_ints};
 use baton_functions::{
     Decomposition, Grouping,
     ordering::{float_to_ordinal, ordinal_to_float},
@@ -13,6 +13,7 @@ use super::Layers;
 use crate::{
     Result,
     aggregate::{Call, any_nulls},
+    order::Direction,
 };
 
 impl Layers {
@@ -24,6 +25,9 @@ impl Layers {
         if let Some(totals) = self.total_of_ints(call, arguments) {
             return Ok(Column::from_ints(call.data_type.clone(), totals, None));
         }
+        if let Some(rows) = self.best_rows(call, arguments) {
+            return Ok(arguments[0].take(&rows));
+        }
         let mut state = Call::new(call, 0, Kernels::Fast);
         state.update(
             &Grouping::Ids(Vec::from_iter(0..self.groups as u32).repeat(self.count)),
@@ -31,6 +35,14 @@ impl Layers {
             arguments,
         )?;
         state.into_results()
+    }
+
+    /// The rows that an `arg_min` or an `arg_max` picks, unless some tie in both arguments.
+    fn best_rows(&self, call: &AggregateCall, arguments: &[Column]) -> Option<Selection> {
+        let descending = call.function == AggregateFunction::ARG_MAX;
+        ((descending || call.function == AggregateFunction::ARG_MIN) && any_nulls(arguments).is_none()).then_some(())?;
+        let directions = [Direction { descending, ..Direction::ASCENDING }, Direction::BY_BITS];
+        self.only_rows(&self.firsts(&[arguments[1].clone(), arguments[0].clone()], &directions))
     }
 
     fn total_of_ints(&self, call: &AggregateCall, arguments: &[Column]) -> Option<Ints> {

@@ -70,7 +70,7 @@ pub(super) fn shift(layout: &Layout, offset: i64, ignores_nulls: bool, values: &
     if defaults.as_constant().is_some_and(|default| default.is_null()) {
         return pick(values, &sources, is_inside);
     }
-    let own_defaults = simd::map(&layout.rows, |row| values.rows() as u32 + row);
+    let own_defaults = simd::map(&layout.rows, move |row| rows as u32 + row);
     let sources = simd::blend(&is_inside, Side::Slots(&sources), Side::Slots(&own_defaults));
     Column::concat(&[values.clone(), defaults.clone()]).take(&Selection::new(sources))
 }

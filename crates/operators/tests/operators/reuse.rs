@@ -330,7 +330,14 @@ fn totals_and_best_rows_of_layers() {
             }),
             Operator::Filter(Expr { kind: is_first, data_type: DataType::Boolean }),
         ];
-        for operators in [vec![Operator::Aggregate(Aggregation { keys, calls })], best] {
+        let mut aggregation = Aggregation { keys, calls };
+        aggregation.calls.extend(baton_functions::ordering::has_ordinals(&table.types[2]).then(|| AggregateCall {
+            function: *[AggregateFunction::ARG_MIN, AggregateFunction::ARG_MAX].choose(random).unwrap(),
+            arguments: table.columns(1..3),
+            distinct: false,
+            data_type: table.types[1].clone(),
+        }));
+        for operators in [vec![Operator::Aggregate(aggregation)], best] {
             let reuse = Reuse { is_streaming: true, ..Reuse::default() };
             Stages::new(&Chain::new(operators), &table.types, Scope::Once, &reuse).check(1, [&input; 2], None);
         }
