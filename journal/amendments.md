@@ -49,5 +49,9 @@ It now forgets such a commit once the amendments differ. With mirrors, 820 seeds
 On 10 million claims `baton amend` returns after 55 ms (54 to 58), in three turns of `bench/experiments.py amend`. It took 65 ms (63 to 76) while the newest state was read only after the rows had been checked.
 It waits for no iteration, so this is more than two of them only in a loop that is as quick as this one.
 
+That aim **is missed** here, where two iterations take 30 ms even on 100 million claims. With the run paused, on a busy host, the command took 30 to 45 ms, and `baton status` 11. By `strace`, half of the
+worker's part is the sandbox, which compiles the workflow to check the rows, and a third is the three rounds of fsyncs that confirm the write. Checking the rules in the worker would save
+about 10 of 55 ms, and give up the sandbox's limits. It was not built.
+
 An amendment waits up to 0.4 s for the run to save a version after the one before. A slower loop saves nothing for as long as they follow each other
 faster than it iterates.

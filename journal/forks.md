@@ -40,12 +40,12 @@ run never fixed, or it would have to read `notes` for no reason.
 
 It took 4 s after 100,000 versions, as it searched them all, also with `--at`. An index of keys would cost every run time and disk. It now searches 1,000 versions, and only the one with `--at --json`.
 
-## Sweeps share their reading, and not their passes
+## What a sweep shares
 
-A sweep fixes its inputs once, and the queue lets one run prepare the tables for all. In a sweep of six, five runs decoded no value. But on 10 million claims that is the smaller part:
+A sweep fixes its inputs once, and the queue lets one run prepare the tables for all that are on its workers. But on 10 million claims that is the smaller part:
 a warm run of `calibrate` with another value takes 3.5 s of processor time, and a cold one 5.0 s. So [the aim of 4 cold runs for 20 values](measurements.md#lakes-forks-and-sweeps) leaves 0.9 s for each loop,
-and is missed by far. No parameter is in a prepared table's key, all runs get one placement, and the other 19 wait until the first has prepared.
-By `perf`, on 4 workers of a busy host, the sweep's processor time goes to:
+and **is missed by far**. No parameter is in a prepared table's key, and the other runs wait until the first has prepared.
+By `perf`, on 4 workers of a busy host, the sweep's processor time at first went to:
 
 | work | share |
 | --- | --- |
@@ -56,15 +56,33 @@ By `perf`, on 4 workers of a busy host, the sweep's processor time goes to:
 | the other work of lanes, on the rows that each run flags or has in doubt | 46% |
 | messages, checkpoints and the catalog | 30% |
 
-So runs that shared every pass would still cost about 14 cold runs. A stage's settled rows are lent to one run at a time, but a box holds another run's state only until their cutoffs part.
-With [prepared predicates](prepared-predicates.md) the sweep takes 77 s (74 to 82) against 82 s (80 to 82), which is 16.1 cold runs against 17.0: three turns of `bench/experiments.py sweep` on 16 idle cores.
+With [prepared predicates](prepared-predicates.md) it took 77 s (74 to 82) against 82 s (80 to 82), which is 16.1 cold runs against 17.0: three turns of `bench/experiments.py sweep` on 16 idle cores.
+
+Two things were still done needlessly.
+
+**Every run was as wide as if it were alone.** Each worker has its own partial sums for 10,000 providers, its own 50 best rows of each region, and its own messages. A warm run took 1.9 s on two
+workers and 2.7 s on four. So a sweep now cuts the fleet into teams, where the workers that it spares repay that each team prepares for itself (`submission/sweep_width.rs`).
+
+**A stage's settled rows were lent to one run at a time.** Runs with the same stage and rows now see each other's widest boxes. We had guessed that their cutoffs part too soon for that to matter.
+
+| one turn each, on 4 workers of 4 threads that shared 3 busy cores | the sweep, in processor seconds | a cold run | rows in passes |
+| --- | --- | --- | --- |
+| before | 96 | 5.7 | |
+| two teams | 57; 49 | 4.8; 4.4 | 723 million |
+| and shared boxes | 45; 43 | 4.1; 4.6 | 269; 251 million |
+
+In three turns of `bench/experiments.py sweep` on those cores, with a thread for each worker, it went from 61.6 s (52.3 to 62.4) to 35.2 s (33.6 to 41.2): from 15.5 cold runs (15.2 to 18.5) to **10.3** (8.3 to 10.8).
+The cheapest run that we saw took 1.3 s, alone on two warm workers. Twenty of those would be over 6 cold runs. What is left is flat, and is each run's own: it flags, totals and ranks other claims
+than its neighbours, and saves its own 320,000 rows.
 
 | option | verdict |
 | --- | --- |
 | One pass over the rows for all runs | Not built. A loop already skips 95% of its rows. In one of those six runs the passes had 3.5 of 17.5 busy seconds, on a crowded host. The rest is work on the rows that the run itself flags, and the fixed cost of its iterations. |
+| Teams of one worker | Not built. By the profile it would save a fifth. But a long run has two machines so that each notices the other's loss. |
 | One run, with the parameter as a column of every table | It would share the fixed cost too, but each run must be paused, forked and failed by itself. |
 
 ## Wrong guesses
 
+- Teams were first chosen by the loops' estimated work. A sweep over a model's predictions then had each team evaluate the model for seconds, to speed up loops of 70 ms. They now go by what is spared.
 - A carried table that is new in a fork was at first saved like any other, by its changes. No checkpoint then has its `start` rows, and the first failure would lose them. Such a fork's first version is a snapshot.
 - A run with a stream first kept only its newest snapshot. A preview of the very version that has a snapshot needs the one before, and was refused once old batches were gone.

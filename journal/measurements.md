@@ -57,7 +57,7 @@ bench/experiments.py fork amend --claims 100m             # D
 bench/experiments.py sweep --claims 10m                   # E
 ```
 
-The journal says why [the sweep](forks.md#sweeps-share-their-reading-and-not-their-passes) and [the plain folder](who-lists.md#many-files) miss their aims.
+The journal says why [the sweep](forks.md#what-a-sweep-shares) and [the plain folder](who-lists.md#many-files) miss their aims.
 
 ## Loops in which every row matters
 
@@ -118,14 +118,16 @@ The journal has [what a machine's death costs](one-queue.md#a-machines-death). W
 Processor seconds of a whole `baton run` on two workers, against the call alone in the other's own process. A figure is the median of three turns, with its range,
 from `bench/analyst.py`, which compares the answers. **The host was busy**, so go by the ratios.
 
-| work | Baton | the other | ratio | aim |
-| --- | --- | --- | --- | --- |
-| LightGBM, 500 trees of 63 leaves, a million rows of 20 features | 14.4 (13.7 to 14.9) | 35.9 (35.3 to 37.0) | 0.40 | 0.5 |
-| XGBoost, 500 trees of depth 6, the same rows | 13.6 (11.1 to 16.9) | 19.6 (19.3 to 19.8) | **0.69** | 0.5 |
-| the median of 20 million values, against DuckDB | 3.6 (3.5 to 3.7) | 1.3 (1.2 to 1.3) | **2.8** | under 1 |
-| the same in 1,000 uneven groups | 3.5 (3.5 to 4.5) | 1.3 (1.2 to 1.5) | 2.8 | |
-| `corr` in those groups | 2.0 (1.8 to 2.0) | 0.8 (0.8 to 0.9) | 2.4 | |
-| `arg_max` in those groups | 2.7 (2.6 to 2.8) | 0.7 (0.7 to 0.9) | 3.7 | |
+| work | Baton | the other | ratio | at first | aim |
+| --- | --- | --- | --- | --- | --- |
+| LightGBM, 500 trees of 63 leaves, a million rows of 20 features | 3.1 (3.0 to 3.7) | 30.5 (29.6 to 32.9) | 0.10 | 0.40 | 0.5 |
+| XGBoost, 500 trees of depth 6, the same rows | 4.3 (4.2 to 4.7) | 18.6 (18.0 to 18.9) | 0.23 | 0.69 | 0.5 |
+| the median of 20 million values, against DuckDB | 0.66 (0.62 to 0.68) | 0.98 (0.97 to 1.22) | 0.67 | 2.8 | under 1 |
+| the same in 1,000 uneven groups | 1.39 (1.28 to 1.41) | 1.32 (1.17 to 1.35) | 1.05 | 2.8 | |
+| `corr` in those groups | 1.31 (1.30 to 1.43) | 0.73 (0.72 to 0.85) | 1.8 | 2.4 | |
+| `arg_max` in those groups | 0.95 (0.95 to 0.96) | 0.57 (0.55 to 0.57) | 1.7 | 3.7 | |
+
+Another sitting gave 0.72, 1.24, 2.1 and 1.7 for the last four.
 
 ## On one machine
 

@@ -10,7 +10,7 @@ alike, for as long as a run lasts.
 | Link the libraries | Two C++ builds with OpenMP, parsers of users' files inside the worker, and an `exp` that may differ between machines. |
 | Compile the trees to `CASE` | 31,000 comparisons for each row, and a plan past its limits. |
 | Walk each tree for each row | What the libraries do, so no quicker than they are. Most of it is mispredicted branches. |
-| **Sets of rows as bits** | Each distinct split is tested once for 512 rows. A tree is then a few `AND`s for each node, and one lookup for each row. Plain Rust, with no branch on a row. |
+| **Sets of rows as bits** | Each distinct split is decided once for 512 rows. A tree is then a few `AND`s for each node, and one lookup for each row. Plain Rust, with no vectors wider than the baseline's. |
 
 Only the last was built. Its cost goes by a tree's nodes and not by its depth, so it loses its lead for trees of thousands of leaves.
 
@@ -31,5 +31,11 @@ Found by comparing with LightGBM 4.7 and XGBoost 3.2, which `tests/test_models.p
 
 ## What it costs
 
-It takes [0.4 of LightGBM's time and 0.7 of XGBoost's](measurements.md#models-and-statistics). The guess was a few cycles for each row and tree; on a busy host it was
-29 ns. It has not been profiled, and it uses no vectors wider than the baseline's.
+It takes [0.10 of LightGBM's time and 0.23 of XGBoost's](measurements.md#models-and-statistics). The guess was a few cycles for each row and tree, and the first version took 29 ns.
+Three changes brought a whole run from 13 s to 4 s. They were not measured apart.
+
+- Every row was compared with each of thousands of thresholds. Now one binary search places it among its feature's, and a running `OR` gives the rows at or below each.
+- The walk branched on each tree's shape, and each leaf touched all the bits of its number. Now a node is one step without a branch, and leaves are numbered in the Gray code, so it touches one.
+- The bits became numbers through a table, eight rows at a time. Now they are transposed, 64 at a time.
+
+The trees are now a third of such a run, half of that the searches. Most of the rest is [reading the file](statistics.md#what-it-costs).

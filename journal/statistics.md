@@ -24,11 +24,27 @@ The window has `count(x)` up to each row's peers, and not `row_number()`. So no 
 
 The keys and then the value are packed into Arrow's row format, whose bytes compare as they do. `arg_min` is then `min` of those bytes, with
 every window frame and every plan that `min` has. Ties go to the least value because that is the last key. The lists need one new accumulator,
-which knows only byte strings. An accumulator for each function and type would be quicker, and was not built.
+which knows only byte strings.
+
+To pack every row was half of an `arg_max`'s run. So with one key that compares as an integer, a group keeps its best key, and only the rows that have it go on to a `min` of the values.
 
 DataFusion refuses an `ORDER BY` inside a window's aggregate. So the keys become arguments before it sees the query, in groups too.
 
 ## What it costs
 
-These take [2.4 to 3.7 times DuckDB's processor time](measurements.md#models-and-statistics), and none has been tuned. Since then a median
-[sorts only the range that holds its place](strips.md).
+A median of all rows takes [two thirds of DuckDB's processor time](measurements.md#models-and-statistics), and the others more than DuckDB. The floor is the reading: `sum(x)` takes 0.5 s against DuckDB's 0.17,
+as a file is read and digested when it is pinned and again when it is decoded. `max(x + y)` by group took 1.0 s against 0.56, so `arg_max` is at that floor.
+
+A median [sorts only the range bucket that holds its place](sorting-less.md). The rows of all others still went through the aggregate, which could make no use of them. If it has only quantiles,
+they are now dropped (`settling/quantiles.rs`). A filter in the lowered query would do the same, but an error in it would fail a run that never reads that group's median.
+
+| processor seconds of a whole run, the median of three | before | after |
+| --- | --- | --- |
+| dropped range buckets: all rows; by group | 0.94; 1.99 | 0.77; 1.38 |
+| `arg_max` without packing | 1.98 | 0.95 |
+| a piece of a row group reads only its own pages: `sum(x)` | 0.58 | 0.49 |
+
+The last was found here, and serves any query: each of the three pieces of one of PyArrow's row groups read and digested the whole column. A piece still digests a block for each page that it
+passes, so one row group of 160 MB, in 27 pieces, is still digested many times over.
+
+Several quantiles of one value share a window. That was not timed. Beside other aggregates no range bucket is dropped.
