@@ -4,10 +4,10 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
-use baton_cluster::Entry;
+use baton_cluster::{Entry, Fleet};
 use baton_protocol::{
     Epoch,
-    admission::{Demand, Placement, RENEWAL_GAP},
+    admission::{Demand, Placement, RENEWAL_GAP, WorkerRing},
     record::RunRecord,
     view::Phase,
 };
@@ -40,23 +40,56 @@ pub(crate) async fn await_turn(
     submission: &Submission,
     demand: &Demand,
 ) -> Result<Option<Placement>, Unavailable> {
-    let Some((placement, coordinator)) = queue_unless_alone(service, record, demand).await? else { return Ok(None) };
-    forecast::plan_on(service, record, submission, &placement);
-    let (id, offer) = (record.run.id.clone(), Offer { epoch: record.epoch, placement });
-    let members = service.fleet.known();
-    let Some(coordinator) =
-        members.iter().find(|member| member.name == coordinator && member.name != service.fleet.me.name)
-    else {
-        return Ok(Some(offer.placement));
+    let Some((mut placement, coordinator)) = queue_unless_alone(service, record, demand).await? else {
+        return Ok(None);
+    };
+    if make_offer(service, (entry, record), submission, &placement, &coordinator).await {
+        return Ok(None);
+    }
+    // Coordinated from here, the run would no longer be on one machine.
+    if coordinator != service.fleet.me.name
+        && let Some(next) = next_machine(&service.fleet, demand, &placement, &coordinator)
+    {
+        placement = next;
+        if make_offer(service, (entry, record), submission, &placement, &placement[0]).await {
+            return Ok(None);
+        }
+    }
+    Ok(Some(placement))
+}
+
+/// The stand-ins for a run that suits one machine, if that of its `coordinator` is of no use.
+fn next_machine(fleet: &Fleet, demand: &Demand, placement: &[String], coordinator: &str) -> Option<Placement> {
+    let members = fleet.known();
+    let refused = fleet.named(coordinator).filter(|_| demand.suits_one_machine(&members))?.machine;
+    let ring = WorkerRing::new(&members, demand);
+    let usable = ring.around(placement).filter(|it| it.machine != refused && !it.draining && !it.has_left());
+    let mut next = Vec::from_iter(usable.take(demand.workers).map(|it| it.name.clone()));
+    next.sort_unstable();
+    (!next.is_empty()).then_some(next)
+}
+
+/// Gives whether `coordinator` is another worker, and has agreed.
+async fn make_offer(
+    service: &Arc<CoordinatorService>,
+    (entry, record): (&Entry, &RunRecord),
+    submission: &Submission,
+    placement: &[String],
+    coordinator: &str,
+) -> bool {
+    forecast::plan_on(service, record, submission, placement);
+    let (id, offer) = (record.run.id.clone(), Offer { epoch: record.epoch, placement: placement.to_vec() });
+    let Some(coordinator) = service.fleet.named(coordinator).filter(|it| it.name != service.fleet.me.name) else {
+        return false;
     };
     let request = match service.submissions.sent(record).filter(|_| record.epoch == 0) {
         Some(submission) => Request::Begin(id.clone(), offer.clone(), entry.sent(), submission),
         None => Request::Coordinate(id.clone(), Some(offer.clone())),
     };
-    let reply =
-        timeout(baton_scheduler::time_limit(&service.fleet, demand), service.fleet.call(coordinator, &request)).await;
+    let time_limit = baton_scheduler::time_limit(&service.fleet, &submission.demand);
+    let reply = timeout(time_limit, service.fleet.call(&coordinator, &request)).await;
     if !matches!(reply.inspect_err(|_| service.fleet.suspect(&coordinator.name)), Ok(Ok(true))) {
-        return Ok(Some(offer.placement));
+        return false;
     }
     let this = service.clone();
     service.fleet.host.spawn(async move {
@@ -65,7 +98,7 @@ pub(crate) async fn await_turn(
             accept(&this, &id, Some(offer));
         }
     });
-    Ok(None)
+    true
 }
 
 /// With one machine left it is not the queue that a run waits for. So it leaves the queue, and is paused until another

@@ -286,7 +286,11 @@ async fn ask_in_turn(
     // With a second machine in the worker group, its loss is noticed at once, and so is the coordinator's.
     // A brief run does without, as long as there is one to save to.
     let is_content = || worker_group.len() >= wanted && submission.demand.suits_one_machine(members);
-    if machines(&worker_group) < DURABLE_COPIES && !(is_content() && reaches_second_machine(fleet).await) {
+    // Mostly the scheduler has just answered.
+    let has_heard_one = || members.iter().any(|it| it.machine != fleet.me.machine && fleet.has_just_answered(&it.name));
+    if machines(&worker_group) < DURABLE_COPIES
+        && !(is_content() && (has_heard_one() || reaches_second_machine(fleet).await))
+    {
         others.retain(|member| member.machine != fleet.me.machine);
         let blame = |member: &Member| (failures(member), blocklist.against(&member.name));
         let least_blame = others.iter().map(|member| blame(member)).min();

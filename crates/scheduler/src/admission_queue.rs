@@ -37,6 +37,8 @@ pub struct AdmissionQueue {
     scheduler: Shared<Scheduler>,
     /// As of the last look. See [`Fleet::lack_of_disks`].
     lack_of_disks: Shared<Option<String>>,
+    /// The workers that answer but take no work, although the catalog does not say so: they are about to stop.
+    unwilling: Shared<BTreeSet<String>>,
     opened: Instant,
     fleet: Arc<Fleet>,
     registry: Arc<Registry>,
@@ -46,7 +48,8 @@ impl AdmissionQueue {
     /// An empty queue. Nothing expires until [`AdmissionQueue::start`].
     pub fn new(policy: Policy, fleet: Arc<Fleet>, registry: Arc<Registry>) -> Arc<Self> {
         let scheduler = Shared::new(Scheduler::new(policy));
-        Arc::new(Self { scheduler, lack_of_disks: Shared::default(), opened: Instant::now(), fleet, registry })
+        let (lack_of_disks, unwilling) = Default::default();
+        Arc::new(Self { scheduler, lack_of_disks, unwilling, opened: Instant::now(), fleet, registry })
     }
 
     /// Starts the background tasks. `on_expiry` gets the id of each run whose coordinator has stopped renewing its
@@ -122,26 +125,39 @@ impl AdmissionQueue {
     }
 
     fn absent(&self, members: &[Member]) -> BTreeSet<String> {
-        let others = members.iter().filter(|member| member.name != self.fleet.me.name);
         // No coordinator would take these, so a placement with them would not be the one that the run gets.
         let backed_off = self.fleet.backed_off();
-        let is_there = |member: &Member| !member.gone && !self.fleet.is_suspect(member);
+        let is_there = |member: &Member| match member.name == self.fleet.me.name {
+            true => self.fleet.takes_work(),
+            false => !member.gone && !self.fleet.is_suspect(member),
+        };
         let machines = members.iter().filter(|it| is_there(it) && !it.draining).map(|it| it.machine.as_str());
         let tolerated = backed_off.tolerated(BTreeSet::from_iter(machines));
-        let absent = others.filter(|member| !is_there(member) || backed_off.failures(&member.machine) > tolerated);
-        absent.map(|member| member.name.clone()).collect()
+        let absent =
+            members.iter().filter(|member| !is_there(member) || backed_off.failures(&member.machine) > tolerated);
+        absent.map(|member| member.name.clone()).chain(self.unwilling.peek(Clone::clone)).collect()
     }
 
     /// A coordinator that does without a worker of its placement has probably found it dead. It is passed over until it
-    /// answers.
-    fn inquire_after_absentees(&self, application: &Application) {
+    /// takes work again.
+    fn inquire_after_absentees(self: &Arc<Self>, application: &Application) {
         let Standing::Running { placement, .. } = &application.standing else { return };
         let absentees = self.scheduler.peek(|scheduler| scheduler.dropped_from(&application.run, placement));
         for member in self.fleet.known().iter().filter(|member| absentees.contains(&member.name)) {
-            self.fleet.suspect(&member.name);
-            let (fleet, member) = (self.fleet.clone(), member.clone());
-            self.fleet.host.spawn(async move { _ = fleet.is_available(&member).await });
+            if self.unwilling.update(|names| names.insert(member.name.clone())) {
+                self.fleet.host.spawn(self.clone().await_willingness(member.clone()));
+            }
         }
+    }
+
+    /// It also ends once the worker is passed over for another reason.
+    async fn await_willingness(self: Arc<Self>, member: Member) {
+        let fleet = &self.fleet;
+        let is_absent = || fleet.is_suspect(&member) || fleet.named(&member.name).is_none_or(|it| it.draining);
+        while !fleet.is_available(&member).await && !is_absent() {
+            sleep(RENEWAL_GAP).await;
+        }
+        self.unwilling.update(|names| names.remove(&member.name));
     }
 
     fn now(&self) -> Duration {

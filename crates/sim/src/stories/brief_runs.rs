@@ -1,4 +1,4 @@
-//! Brief runs in a fleet that is large enough to give each one machine. That machine drains, dies or is cut off.
+//! Brief runs in a fleet that is large enough to give each one machine. That machine stops, drains, dies or is cut off.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -34,7 +34,11 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
         .await;
     sleep(Duration::from_secs(10)).await;
 
-    let drained = play(&cluster, "first", |_| {}).await;
+    let stopping = play(&cluster, "first", |_| {}).await;
+    let stop = |node| cluster.request(node, |worker| async move { worker.prepare_to_stop().await }.boxed());
+    join_all(cluster.nodes_on(stopping).into_iter().map(stop)).await;
+
+    let drained = play(&cluster, "second", |_| {}).await;
     let drain = |node| insist(&cluster, move |worker: Worker| async move { worker.drain(&name(node)).await });
     in_time(&cluster, "the drains", join_all(cluster.nodes_on(drained).into_iter().map(drain))).await;
     sleep(TIME_TO_LEARN).await;
@@ -47,10 +51,10 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
             world.wires.lock().cuts.extend(others.flat_map(|other| [(machine, other), (other, machine)]));
         }
     };
-    if play(&cluster, "second", strike).await == drained {
-        world.violate(RULE, "it was placed on the machine that drains");
+    if [stopping, drained].contains(&play(&cluster, "third", strike).await) || drained == stopping {
+        world.violate(RULE, "it was placed on a machine that stops or drains");
     }
-    if record(&cluster, "second").is_some_and(|record| record.epoch > 1) {
+    if record(&cluster, "third").is_some_and(|record| record.epoch > 1) {
         world.count("brief runs that outlived their only machine");
     }
 }
