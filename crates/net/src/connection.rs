@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::{Notify, oneshot, watch},
     time::Instant,
 };
 
@@ -44,6 +44,8 @@ pub(crate) struct Connection {
     /// Its id.
     pub peer: Arc<str>,
     pub outbox: Outbox,
+    /// Each [`Link`](crate::Link) over it has a receiver.
+    pub holders: watch::Sender<()>,
     /// None for a node's connection to itself, which is neither watched nor paced.
     detector: Option<Arc<FailureDetector>>,
     this: Weak<Connection>,
@@ -84,6 +86,7 @@ impl Connection {
         Arc::new_cyclic(|this| Connection {
             peer: peer.into(),
             outbox: Outbox::default(),
+            holders: watch::Sender::new(()),
             detector,
             this: this.clone(),
             owed: Mutex::default(),
@@ -248,8 +251,12 @@ impl Connection {
         let mut owed = self.owed.lock();
         if owed.stuck_ticks >= 2 * owed.redialled_at + REDIAL_TICKS {
             owed.redialled_at = owed.stuck_ticks;
-            self.redial.notify_waiters();
+            self.redial();
         }
+    }
+
+    pub fn redial(&self) {
+        self.redial.notify_waiters();
     }
 
     pub async fn told_to_redial(&self) {

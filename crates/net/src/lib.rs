@@ -42,6 +42,7 @@ use async_trait::async_trait;
 use baton_host::Host;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use crate::hello::PROTOCOL_VERSION;
 use crate::{connection::Connection, failure_detector::FailureDetector, identity::Identity, pacer::Pacer};
@@ -129,14 +130,25 @@ impl Peers {
 
     /// The link to `peer`. It is dialled now, unless there is one that has not broken.
     pub fn link(&self, peer: &str) -> Link {
-        Link(self.connection(LINKS, peer), Arc::default())
+        let connection = self.connection(LINKS, peer);
+        Link { _holder: connection.holders.subscribe(), connection, backlog: Arc::default() }
     }
 
     /// The process of `peer` has been replaced. After a power cut, the connections to it would look sound until they
-    /// are used. Those that wait for an answer will find out for themselves.
+    /// are used. Those that wait for an answer will find out for themselves. The news may be late, and a link that is held
+    /// may already lead to the new process. So that is dialled again, which breaks it only if it led to the old one.
     pub fn hang_up(&self, peer: &str) {
-        let connections = self.0.connections.iter().filter_map(|table| table.lock().get(peer).cloned());
-        connections.filter(|connection| connection.is_idle()).for_each(|connection| connection.fail(Cause::Gone));
+        for table in &self.0.connections {
+            let Some(connection) = table.lock().get(peer).filter(|it| it.is_idle()).cloned() else { continue };
+            remove(table, &connection);
+            self.0.host.spawn(async move {
+                if !connection.holders.is_closed() {
+                    connection.redial();
+                    connection.holders.closed().await;
+                }
+                connection.fail(Cause::Gone);
+            });
+        }
     }
 
     fn connection(&self, table: usize, peer: &str) -> Arc<Connection> {
@@ -166,39 +178,48 @@ impl Node {
             _ = connection.broken() => {}
             cause = carry => connection.fail(cause),
         }
-        let mut connections = self.connections[table].lock();
-        if connections.get(&*connection.peer).is_some_and(|current| Arc::ptr_eq(current, &connection)) {
-            connections.remove(&*connection.peer);
-        }
+        remove(&self.connections[table], &connection);
+    }
+}
+
+/// Unless another has taken its place.
+fn remove(table: &Mutex<BTreeMap<String, Arc<Connection>>>, connection: &Arc<Connection>) {
+    let mut connections = table.lock();
+    if connections.get(&*connection.peer).is_some_and(|current| Arc::ptr_eq(current, connection)) {
+        connections.remove(&*connection.peer);
     }
 }
 
 /// Messages to one peer, over one connection. Those of one stream arrive in order and without a gap, up to where the
 /// link breaks. A message may overtake the large ones of other streams.
 #[derive(Clone)]
-pub struct Link(Arc<Connection>, Arc<Mutex<Duration>>);
+pub struct Link {
+    connection: Arc<Connection>,
+    backlog: Arc<Mutex<Duration>>,
+    _holder: watch::Receiver<()>,
+}
 
 impl Link {
     /// The same link, for a run with this [backlog](baton_host::Turn::backlog). Its large messages let those of runs
     /// with less go first.
     pub fn ranked_by(self, backlog: Arc<Mutex<Duration>>) -> Self {
-        Self(self.0, backlog)
+        Self { backlog, ..self }
     }
 
     /// Queues one message of `stream`, made of `parts`. If the link has broken, or breaks now because its backlog is
     /// beyond all reason, the message is dropped.
     pub fn send(&self, stream: u64, parts: &[Bytes]) {
-        let backlog = *self.1.lock();
-        self.0.send(stream, backlog, parts);
+        let backlog = *self.backlog.lock();
+        self.connection.send(stream, backlog, parts);
     }
 
     /// Whether the backlog would stay within half of its bound with so many bytes more.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.0.outbox.bytes() + bytes <= MAX_MESSAGE_BYTES
+        self.connection.outbox.bytes() + bytes <= MAX_MESSAGE_BYTES
     }
 
     /// Waits until the link breaks, which is for good.
     pub async fn broken(&self) -> NetError {
-        self.0.broken().await
+        self.connection.broken().await
     }
 }

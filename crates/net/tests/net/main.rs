@@ -310,14 +310,28 @@ async fn call_during_large_messages() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hanging_up_ends_an_idle_link_and_spares_a_call_under_way() {
-    let (_wires, a, _b) = pair();
+async fn hanging_up_ends_an_idle_link_to_a_process_that_was_replaced_without_a_word() {
+    let (wires, a, _old) = pair();
+    let link = a.peers.link("b");
+    sleep(MINUTE).await;
+    let _new = wires.node("b");
+    assert!(timeout(MINUTE, link.broken()).await.is_err());
+    a.peers.hang_up("b");
+    let next = a.peers.link("b");
+    assert!(timeout(Duration::from_millis(10), link.broken()).await.unwrap().is_gone());
+    assert!(timeout(MINUTE, next.broken()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_news_of_a_restart_spares_a_link_and_a_call_to_the_new_process() {
+    let (_wires, a, b) = pair();
     let link = a.peers.link("b");
     let hang_up = async {
         sleep(Duration::from_secs(1)).await;
         a.peers.hang_up("b");
     };
     let (answer, ()) = tokio::join!(a.peers.call("b", Traffic::Control, Bytes::from(vec![5])), hang_up);
-    assert!(answer.is_ok() && link.broken().await.is_gone());
-    assert!(timeout(MINUTE, a.peers.link("b").broken()).await.is_err());
+    link.send(0, &["still".into()]);
+    assert!(answer.is_ok() && timeout(MINUTE, link.broken()).await.is_err());
+    assert_eq!(*b.echo.0.lock(), ["still"]);
 }
