@@ -5,6 +5,7 @@
 //!
 //! What is on request beyond the store's delay times the rate of decoding only stands in the network's queues, and every
 //! message of a short run waits behind it. So while runs share a worker, a bulk reader gets no more than that.
+//! Even one request from each worker can saturate the machines, so a very large reader also rests while answers come late.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +29,9 @@ const MOST_DELAY: Duration = Duration::from_secs(4);
 const BRIEF_BYTES: u64 = 8 << 20;
 /// A thread decodes less than this.
 const DECODED_BYTES_PER_S: f64 = 256e6;
+/// An answer that takes more than so many times the least delay has stood in a queue.
+const USUAL_SPREAD: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_millis(100);
 /// Where runs have met, more are expected for so long.
 const SHARED_TIME: Duration = Duration::from_secs(60);
 
@@ -75,6 +79,8 @@ struct State {
     entered: BTreeMap<Ticket, u64>,
     /// The shortest time that an answer has taken to begin.
     least_delay: Option<Duration>,
+    /// The moving mean of that time.
+    recent_delay: Duration,
     /// How much less than its share the window is.
     yielded_bytes: u64,
     queue: BTreeSet<Ticket>,
@@ -94,6 +100,13 @@ impl State {
         let ticket = (now + delay, self.tickets, (*asked_bytes > BRIEF_BYTES).then_some(reader));
         self.queue.insert(ticket);
         ticket
+    }
+
+    /// For how long this reader leaves a place in the window of a shared worker unused.
+    fn rest(&self, reader: u64) -> Duration {
+        let is_large = self.readers.get(&reader).is_some_and(|(asked_bytes, _)| *asked_bytes >= BULK_BYTES);
+        let lateness = self.recent_delay.saturating_sub(USUAL_SPREAD * self.least_delay.unwrap_or_default());
+        if is_large { (USUAL_SPREAD * lateness).min(LONGEST_REST) } else { Duration::ZERO }
     }
 
     /// Moves the request from the queue into the window, if it is its turn and there is room.
@@ -134,6 +147,10 @@ impl Window {
         while !self.state.send_if_modified(enter) {
             changes.changed().await.expect("the sender is this window's");
         }
+        let rest = threads_if_shared().map(|_| self.state.borrow().rest(reader));
+        if let Some(rest) = rest.filter(|rest| !rest.is_zero()) {
+            tokio::time::sleep(rest).await;
+        }
         permit.entered_at = Some(Instant::now());
         permit
     }
@@ -150,9 +167,10 @@ impl Window {
 impl Permit<'_> {
     /// Notes that the object's bytes have begun to come.
     pub fn note_answer(&self) {
-        let delay = self.entered_at.map(|at| at.elapsed());
+        let Some(delay) = self.entered_at.map(|at| at.elapsed()) else { return };
         self.window.state.send_if_modified(|state| {
-            state.least_delay = state.least_delay.into_iter().chain(delay).min();
+            state.least_delay = Some(state.least_delay.map_or(delay, |least| least.min(delay)));
+            state.recent_delay = (7 * state.recent_delay + delay) / 8;
             false
         });
     }
@@ -174,6 +192,21 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_large_reader_rests_only_while_answers_come_late() {
+        let window = Window::default();
+        for (delay_ms, rest) in [(10, Duration::ZERO), (35, Duration::ZERO), (200, LONGEST_REST), (10, Duration::ZERO)]
+        {
+            for _ in 0..30 {
+                let permit = window.admit(1, BULK_BYTES).await;
+                tokio::time::advance(Duration::from_millis(delay_ms)).await;
+                permit.note_answer();
+            }
+            drop(window.admit(2, BULK_BYTES / 8).await);
+            assert_eq!([1, 2].map(|reader| window.state.borrow().rest(reader)), [rest, Duration::ZERO]);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn on_a_shared_worker_a_bulk_reader_asks_for_no_more_than_the_stores_delay_needs() {
