@@ -17,10 +17,8 @@ use parking_lot::Mutex;
 use super::{Digests, mount};
 use crate::{File, InputError, confine, error::Result, file::Revision, store::Handle};
 
-/// A large row group is read a page at a time, at one place for each column. So many blocks are kept, or as many
-/// as have so many bytes.
-const LEAST_KEPT_BLOCKS: usize = 16;
-const KEPT_BYTES: usize = 4 << 20;
+/// A large row group is read a page at a time, at one place for each column.
+const KEPT_BLOCKS: usize = 16;
 /// To copy so many blocks costs about as much as to read and digest one.
 const MOST_COPIED_BLOCKS: u64 = 6;
 
@@ -125,7 +123,7 @@ impl Handle for LocalFile {
         if let Some(last) = rest.1.chunks(size as usize).last() {
             // A slice would hold on to all the others.
             let block = if last.len() == rest.1.len() { rest.1.clone() } else { Bytes::copy_from_slice(last) };
-            kept.truncate(LEAST_KEPT_BLOCKS.max(KEPT_BYTES / size as usize) - 1);
+            kept.truncate(KEPT_BLOCKS - 1);
             kept.push_front((rest.0 + (rest.1.len() - last.len()) as u64, block));
         }
         Ok(first.map_or_else(|| part(&rest), |first| [part(&first), part(&rest)].concat().into()))
