@@ -2,7 +2,7 @@
 
 An analyst needed a Rust toolchain to try Baton. `scripts/package` now has maturin build a wheel, and puts that wheel's binary into an archive, so both come from one build.
 
-The stripped binary had 139 MB at fc3fce1, and the aim was half of that. **It is missed: the profile `dist` gives 103 MB**, or 41 MB with gzip. All figures here are of commit ddb02e3, before Kafka's client was added.
+The stripped binary had 139 MB at fc3fce1, and the aim was half of that. **It is missed: the profile `dist` gives 103 MB**, or 41 MB with gzip. The next two sections are of commit ddb02e3, before Kafka's client was added.
 
 ## What takes the room
 
@@ -19,8 +19,7 @@ codegen units each instantiate: 41 MB of `core` and `alloc`, 13 of `sqlparser`, 
 The three changes of the second row were not measured apart, as one such build takes 70 minutes of processor time, 24 of them on one thread with 8 GB. Folding is left out: it gains 1%, and only some linkers have it.
 Packed relocations need glibc 2.36, which would shut out Ubuntu 22.04. The unwinding tables, still 11 MB, must stay, because a panic in a run's rows pauses only that run.
 
-We had guessed 75 MB. What is left is flat: of 81 MB of code, `core` has 12 and no other crate over 4. The next steps would be to build for size by default and list the hot crates, which risks a slow
-path that no benchmark of ours takes, and to stop linking the kernels of DataFusion's aggregates, which only give types.
+We had guessed 75 MB. What is left is flat: of 81 MB of code, `core` has 12 and no other crate over 4.
 
 ## Speed
 
@@ -39,6 +38,16 @@ These are processor seconds of a whole `baton run --workers 2`, on 2 million cla
 | the tutorial's, on its own data | 0.64 (0.60 to 0.70) | 0.61 (0.56 to 0.61) | 0.96 |
 
 Delta, Iceberg and S3, whose libraries are built for size, were not timed.
+
+## With Kafka
+
+librdkafka and OpenSSL came since, and the usual build has 193 MB. Against that, some 35 more cold crates are built for size, and DataFusion's aggregates give only their types, so their kernels are not linked.
+At 2c7ee6e3 `dist` has **103.0 MB**: the savings, which were not measured apart, only make up for the growth. On seven workflows it took 0.79 to 0.97 of the processor time of 43077cf6's
+usual build, in three turns of `bench/against` on 10 million claims, with equal digests.
+
+**With `baton-cli` built for size too it had 96.4 MB, and `rulebook` took six times as long**, `calibrate` 1.8 times. That crate touches no rows, but the link-time optimizer takes its level from it, for all crates.
+That is also what an attempt at 70 MB would cost, and it was still 26 MB short. Of those 96 MB, 23 were data, relocations and unwinding tables, 9 were C, and about 22 were the kernels of
+Arrow, Parquet and DataFusion's functions, for each type. So the aim needs a slower binary, or one with fewer functions and connectors.
 
 ## The tests
 
