@@ -24,6 +24,7 @@ struct Inner {
     /// See [`Selection::cycle`].
     period: Option<usize>,
     long_runs: OnceLock<Option<Vec<u32>>>,
+    ascends: OnceLock<bool>,
     nulls: Option<NullBuffer>,
     /// The results of [`Selection::after`], one for each earlier selection among a batch's columns.
     composed: Mutex<Vec<(Weak<Inner>, Selection)>>,
@@ -88,6 +89,17 @@ impl Selection {
         };
         let may_repeat = !self.is_filter() && self.period().is_none();
         (may_repeat && self.rows() >= RUN_ROWS).then(|| self.0.long_runs.get_or_init(find).as_deref())?
+    }
+
+    /// Whether each position is greater than the one before.
+    pub fn ascends(&self) -> bool {
+        let ascend = |rows: usize| {
+            crate::with_ints!(self.positions(), |all| {
+                let (earlier, later) = (simd::Side::Slots(&all[..rows - 1]), simd::Side::Slots(&all[1..rows]));
+                !simd::zip_bits(earlier, later, rows - 1, |earlier, later| earlier >= later).has_true()
+            })
+        };
+        self.rows() < 2 || *self.0.ascends.get_or_init(|| ascend(self.rows().min(RUN_ROWS)) && ascend(self.rows()))
     }
 
     /// How many rows it gives.

@@ -93,6 +93,11 @@ fn ties_if_sorted(ties: &BooleanBuffer, column: &Column, direction: Direction) -
         let is_sorted = ties.set_indices().all(|row| earlier.value(row) <= later.value(row));
         return is_sorted.then(|| cmp::eq(&earlier, &later).ok().map(|equal| ties & equal.values()))?;
     }
+    // Each operator on layers asks this of the same ids.
+    if column.ints().is_some() && column.nulls().is_none() && !direction.descending && column.as_positions()?.ascends()
+    {
+        return Some(BooleanBuffer::new_unset(ties.len()));
+    }
     let ordinals = batch_ordinals(column, direction.splits_zeros).filter(|_| column.nulls().is_none())?;
     with_ints!(ordinals, |slots| {
         let ahead =

@@ -64,24 +64,31 @@ impl Aggregate for Extreme {
 /// The value of each frame's row with the least key. The rows to skip must have the greatest.
 ///
 /// A row cannot be removed from an extreme, so this uses a segment tree, whose nodes name the best row below them.
-fn best_of_frames<K: Ord>(frames: &Frames, values: &Column, key: impl Fn(usize) -> K) -> Column {
+fn best_of_frames<K: Ord + Copy>(frames: &Frames, values: &Column, key: impl Fn(usize) -> K) -> Column {
     const NO_ROW: u32 = u32::MAX;
     let rows = values.rows();
-    let better = |a: u32, b: u32| std::hint::select_unpredictable(key(b as usize) < key(a as usize), b, a);
-    let tree = std::cell::LazyCell::new(|| {
-        let mut tree: Vec<u32> = (0..rows as u32).chain(0..rows as u32).collect();
-        (1..rows).rev().for_each(|node| tree[node] = better(tree[2 * node], tree[2 * node + 1]));
-        tree
-    });
+    let is_running = |(frame, row): (Range<u32>, u32)| {
+        (frame.end == row + 1) & ((frame.start == row) | (frame.start == frames.starts[row.saturating_sub(1) as usize]))
+    };
+    if frames.nulls.is_none() && frames.starts.first() == Some(&0) && frames.iter().zip(0..).all(is_running) {
+        let mut best = (0, key(0));
+        let sources = frames.starts.iter().zip(0..rows as u32).map(|(&start, row)| {
+            let own = key(row as usize);
+            best = std::hint::select_unpredictable((start == row) | (own < best.1), (row, own), best);
+            best.0
+        });
+        return values.take(&Selection::new(sources.collect()));
+    }
+    let better = |a: u32, b: u32| if key(b as usize) < key(a as usize) { b } else { a };
+    let mut tree: Vec<u32> = (0..rows as u32).chain(0..rows as u32).collect();
+    for node in (1..rows).rev() {
+        tree[node] = better(tree[2 * node], tree[2 * node + 1]);
+    }
     let (mut held, mut best) = (0..0, None);
     let search = |frame: Range<u32>| {
         // A frame that has only grown at its end keeps its best row so far.
         if frame.start != held.start || frame.end < held.end {
             (held, best) = (frame.start..frame.start, None);
-        }
-        // A running extreme never needs the tree.
-        if frame.end == held.end + 1 {
-            (best, held.end) = (Some(better(best.unwrap_or(held.end), held.end)), frame.end);
         }
         let (mut low, mut high) = (rows + held.end as usize, rows + frame.end as usize);
         while low < high {

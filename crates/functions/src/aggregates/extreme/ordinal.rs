@@ -38,9 +38,15 @@ impl Extremes for OrdinalExtremes {
     }
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
-        let ordinals = fixed_ordinals(values, true).expect("the type has ordinals");
+        // `max(k)` is the usual way to take a value of the state through a `GROUP BY`.
+        let one = values.as_constant().map(|_| values.slice(0, values.rows().min(1)));
+        let ordinals = fixed_ordinals(one.as_ref().unwrap_or(values), true).expect("the type has ordinals");
         self.bounds = (self.bounds.0.min(ordinals.min()), self.bounds.1.max(ordinals.max()));
-        match self.is_max {
+        let (only, is_max) = ((ordinals.len() == 1).then(|| ordinals.get(0)), self.is_max);
+        match is_max {
+            _ if let Some(only) = only => grouping.count(&mut self.best, |best, rows| {
+                *best = if rows > 0 && (only > *best) == is_max { only } else { *best }
+            }),
             true => grouping.reduce(&mut self.best, &ordinals, i64::max),
             false => grouping.reduce(&mut self.best, &ordinals, i64::min),
         }
