@@ -11,6 +11,8 @@ use crate::{Columns, Expr, ExprKind, Operator, Pipe, Placement, Plan, Role, Scop
 
 /// Sorting costs about as much as so many sums, or look-ups, save in one iteration.
 const SORTING_COST: u64 = 40;
+/// A filter counts as so many uses in the order of the columns, as most batches then skip all that comes after it.
+const SUBSET_WEIGHT: u64 = 32;
 
 impl Plan {
     /// The columns of `table` by which all its rows are grouped, joined or filtered in each iteration, to add up floats, or terms that
@@ -82,17 +84,17 @@ impl Found {
                     self.has_costly_sums |= sums
                         .flat_map(|call| &call.arguments)
                         .any(|term| Origin::moves(term, origins) || term.data_type.is_floating());
-                    self.add(aggregation.keys.iter().map(origin), 1 + aggregation.calls.len());
+                    self.add(aggregation.keys.iter().map(origin), 1 + aggregation.calls.len(), 1);
                 }
                 Operator::Join(_, join) if join.condition.is_none() && join.kind.gives_right_columns() => {
-                    self.add(join.keys.iter().map(|(left, _)| origin(left)), 1);
+                    self.add(join.keys.iter().map(|(left, _)| origin(left)), 1, 1);
                     let mut origins = origins.to_vec();
                     origins.resize(pipe.schema.fields().len(), Origin::Moving);
                     self.search(&pipe.readers, &origins);
                 }
                 // The rows of a fixed subset are then read one after the other.
                 Operator::Filter(condition) if !condition.depends_on_version() => {
-                    self.add(columns_of([condition]).into_iter().map(|at| origins[at]), 1);
+                    self.add(columns_of([condition]).into_iter().map(|at| origins[at]), 1, SUBSET_WEIGHT);
                     self.search(&pipe.readers, origins);
                 }
                 Operator::UnlessLast => self.search(&pipe.readers, origins),
@@ -102,10 +104,10 @@ impl Found {
         }
     }
 
-    fn add(&mut self, key: impl Iterator<Item = Origin>, uses: usize) {
+    fn add(&mut self, key: impl Iterator<Item = Origin>, uses: usize, weight: u64) {
         let key: Option<Columns> = key.map(|of| if let Origin::Column(at) = of { Some(at) } else { None }).collect();
         if let Some(key) = key.filter(|key| !key.is_empty()) {
-            key.into_iter().for_each(|column| *self.columns.entry(column).or_default() += uses as u64);
+            key.into_iter().for_each(|column| *self.columns.entry(column).or_default() += weight * uses as u64);
             self.uses += uses as u64;
         }
     }
