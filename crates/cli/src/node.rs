@@ -113,6 +113,7 @@ pub struct CatalogArgs {
 pub fn catalog(args: CatalogArgs) -> Result<()> {
     keep_files_private();
     let CatalogArgs { dir, listen, members, refuse_browsers: requires_own_host, exposure, logging, parent } = args;
+    baton_host::make_room_for_sockets();
     let listener = parent.attach()?;
     logging.start(None);
     let credentials = exposure.credentials(&listen, &dialled_as(&listen))?;
@@ -128,6 +129,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
     if let Some(bound) = args.report_crash {
         report_crash(&args, bound);
     }
+    baton_host::make_room_for_sockets();
     let inherited = args.parent.attach()?;
     let trace = config::get().trace;
     stamp::check_format(&args.dir)?;

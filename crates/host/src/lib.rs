@@ -39,7 +39,7 @@ pub use crate::{
     blocking::{MANY_BYTES, in_place},
     disk::claim_folder,
     pool::while_others_compute,
-    port::{PortLimits, Slot, accept_all},
+    port::{PortLimits, Slot, accept_all, make_room_for_sockets},
     resident::resident_bytes,
     shared::Shared,
     tcp::listen,

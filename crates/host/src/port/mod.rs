@@ -24,6 +24,8 @@ use self::pool::{Entry, Pool};
 
 /// The most connections that have not signed in. Each can hold about 100 kB of TLS and HTTP buffers.
 const MAX_ANONYMOUS: usize = 512;
+/// Two workers have up to six sockets between them.
+const EXPECTED_FILES: i32 = 8192;
 /// How soon a full pool is looked at again.
 const RETRY: Duration = Duration::from_millis(10);
 /// Only so many refused connections are logged in each period.
@@ -145,6 +147,14 @@ impl Pools {
         self.warnings.0 = self.warnings.0.saturating_add(1);
         self.warnings.0 <= WARNINGS.0
     }
+}
+
+/// Call it before the process has a second thread. From then on, whenever Linux doubles the table of open files, the thread that opens
+/// one stands still until every processor has been heard from. That takes tens of milliseconds.
+pub fn make_room_for_sockets() {
+    raise_open_file_limit();
+    // SAFETY: no memory is involved, and only the copy is closed. The table never shrinks.
+    unsafe { libc::close(libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD, EXPECTED_FILES - 1)) };
 }
 
 /// A shell's usual allowance of 1,024 files is less than the connections of a large cluster.
