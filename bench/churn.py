@@ -31,12 +31,10 @@ TABLES = {
 WORKFLOW = """
 inputs: {sales: sales/, shops: shops.parquet}
 loop: {iterations: 1000000}
-state:
-  seen:
-    start: SELECT CAST(0 AS BIGINT) AS n
-    next: SELECT n + ids FROM seen CROSS JOIN total
 steps:
-  total: SELECT CAST(sum(id) AS BIGINT) - %d AS ids FROM sales JOIN shops USING (shop), seen WHERE id + region + n >= 0
+  total: >
+    SELECT CAST(sum(id + (id + region) % (9 + $iteration) / 2000000) AS BIGINT) AS ids
+    FROM sales JOIN shops USING (shop)
 sinks:
   total: {from: total}
 """
@@ -58,8 +56,8 @@ def restart_in_turn(fleet: Fleet, options: argparse.Namespace) -> None:
 
 
 def play(fleet: Fleet, proxy: Proxy, data: str, options: argparse.Namespace) -> None:
-    asked, workflow = fleet.workers[0], WORKFLOW % (SALES * (SALES - 1) // 2)
-    call(asked, "", {"id": "wide", "owner": "wide", "workflow": workflow, "data": data, "workers": len(fleet.workers)})
+    asked = fleet.workers[0]
+    call(asked, "", {"id": "wide", "owner": "wide", "workflow": WORKFLOW, "data": data, "workers": len(fleet.workers)})
     proxy.latency_s, saves, saved = options.share_seconds / FILES_EACH, [time.monotonic()], 0
     if options.warm:
         fleet.wait_for_version("wide", 1)
@@ -78,7 +76,8 @@ def play(fleet: Fleet, proxy: Proxy, data: str, options: argparse.Namespace) -> 
     print(*(f"{gap:.1f}" for gap in gaps if gap > 0.5))
     fleet.command("cancel", "wide")
     fleet.command("results", "wide", "--out", fleet.folder / "got", check=False)
-    assert pl.read_parquet(fleet.folder / "got/sinks/total/*.parquet")["ids"].unique().to_list() == [0]
+    totals = pl.read_parquet(fleet.folder / "got/sinks/total/*.parquet")["ids"]
+    assert set(totals) == {SALES * (SALES - 1) // 2}
 
 
 def main() -> None:
@@ -88,15 +87,15 @@ def main() -> None:
     parser.add_argument("--warm", action="store_true", help="the restarts begin once the run has saved")
     parser.add_argument("--machines", type=int, default=16, help="of two workers each")
     parser.add_argument("--share-seconds", type=float, default=12, help="for a worker to read its share")
+    parser.add_argument("--folder", type=Path, help="keeps the logs here")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, S3() as s3, Proxy(s3) as proxy:
         write_data(Path(scratch, "data"), TABLES, files=FILES_EACH * 2 * options.machines)
         s3.upload(Path(scratch, "data"), bucket := s3.new_bucket(), "data")
         variables = {"BATON_SPLIT_BYTES": "1KiB", "BATON_S3_WINDOW": "1MiB", "BATON_CACHE_DISK": "0"}
-        variables |= proxy.environment
-        with Fleet(
-            scratch, 2 * options.machines, machines=options.machines, members=1, threads=1, **variables
-        ) as fleet:
+        variables |= proxy.environment | {"BATON_REPLAN": "never"}
+        folder, machines = options.folder or scratch, options.machines
+        with Fleet(folder, 2 * machines, machines=machines, members=1, threads=1, **variables) as fleet:
             play(fleet, proxy, f"s3://{bucket}/data", options)
 
 

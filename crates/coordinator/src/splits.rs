@@ -7,6 +7,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    iter::successors,
 };
 
 use baton_connectors::{Cut, File, Split, split_like};
@@ -139,13 +140,23 @@ impl Scan<'_> {
         }
         let (cuts, mut found) = (BTreeSet::from_iter(others.iter().map(|key| key.cut)), Vec::new());
         for split in splits {
-            if cuts.contains(&split.key.cut) {
+            if cuts.contains(&split.key.cut) && self.may_lose_to_parts(&split, tables, holders) {
                 found.extend(self.best_kept(split, tables, holders));
             } else {
                 found.push(split);
             }
         }
         found
+    }
+
+    /// Where its rows are kept, so must those of all its parts be. To look for the first of those is quick.
+    fn may_lose_to_parts(&self, whole: &Assigned, tables: &[TableId], holders: &Holders) -> bool {
+        let first_half = |split: &Split| split.halves().map(|[first, _]| first);
+        let has_first_part = || {
+            let mut parts = successors(first_half(&whole.split), first_half).take(MOST_HALVINGS as usize);
+            parts.any(|part| holders.have_rows(&self.unassigned(whole.input, part, tables, 0)))
+        };
+        !holders.have_rows(whole) || (self.recovery.is_some() && has_first_part())
     }
 
     /// The split, or its parts if more is kept of those. A worker that returns may have on its disk what its heirs have in
@@ -308,11 +319,14 @@ impl Scan<'_> {
 }
 
 impl Holders {
+    fn have_rows(&self, split: &Assigned) -> bool {
+        split.in_tables.iter().any(|key| self.rows.contains_key(key))
+    }
+
     /// How much reading is spared by what they have of it. Prepared rows count twice.
     fn worth(&self, split: &Assigned) -> u64 {
         let has_columns = self.columns.get(&split.key).is_some_and(|counts| counts.values().any(|&count| count > 0));
-        let has_rows = split.in_tables.iter().any(|key| self.rows.contains_key(key));
-        split.split.bytes().max(1) * if has_rows { 2 } else { has_columns.into() }
+        split.split.bytes().max(1) * if self.have_rows(split) { 2 } else { has_columns.into() }
     }
 }
 

@@ -19,14 +19,15 @@ pub(crate) struct Timings {
     pub preparation: Mutex<Duration>,
     /// For how long a version has last kept this worker busy.
     version: Mutex<Option<Duration>>,
-    was_cut_short: Mutex<bool>,
+    /// How many epochs in a row have ended soon, and before the loop.
+    cut_short: Mutex<u32>,
 }
 
 /// How an epoch that is not its run's first shares out the splits. A first one makes the shares even, for later runs too.
 #[derive(Clone, Copy)]
 pub(crate) struct Recovery {
     pub prices: Prices,
-    /// The last epoch ended soon, and before the loop. Only whole splits outlast an epoch, so they should be small.
+    /// The last two epochs ended soon, and before the loop. Only whole splits outlast an epoch, so they should be small.
     pub is_hurried: bool,
 }
 
@@ -37,7 +38,8 @@ impl Timings {
         if !executor.is_prepared() {
             *preparation = preparation.max(age);
         }
-        *self.was_cut_short.lock() = !executor.is_prepared() && age < SHORT_EPOCH;
+        let mut cut_short = self.cut_short.lock();
+        *cut_short = if !executor.is_prepared() && age < SHORT_EPOCH { *cut_short + 1 } else { 0 };
         *version = executor.time_per_version().or(*version);
     }
 
@@ -50,6 +52,6 @@ impl Timings {
             reading: (guess.preparing * slowness / threads).max(*self.preparation.lock()),
             iterating_seconds: self.version.lock().unwrap_or(guess.iteration / threads).as_secs_f64() * left as f64,
         };
-        (start.epoch > 1).then_some(Recovery { prices, is_hurried: *self.was_cut_short.lock() })
+        (start.epoch > 1).then_some(Recovery { prices, is_hurried: *self.cut_short.lock() >= 2 })
     }
 }
