@@ -34,7 +34,7 @@ loop: {iterations: 1000000}
 steps:
   total: >
     SELECT CAST(sum(id + (id + region) % (9 + $iteration) / 2000000) AS BIGINT) AS ids
-    FROM sales JOIN shops USING (shop)
+    FROM sales LEFT JOIN shops USING (shop)
 sinks:
   total: {from: total}
 """

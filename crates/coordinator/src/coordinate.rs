@@ -106,8 +106,8 @@ pub(crate) async fn coordinate(
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
         let names = placement.as_ref().unwrap_or(&record.workers);
-        let wanted = scale_out::wanted_workers(&service.fleet, &record, &submission);
-        let Ok(mut gathered) = worker_group::gather(service, names, wanted, &submission, &blocklist).await else {
+        let width = scale_out::width(&service.fleet, &record, &submission);
+        let Ok(mut gathered) = worker_group::gather(service, names, width, &submission, &blocklist).await else {
             if accuser.is_some() {
                 record.retry_status.note_cut_off(&service.fleet.me.name);
             }

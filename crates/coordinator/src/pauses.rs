@@ -14,6 +14,7 @@ use baton_protocol::{
     pause::{Condition, Shortfall, lost_versions},
     record::RunRecord,
     replans::Lack,
+    scale_out::Width,
     view::Phase,
 };
 use baton_runtime::{Reply, Request};
@@ -262,7 +263,8 @@ async fn has_more_room(
     }
     let mut blocklist = Blocklist::default();
     shortfall.full_disks.iter().for_each(|name| blocklist.block(name));
-    let gathered = worker_group::gather(service, &record.workers, shortfall.wanted_workers, submission, &blocklist);
+    let width = Width { enough: shortfall.wanted_workers, wanted: shortfall.wanted_workers };
+    let gathered = worker_group::gather(service, &record.workers, width, submission, &blocklist);
     let Ok(gathered) = gathered.await else { return false };
     // This worker is in any group that it gathers, and may only have taken the place of a smaller one.
     shortfall.is_relieved_by(&gathered.worker_group) && shortfall.may_be_relieved_by(&members, &record.workers)

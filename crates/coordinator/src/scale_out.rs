@@ -9,7 +9,7 @@ use baton_protocol::{
     bounds::MAX_RUN_WORKERS,
     copies::DURABLE_COPIES,
     record::RunRecord,
-    scale_out::{Progress, is_worthwhile},
+    scale_out::{Progress, Width, is_worthwhile},
 };
 use baton_submission::Submission;
 use parking_lot::Mutex;
@@ -29,10 +29,9 @@ const MIN_AGE: Duration = Duration::from_secs(5);
 /// An epoch on one machine gives the run up after so many looks in a row at which no other machine answered.
 const LOOKS_ALONE: u32 = 4;
 
-/// How many workers the run's next epoch should have. A few more than it was laid out for would cost it all its shards.
-pub(crate) fn wanted_workers(fleet: &Fleet, record: &RunRecord, submission: &Submission) -> usize {
-    let (wanted, homes) = (submission.demand.workers.min(MAX_RUN_WORKERS), record.layout.homes.len());
-    if (homes + 1..homes + homes / 4).contains(&wanted.min(fleet.size())) { homes } else { wanted }
+/// That of the run's next epoch.
+pub(crate) fn width(fleet: &Fleet, record: &RunRecord, submission: &Submission) -> Width {
+    Width::new(submission.demand.workers.min(MAX_RUN_WORKERS), record.layout.homes.len(), fleet.size())
 }
 
 /// Returns once the epoch should end for a larger one, and has saved every version that it has begun; or once
@@ -72,12 +71,12 @@ pub(crate) async fn look_for_workers(
         loop {
             sleep(LOOK_GAP).await;
             let record = lease.record();
-            let wanted = wanted_workers(&service.fleet, &record, submission);
+            let width @ Width { wanted, .. } = width(&service.fleet, &record, submission);
             let may_grow = wanted.min(service.fleet.known().len()) >= gathered.worth_growing_to;
             if !(may_grow || is_on_one_machine || loop_end.shortage.lock().is_some()) {
                 continue;
             }
-            let now = worker_group::gather(service, &record.workers, wanted, submission, blocklist).await;
+            let now = worker_group::gather(service, &record.workers, width, submission, blocklist).await;
             let shortage = match &now {
                 Ok(now) => now.left_out.clone().filter(|_| gathered.worker_group.len() < wanted).map(Shortage::LeftOut),
                 Err(Alone) if !is_on_one_machine => None,

@@ -13,6 +13,7 @@ use baton_protocol::{
     admission::WorkerRing,
     copies::{DURABLE_COPIES, Member},
     partial_partitions::workers_to_exclude,
+    scale_out::Width,
 };
 use baton_runtime::RetryableFailure;
 use baton_store::LocalStores;
@@ -158,7 +159,7 @@ pub(crate) struct Alone;
 pub(crate) async fn gather(
     service: &CoordinatorService,
     placement: &[String],
-    wanted: usize,
+    width: Width,
     submission: &Submission,
     blocklist: &Blocklist,
 ) -> Result<Gathered, Alone> {
@@ -167,7 +168,7 @@ pub(crate) async fn gather(
     let has_second_machine = AtomicBool::new(false);
     tokio::select! {
         biased;
-        gathered = ask_in_turn(service, &members, placement, wanted, submission, blocklist, &has_second_machine) => gathered,
+        gathered = ask_in_turn(service, &members, placement, width, submission, blocklist, &has_second_machine) => gathered,
         () = until_found_alone(fleet, &members, &has_second_machine) => Err(Alone),
     }
 }
@@ -209,13 +210,14 @@ async fn ask_in_turn(
     service: &CoordinatorService,
     members: &[Member],
     placement: &[String],
-    wanted: usize,
+    Width { enough, wanted }: Width,
     submission: &Submission,
     blocklist: &Blocklist,
     has_second_machine: &AtomicBool,
 ) -> Result<Gathered, Alone> {
     let fleet = &service.fleet;
-    let placed = members.iter().filter(|member| placement.binary_search(&member.name).is_ok());
+    let is_placed = |member: &Member| placement.binary_search(&member.name).is_ok();
+    let placed = members.iter().filter(|member| is_placed(member));
     let doubted = labels(placed.filter(|member| member.machine != fleet.me.machine && fleet.is_suspect(member)));
     let health_check = async |member: &Member| {
         let time_limit = if doubted.contains(&*member.machine) { NEIGHBOUR_TIMEOUT } else { Duration::MAX };
@@ -241,6 +243,10 @@ async fn ask_in_turn(
     let (mut absent, mut tolerated) = (Vec::new(), None);
     let mut time_limit = baton_scheduler::time_limit(&service.fleet, &submission.demand);
     while worker_group.len() < wanted {
+        let placed = untried.iter().take_while(|member| is_placed(member)).count();
+        if placed == 0 && worker_group.len() >= enough && worker_group.iter().all(is_placed) {
+            break;
+        }
         if untried.is_empty() && tolerated.is_none() {
             let most = backed_off.tolerated(labels(worker_group.iter().chain(failing.iter().copied())));
             untried.extend(failing.extract_if(.., |member| failures(member) <= most));
@@ -249,7 +255,8 @@ async fn ask_in_turn(
         if untried.is_empty() {
             break;
         }
-        let asked: Vec<_> = untried.drain(..untried.len().min(wanted - worker_group.len())).collect();
+        let most = if placed > 0 && enough < wanted { placed } else { untried.len() };
+        let asked: Vec<_> = untried.drain(..most.min(wanted - worker_group.len())).collect();
         let answers = asked.iter().map(|member| timeout(time_limit, health_check(member)));
         let answers = join_all(answers.collect::<Vec<_>>()).await;
         // If the next are as slow, the fault may well be this worker's.

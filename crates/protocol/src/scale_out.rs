@@ -8,6 +8,28 @@ use std::time::Duration;
 /// The gain must be this many times the cost, as the cost is paid again if the new workers fail.
 const MARGIN: f64 = 2.0;
 
+/// A run does without up to one in so many of its workers.
+const MISSING_DIVISOR: usize = 16;
+
+/// How many workers an epoch should have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Width {
+    /// If so many of the run's own answer, it takes no others. All would wait while those get the replicated tables.
+    pub enough: usize,
+    /// It takes no more.
+    pub wanted: usize,
+}
+
+impl Width {
+    /// For a run that `asks` for so many of the `listed` workers, and whose shards have so many `homes` so far. A few
+    /// workers more than that would cost it all its shards.
+    pub fn new(asks: usize, homes: usize, listed: usize) -> Self {
+        let wanted = if (homes + 1..homes + homes / 4).contains(&asks.min(listed)) { homes } else { asks };
+        let may_lack = if wanted.min(listed) <= homes { homes / MISSING_DIVISOR } else { 0 };
+        Self { enough: if may_lack > 0 { homes - may_lack } else { wanted }, wanted }
+    }
+}
+
 /// How far an epoch has come.
 #[derive(Clone, Copy, Debug)]
 pub enum Progress {
@@ -41,6 +63,15 @@ pub fn is_worthwhile(progress: Progress, workers: usize, available: usize, failu
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wide_run_keeps_its_layout_and_does_without_a_few_workers() {
+        let width =
+            |asks, homes, listed| Some(Width::new(asks, homes, listed)).map(|it| (it.enough, it.wanted)).unwrap();
+        assert_eq!([width(2048, 0, 400), width(2048, 400, 400)], [(2048, 2048), (375, 2048)]);
+        assert_eq!([width(2048, 384, 400), width(2048, 200, 400)], [(360, 384), (2048, 2048)]);
+        assert_eq!([width(14, 14, 400), width(4, 3, 4)], [(14, 14), (4, 4)]);
+    }
 
     #[test]
     fn the_return_of_a_few_workers_does_not_interrupt_preparation() {

@@ -14,8 +14,11 @@ use crate::{
     message::{Fault, Movable, Reply, Request},
 };
 
-/// About this much is asked for at a time.
-const CHUNK_BYTES: usize = 2 << 20;
+/// About this part of a worker's memory is given at a time, within these bounds. Each chunk waits for a thread on two
+/// workers, which may be busy with shorter runs.
+const CHUNK_DIVISOR: u64 = 192;
+const LEAST_CHUNK_BYTES: u64 = 2 << 20;
+const MOST_CHUNK_BYTES: u64 = 16 << 20;
 /// The copy goes ahead of the loop's work, or the slowest worker, which is never idle, would never get to it.
 const URGENT: Version = BEFORE_LOOP;
 
@@ -69,10 +72,12 @@ impl Executor {
             Movable::Whole(_) => self.pinned.lock().parts.get(&key)?.first()?.clone(),
             _ => self.movable.lock().get(&key)?.clone(),
         };
+        let chunk_bytes =
+            (self.memory.budget_bytes / CHUNK_DIVISOR).clamp(LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES) as usize;
         let encode = move || {
             let (mut batches, mut bytes) = (Vec::new(), 0);
             for spill_buffer in part.spill_buffers.iter().skip(from_batch) {
-                if bytes >= CHUNK_BYTES {
+                if bytes >= chunk_bytes {
                     break;
                 }
                 let batch = spill_buffer.load()?.encode();
