@@ -14,7 +14,7 @@
 //! | `given` | the checkpoint that a fork begins with, and amendments |
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
-//! | `failures`, `unreadable` | machines that keep failing, cannot read, or cannot spill |
+//! | `failures`, `unreadable`, `other_plans` | machines that keep failing, cannot read or spill, or are of another release |
 //! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `hindrances`, `obstacles` | why an epoch that has not failed yet stands still, and whether other workers could save it |
@@ -36,6 +36,7 @@ mod loop_end;
 mod obstacles;
 mod offer;
 mod old_batches;
+mod other_plans;
 mod pauses;
 mod preparation;
 mod probation;

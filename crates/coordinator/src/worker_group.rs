@@ -25,7 +25,7 @@ use futures::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::CoordinatorService;
+use crate::{CoordinatorService, other_plans::OtherPlans};
 
 /// A worker that is alive, and yet has had a part in this many retryable failures, is left out for a while.
 const FAILURES_TO_BLOCK: u32 = 2;
@@ -48,6 +48,7 @@ pub(crate) struct Blocklist {
     pub has_damaged_cache: bool,
     /// See [`RetryableFailure::Overestimated`].
     pub has_overestimated: bool,
+    pub other_plans: OtherPlans,
 }
 
 impl Blocklist {
@@ -235,6 +236,7 @@ async fn ask_in_turn(
     let mut has_partial_partition = !fleet.partial_partitions.names().is_empty();
     let (definition, mut unable) = (&submission.definition, Vec::new());
     untried.retain(|member| !member.gone && blocklist.against(&member.name) < FAILURES_TO_BLOCK);
+    untried.retain(|member| !blocklist.other_plans.include(member));
     let backed_off = fleet.backed_off();
     let failures = |member: &Member| backed_off.failures(&member.machine);
     // The run depends on this machine anyway, for as long as this worker coordinates it.
@@ -299,7 +301,9 @@ async fn ask_in_turn(
         && !(is_content() && (has_heard_one() || reaches_second_machine(fleet).await))
     {
         others.retain(|member| member.machine != fleet.me.machine);
-        let blame = |member: &Member| (failures(member), blocklist.against(&member.name));
+        let blame = |member: &Member| {
+            (blocklist.other_plans.include(member), failures(member), blocklist.against(&member.name))
+        };
         let least_blame = others.iter().map(|member| blame(member)).min();
         let (likely, unlikely) = others.iter().partition(|member| Some(blame(member)) == least_blame);
         let second = match first_available(fleet, likely).await {
@@ -309,7 +313,7 @@ async fn ask_in_turn(
         let second = second.ok_or(Alone)?;
         // One that keeps failing still holds the second copy of what is saved. But it gets none of the work, or each of
         // its failures would end an epoch.
-        if failures(&second) <= failures(&fleet.me) {
+        if failures(&second) <= failures(&fleet.me) && !blocklist.other_plans.include(&second) {
             failing.retain(|member| member.machine != second.machine);
             worker_group.push(second);
         }

@@ -189,6 +189,9 @@ impl Executors {
                 Reply::Rows(self.get(fence)?.rows_of(table, part, from_batch).await?)
             }
             Request::File(fence, file) => Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok()),
+            Request::AgreesOnPlan(fence, digest) => {
+                self.get(fence).is_none_or(|executor| executor.plan_digest() == digest).then_some(Reply::Yes)?
+            }
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
             Request::HeldByOthers(run) => Reply::Bytes(self.held_by_others(run)),
             Request::CanSpill => {

@@ -75,6 +75,8 @@ pub enum Request {
     HeldByOthers(RunTag),
     /// To the coordinator: find this file of the checkpoint for a worker that reaches no copy. Gets [`Reply::File`].
     File(Fence, FileName),
+    /// Gets [`Reply::Yes`] unless the worker has made a plan with another digest for this epoch.
+    AgreesOnPlan(Fence, Digest),
 }
 
 /// Prepared rows that one worker can copy from another.

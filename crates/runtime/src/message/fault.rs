@@ -134,7 +134,15 @@ impl From<ArrowError> for Fault {
     }
 }
 
+/// Earlier releases send these words too.
+pub(crate) const OTHER_PLAN: &str = "this worker has made another plan than the coordinator: is it of another release?";
+
 impl RetryableFailure {
+    /// Whether the reporter's plan is not the coordinator's.
+    pub fn is_other_plan(&self) -> bool {
+        matches!(self, Self::Local(cause) if cause.contains(OTHER_PLAN))
+    }
+
     pub(crate) fn lost(worker: Rank, error: &baton_net::NetError) -> Self {
         Self::Lost { worker, is_dead: error.is_gone(), cause: error.to_string() }
     }

@@ -1,0 +1,32 @@
+//! In a rolling upgrade, the workers of the other release may plan a run differently. All of them are left out at once. To
+//! find them one by one would take a wide run hundreds of epochs.
+
+use std::collections::BTreeMap;
+
+use baton_cluster::Fleet;
+use baton_protocol::copies::Member;
+use baton_runtime::{Executor, Reply, Request};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+/// The [life](Member::life) of each such worker. One that has restarted may have been upgraded.
+#[derive(Default)]
+pub(crate) struct OtherPlans(Mutex<BTreeMap<String, u64>>);
+
+impl OtherPlans {
+    /// Asks all workers of an epoch, one of which has made another plan. Whoever does not know the question is of another
+    /// release too.
+    pub async fn find(&self, fleet: &Fleet, executor: &Executor) {
+        let question = Request::AgreesOnPlan(executor.start.fence, executor.plan_digest());
+        let ask = async |member: &Member| {
+            if let Ok(Reply::No | Reply::Failed(_)) = fleet.call(member, &question).await {
+                self.0.lock().insert(member.name.clone(), member.life);
+            }
+        };
+        join_all(Vec::from_iter(executor.start.worker_group.iter().map(ask))).await;
+    }
+
+    pub fn include(&self, member: &Member) -> bool {
+        self.0.lock().get(&member.name) == Some(&member.life)
+    }
+}
