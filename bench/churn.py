@@ -33,10 +33,10 @@ inputs: {sales: sales/, shops: shops.parquet}
 loop: {iterations: 1000000}
 steps:
   total: >
-    SELECT CAST(sum(id + (id + region) % (9 + $iteration) / 2000000) AS BIGINT) AS ids
-    FROM sales LEFT JOIN shops USING (shop)
+    SELECT region, CAST(sum(id) AS BIGINT) AS ids, sum(ln(id + $iteration)) AS logs
+    FROM sales JOIN shops USING (shop) GROUP BY region
 sinks:
-  total: {from: total}
+  total: {from: total, order_by: [region]}
 """
 
 
@@ -76,7 +76,7 @@ def play(fleet: Fleet, proxy: Proxy, data: str, options: argparse.Namespace) -> 
     print(*(f"{gap:.1f}" for gap in gaps if gap > 0.5))
     fleet.command("cancel", "wide")
     fleet.command("results", "wide", "--out", fleet.folder / "got", check=False)
-    totals = pl.read_parquet(fleet.folder / "got/sinks/total/*.parquet")["ids"]
+    totals = pl.read_parquet(fleet.folder / "got/sinks/total/*.parquet").group_by("iteration").sum()["ids"]
     assert set(totals) == {SALES * (SALES - 1) // 2}
 
 
