@@ -1,11 +1,12 @@
 //! Decides whether a run needs a new coordinator.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
-use baton_cluster::Entry;
+use baton_cluster::{Entry, Fleet};
 use baton_host::Shared;
-use baton_protocol::{Epoch, admission::Placement, record::RunRecord};
+use baton_protocol::{Epoch, admission::Placement, copies::Member, record::RunRecord};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{CoordinatorService, Offer, Request, coordinate::coordinate, reconciler::look_around_during, unreadable};
@@ -16,6 +17,8 @@ const LEASE: Duration = Duration::from_secs(5);
 /// A call can also fail at once, for a reason that may be this worker's own, or because an earlier call has already waited.
 /// So the coordinator always gets this long, which is more than the time between two of its writes.
 const UNREACHABLE_LEASE: Duration = Duration::from_millis(1200);
+/// If the coordinator has not answered after this long, the others of its machine get as long.
+const NEIGHBOUR_TIME: Duration = Duration::from_millis(500);
 const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The runs that this worker coordinates, or is thinking of coordinating.
@@ -131,7 +134,13 @@ async fn vacancy(service: &CoordinatorService, id: &str, entry: &Entry) -> Resul
     let (question, since) = (Request::Coordinates(id.into()), Instant::now());
     loop {
         let ask = service.fleet.call_at(&coordinator.name, &coordinator.address, &question);
-        let has_run_out = match timeout(LEASE, look_around_during(&service.fleet, ask)).await {
+        let mut silent = Vec::new();
+        let answer = tokio::select! {
+            biased;
+            answer = timeout(LEASE, look_around_during(&service.fleet, ask)) => answer,
+            never = find_silent_neighbours(&service.fleet, &coordinator.name, &record, &mut silent) => match never {},
+        };
+        let has_run_out = match answer {
             Ok(Ok(true)) => since.elapsed() >= LEASE,
             Ok(Ok(_)) => return Ok(Some(record.epoch)),
             Ok(Err(error)) if error.is_gone() => return Ok(Some(record.epoch)),
@@ -147,9 +156,28 @@ async fn vacancy(service: &CoordinatorService, id: &str, entry: &Entry) -> Resul
         if !service.registry.get(id).await?.record.is_some_and(is_unchanged) {
             return Ok(None);
         } else if has_run_out {
-            service.fleet.suspect(&coordinator.name);
+            silent.iter().chain([&coordinator.name]).for_each(|name| service.fleet.suspect(name));
             return Ok(Some(record.epoch));
         }
         sleep(LOOK_GAP).await;
     }
+}
+
+/// The run's other workers on a silent coordinator's machine are probably lost too. To find that out only afterwards would
+/// hold up the next epoch.
+async fn find_silent_neighbours(
+    fleet: &Fleet,
+    coordinator: &str,
+    record: &RunRecord,
+    silent: &mut Vec<String>,
+) -> Infallible {
+    sleep(NEIGHBOUR_TIME).await;
+    let (members, machine) = (fleet.known(), fleet.named(coordinator).map(|member| member.machine));
+    let is_neighbour = |it: &&Member| {
+        Some(&it.machine) == machine.as_ref() && it.name != coordinator && record.workers.contains(&it.name)
+    };
+    let ask =
+        async |it: &Member| timeout(NEIGHBOUR_TIME, fleet.is_available(it)).await.is_err().then(|| it.name.clone());
+    silent.extend(join_all(Vec::from_iter(members.iter().filter(is_neighbour).map(ask))).await.into_iter().flatten());
+    std::future::pending().await
 }

@@ -8,15 +8,17 @@ use baton_protocol::{
     view::{Refusal, WorkerAddress, WorkerStatus},
 };
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Worker, unavailable};
 
 const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the runs that the catalog has lost. Start those that \
                              are down, or give this one an empty --dir";
 
-/// A worker that is told to stop gives its epochs this long. Docker waits for ten seconds.
+/// A worker that is told to stop gives its epochs this long, and a wide one that is young some more.
 const STOP_GRACE: Duration = Duration::from_secs(8);
+/// Kubernetes waits for 30 seconds.
+const MOST_STOP_GRACE: Duration = Duration::from_secs(25);
 /// Also the time for an epoch to arrive that has just chosen this worker.
 const STOP_LOOK_GAP: Duration = Duration::from_millis(100);
 
@@ -26,13 +28,14 @@ impl Worker {
     pub async fn prepare_to_stop(&self) {
         self.parts.fleet.begin_to_stop();
         tracing::info!("worker stops, once its runs have had a few seconds to end");
+        let (executors, began) = (&self.parts.executors, Instant::now());
         let until_idle = async {
             sleep(STOP_LOOK_GAP).await;
-            while self.parts.executors.count() > 0 {
+            while executors.count() > 0 && (began.elapsed() < STOP_GRACE || !executors.have_had_their_grace()) {
                 sleep(STOP_LOOK_GAP).await;
             }
         };
-        let _ = timeout(STOP_GRACE, until_idle).await;
+        let _ = timeout(MOST_STOP_GRACE, until_idle).await;
     }
 
     /// Its name in the cluster.

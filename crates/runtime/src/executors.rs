@@ -111,6 +111,14 @@ impl Executors {
         self.running.lock().len()
     }
 
+    /// Whether each is as old as a drain would let it become.
+    pub fn have_had_their_grace(&self) -> bool {
+        self.running
+            .lock()
+            .values()
+            .all(|it| it.joined_at.elapsed() >= crate::fan_out::grace(it.start.worker_group.len()))
+    }
+
     /// Waits until an executor has lost its coordinator and it is this worker's turn to take over. Gives the run's id.
     pub async fn next_orphan(&self) -> String {
         self.orphans.wait(BTreeSet::pop_first).await

@@ -22,9 +22,12 @@ const MOST_DRAIN_GRACE: Duration = Duration::from_secs(25);
 /// Whether this worker's drain ends an epoch, which it has been in since then. A brief run is given all the time that any
 /// is: if it is late, the fleet is busy, and a new epoch would only add to that.
 pub fn must_leave(fleet: &Fleet, demand: &Demand, workers: usize, joined_at: Instant) -> bool {
-    let grace =
-        if demand.is_brief() { MOST_DRAIN_GRACE } else { DRAIN_GRACE + DRAIN_GRACE_PER_WORKER * workers as u32 };
-    fleet.is_draining() && joined_at.elapsed() >= MOST_DRAIN_GRACE.min(grace)
+    fleet.is_draining() && joined_at.elapsed() >= if demand.is_brief() { MOST_DRAIN_GRACE } else { grace(workers) }
+}
+
+/// How old an epoch of so many workers may become before one of them leaves it on purpose.
+pub(crate) fn grace(workers: usize) -> Duration {
+    MOST_DRAIN_GRACE.min(DRAIN_GRACE + DRAIN_GRACE_PER_WORKER * workers as u32)
 }
 
 /// Those whom the coordinator calls itself.

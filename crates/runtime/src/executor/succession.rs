@@ -90,6 +90,9 @@ impl Executor {
         if !self.has_grid() || self.ahead_in_line() < WATCHING_SUCCESSORS {
             self.link(self.start.coordinator);
         }
+        if self.has_grid() && self.ahead_in_line() == 0 {
+            self.spawn(self.clone().keep_calling_coordinator());
+        }
         loop {
             sleep(HEARTBEAT_CHECK).await;
             let silent_checks = {
@@ -102,6 +105,14 @@ impl Executor {
             } else if silent_checks.is_multiple_of(SILENT_CHECKS_TO_LEAVE) && !self.is_still_running().await {
                 return self.leave();
             }
+        }
+    }
+
+    /// The failure detector counts from the first call that is not answered. So that has begun before heartbeats are missed.
+    async fn keep_calling_coordinator(self: Arc<Self>) {
+        loop {
+            sleep(HEARTBEAT_CHECK).await;
+            self.is_still_running().await;
         }
     }
 
