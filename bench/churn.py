@@ -76,7 +76,7 @@ def play(fleet: Fleet, proxy: Proxy, data: str, options: argparse.Namespace) -> 
     print(*(f"{gap:.1f}" for gap in gaps if gap > 0.5))
     fleet.command("cancel", "wide")
     fleet.command("results", "wide", "--out", fleet.folder / "got", check=False)
-    totals = pl.read_parquet(fleet.folder / "got/sinks/total/*.parquet").group_by("iteration").sum()["ids"]
+    totals = pl.read_parquet(fleet.folder / "got/sinks/total/*.parquet").group_by("_version").sum()["ids"]
     assert set(totals) == {SALES * (SALES - 1) // 2}
 
 
