@@ -58,8 +58,9 @@ impl Scheduler {
             let wait = Wait { place, obstacle: obstacle.unwrap_or(shortage), ends_in };
             self.runs.get_mut(&key).expect("it waits").state = State::Waiting(Some(wait));
         }
-        if self.promise.is_none() {
-            let next = self.runs.iter().filter(|(_, run)| run.lacks_room());
+        if self.promise.is_none() && self.runs.values().any(Run::lacks_room) {
+            // One that waits for tables keeps its place in line, as it may lack room by the time they are made.
+            let next = self.runs.iter().filter(|(_, run)| run.wait().is_some());
             self.promise =
                 next.min_by_key(|(_, run)| (run.in_line_since, run.arrived)).map(|(key, _)| (key.clone(), now));
         }

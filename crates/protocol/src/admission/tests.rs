@@ -495,6 +495,17 @@ fn runs_share_their_tables_although_a_worker_has_returned_between_them() {
 }
 
 #[test]
+fn a_run_that_waits_for_tables_keeps_its_place_in_line() {
+    let mut hall = Hall::new(20);
+    (hall.absent, hall.prepares_at_once) = (["w007".into()].into(), false);
+    [("a", 1), ("b", 1), ("c", 1), ("d", 2)].into_iter().for_each(|(id, data)| hall.submit(id, data, 200, 20));
+    hall.absent.clear();
+    hall.prepares_at_once = true;
+    hall.wait(3);
+    assert_eq!((&*hall.running(), &*hall.queue()), ("a b c", "d"));
+}
+
+#[test]
 fn a_run_that_is_about_to_end_keeps_its_memory_but_not_for_ever() {
     let mut hall = Hall::new(2);
     hall.submit_brief("a", 1);
