@@ -29,6 +29,12 @@ scheduler does after 3 s. If the machine is only cut off from other workers, it 
 | A worker took a run to be no shorter than its recent use, times its width. So on 400 workers, giants with under 800 s of work left took turns. | Read in the code. That it made the fleet's four giants crawl is a guess. | Recent use counts for 20 s at most. | In the unit test, the first of four gets 85%. |
 | A slow answer made a client ask all 400 workers for their roles, for each request anew. | The audit log. | It asks 12, or 60 once in 10 s. One that gives no role is replaced by another. | Three failing requests ask under 100 times, by a test. The Python client runs the same code. |
 | A giant that loaded pushed small runs' tables out of the cache. | Repeated small runs read 20 to 42 MB from the store, at the median. Restarts and placement have a part in that. | The latest small runs' tables are dropped last, up to a fifth of the cache. | Not timed. |
+| A machine that was stopping refused its runs, which were then spread over two. | 44 of the 46 small runs that their own applicants coordinated began once the restarts or a death had. | The offer goes to the next machine. | Not timed. |
+| Noise in the machines' speeds outweighed a warm cache, so one small job visited eight machines. | A row from S3 takes 700 to 1,000 ns to prepare, and was guessed at 150. | The guess is six times as high for a bucket. | Not timed. |
+| Giants that waited for a twin's tables lost their place to a later one. They then found no room beside the twin, and its tables went unused. | The fleet's log, and a unit test. | They keep their place. | Not timed. |
+
+The last four came after the day that was played with the others, in which small runs took 1.2 times their time alone at the median and 4.5 at the 99th percentile, and medium ones 1.9 and 5.8.
+That day also had [other changes](a-day-on-a-fleet.md), a slower upgrade, and another fleet's times alone. Giants still wait in the order of their coming, as the guess cannot tell a short one from a long one.
 
 The two accounts can promise more than a worker has, for as long as small runs last. A giant then spills.
 

@@ -6,8 +6,6 @@ use baton_protocol::balance::Prices;
 use baton_runtime::Executor;
 use parking_lot::Mutex;
 
-/// Rows from a bucket take about so many times as long to prepare as a run's demand says.
-const BUCKET_SLOWNESS: u32 = 6;
 /// A large split may not be read to its end in a shorter epoch.
 const SHORT_EPOCH: Duration = Duration::from_secs(5);
 
@@ -46,10 +44,9 @@ impl Timings {
     pub fn recovery(&self, Executor { start, plan, .. }: &Executor) -> Option<Recovery> {
         let guess = start.demand.work;
         let threads = start.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
-        let slowness = if baton_connectors::is_bucket(&start.definition.data) { BUCKET_SLOWNESS } else { 1 };
         let left = plan.graph.iterations.saturating_sub(start.first - 1);
         let prices = Prices {
-            reading: (guess.preparing * slowness / threads).max(*self.preparation.lock()),
+            reading: (guess.preparing / threads).max(*self.preparation.lock()),
             iterating_seconds: self.version.lock().unwrap_or(guess.iteration / threads).as_secs_f64() * left as f64,
         };
         (start.epoch > 1).then_some(Recovery { prices, is_hurried: *self.cut_short.lock() >= 2 })

@@ -20,6 +20,8 @@ const PREPARING_NS: u64 = 150;
 const ITERATING_NS: u64 = 10;
 /// And for an iteration without rows.
 const EMPTY_ITERATION: Duration = Duration::from_millis(1);
+/// Rows from a bucket take about so many times as long to prepare.
+const BUCKET_SLOWNESS: u32 = 6;
 
 /// Of a run of the workflow with this summary.
 pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning, members: &[Member]) -> Demand {
@@ -48,7 +50,10 @@ pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning, members
     suited_to(members, request, demand)
 }
 
-fn suited_to(members: &[Member], request: &Submit, demand: Demand) -> Demand {
+fn suited_to(members: &[Member], request: &Submit, mut demand: Demand) -> Demand {
+    if baton_connectors::is_bucket(&request.data) {
+        demand.work.preparing *= BUCKET_SLOWNESS;
+    }
     if request.workers.is_some() { demand } else { demand.narrowed(members) }
 }
 
