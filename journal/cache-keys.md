@@ -97,6 +97,7 @@ way is taken, and not the rows.
 | row counts and skews (`optimizer/src/replan.rs`) | a run | the node, and 64 bits of the key | speed only |
 | which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints, with each input's affinity in place of its contents | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
+| where a page of the list ended (`cluster/src/lists.rs`) | the process | the page's start and length | It only says where a read is cut in two. |
 
 Fingerprints and digests had 128 bits of XXH3, which an attacker could forge. They are now [BLAKE3](digests.md). The
 fingerprint of an input's files, on which all prepared tables rest, is in [inputs-by-content](inputs-by-content.md) and

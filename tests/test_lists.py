@@ -50,6 +50,10 @@ def test_pages_and_filters_agree_with_the_whole_list(tmp_path):
         table = cluster.command("status")
         assert oldest.id in table.stdout and table.stdout.count("owner-") == 50 and "--limit" in table.stderr
 
+        # A worker remembers where a page has ended, but it may end later the next time.
+        cluster.command("delete", whole[1]["id"])
+        assert ask("GET", "/v1/runs?limit=4").json == [whole[0], *whole[2:5]]
+
 
 def test_only_ones_own_runs_that_ended_long_enough_ago_are_deleted(tmp_path):
     with SecuredCluster(tmp_path, 3) as cluster:

@@ -14,6 +14,7 @@ use crate::{
 /// Each takes two ranges of a read.
 const READ_AT_ONCE: usize = MAX_OPERATIONS / 4;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const REMEMBERED_PAGES: usize = 64;
 const ENDED_READ_AGAIN: usize = 32;
 
 /// A run's place in the list: when it was submitted, and its id.
@@ -82,11 +83,20 @@ impl Registry {
     pub async fn labels(&self, after: Option<&Cursor>, count: usize) -> Result<Vec<(Cursor, Label)>, Unavailable> {
         let from_ms = after.map_or_else(|| self.fleet.host.now_ms(), |(submitted_at_ms, _)| *submitted_at_ms);
         let after = after.map(|(submitted_at_ms, id)| listed_key(*submitted_at_ms, id)).unwrap_or_default();
-        // etcd walks all of a range for each page. So a day's runs are tried first, which in a busy cluster are enough.
-        let (range, cut) = (Range::prefix(LISTED).after(&after), listed_key(from_ms.saturating_sub(DAY_MS), ""));
-        let mut entries = self.catalog.read_one(range.clone().before(&cut).limit(count)).await?;
+        // etcd walks all of a range for each page. So it is first read up to where this page last ended, or else for a day.
+        let (range, page) = (Range::prefix(LISTED).after(&after), (after, count));
+        let cut = self.page_ends.lock().get(&page).cloned();
+        let cut = cut.unwrap_or_else(|| listed_key(from_ms.saturating_sub(DAY_MS), ""));
+        let mut entries = self.catalog.read_one(range.clone().before(&format!("{cut}\0")).limit(count)).await?;
         if entries.len() < count {
             entries.extend(self.catalog.read_one(range.after(&cut).limit(count - entries.len())).await?);
+        }
+        if let Some(last) = entries.last().filter(|_| entries.len() == count) {
+            let mut ends = self.page_ends.lock();
+            ends.insert(page, last.key.clone());
+            if ends.len() > REMEMBERED_PAGES {
+                ends.pop_last();
+            }
         }
         let cursor = |key: &str| {
             let (time, id) = key[LISTED.len()..].split_once('/').unwrap_or_default();

@@ -88,13 +88,15 @@ pub struct Registry {
     refusals: Mutex<BTreeMap<String, (LastWrite, Unavailable)>>,
     /// By id, the revisions in the index at the last [`Registry::delivered`].
     pub(crate) last_delivered: Mutex<BTreeMap<String, Option<baton_catalog::Revision>>>,
+    /// By the key before it and its length, the last key of a page of [`Registry::labels`].
+    pub(crate) page_ends: Mutex<BTreeMap<(String, usize), String>>,
 }
 
 impl Registry {
     pub(crate) fn new(fleet: Arc<Fleet>, gate: Arc<Gate>, confirmer: Arc<Confirmer>) -> Arc<Self> {
-        let (event_log, seen, refusals, last_delivered) = Default::default();
+        let (event_log, seen, refusals, last_delivered, page_ends) = Default::default();
         let catalog = Arc::new(Confirmed { gate: gate.clone(), confirmer: confirmer.clone() });
-        Arc::new(Self { event_log, seen, catalog, fleet, gate, confirmer, refusals, last_delivered })
+        Arc::new(Self { event_log, seen, catalog, fleet, gate, confirmer, refusals, last_delivered, page_ends })
     }
 
     /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
