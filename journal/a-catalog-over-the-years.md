@@ -32,7 +32,9 @@ work varied by a factor of two from minute to minute. `bench/ageing.py` has thre
 | the same: the catalog's | 1.3 s | 2.6 s | 25 s | **20** |
 | the same, by the clock, until a run has finished | 2.6 s | 2.9 s | 12 s | **4.8** |
 
-etcd walks all of a range to give one page of it. So a list now tries the last day's runs first, which was not measured again.
+etcd walks all of a range to give one page of it. So a list now reads up to where the same page ended last time, or else the last day's runs, and only then the rest.
+In turns with a cluster of about 100 runs, a page of 15 now costs 1.0 to 1.1 times as much with 100,000. So does a page of 100 that reaches past the last day, in 40 to 46 ms (medians of 40).
+That one took 177 ms with the day's bound alone, and still does the first time that a worker is asked for it.
 With 100,000 runs, an emptied member of etcd voted again after 32 s, and a start in which all three mirrors needed a snapshot took 45 s.
 
 | other work | aim | fc3fce1 | now |
@@ -41,12 +43,18 @@ With 100,000 runs, an emptied member of etcd voted again after 32 s, and a start
 | `bench/upkeep.py start`: until a run has finished, with the workers on one core and etcd on two | 30 s for 1,000 workers | 400 did not start | 11 and 14 s for 200. Before the members were read by revision: 5 to 13 s in three turns, and over a minute in two, which were not traced. |
 | `bench/upkeep.py upgrade`: 8 workers, to a build with the next protocol version, beside four analysts | no run fails | impossible | None of 40 failed or had other rows. The slowest took 8.7 s, and the level was raised. |
 
+**Most of an idle worker's time went in waking up**, 39 times a second for a dozen timers. Its periodic tasks now keep to one beat, the disk's clock stands still without calls, and a large
+fleet rests longer between passes of the scrub. In turns on three cores of a busy host, 200 workers and their catalog then took **0.37 cores** (0.35 to 0.38), against 0.45 and 0.46 at 43077cf6.
+That host thus met the aim before too; the same ratio would give 0.57 on the other. The changes were not timed one by one. At a load of up to 190, one start of 43077cf6 took 88 s and another
+over 90 s, which was not traced.
+
 The two builds of the upgrade differed only in that number, as no message has changed between releases yet.
 
 **What is left.**
 
 - An ended run is eight keys and 5.6 KB in etcd. Each member and its launcher read all of that at a start, so only an archive outside etcd can meet the aim. It was not built:
   each submission would have to ask it whether its id is free, and lists, deletions, backups and the rescue would each need a second way.
+  Of a member's 8 s, etcd has 6 and the launcher's check of its files 2, so even without that check a restart would miss the aim by far.
 - If more of the mirrors that have the last batch die at once than can be spared, writes wait for another's snapshot.
 - A sink writer still asks its database about every run in each round, and `/v1/metrics` reads every run's label.
 - A single lost copy is found within as many seconds as its other holders have runs. That is four times as long as before.

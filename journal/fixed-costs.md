@@ -51,15 +51,43 @@ The first of these changes came of that. The run already had the others.
 These are medians and ranges of three turns on an idle 32-core machine with etcd 3.6, by `bench/fixed-costs --turns 12 --long-turns 2` and `--workers 500 --turns 4 --long-turns 0`.
 Before is 03a1d923, and both builds gave the same digests. Only the ranges of calibrate's runs are apart. The changes were not timed one by one.
 
+## What grows with the fleet
+
+A second round of such timelines, on up to 500 workers, led to these changes. In a local cluster each worker is a machine.
+
+- **A batch of the mirrors cost its leader the cube of the machines.** After each reply it looked for every mirror among those that it had not asked: 3.5 million comparisons
+  with 500 machines. It now goes through the roster again only after a failure. And each worker of each epoch no longer rebuilds its list of members.
+- **A short run takes two batches, and not three.** Its claim waits up to 50 ms for its end, and its only commit does not wait for the claim. A client that asks still has the claim confirmed first.
+- **Two members of etcd read single keys side by side.** The second's answer counts only if it has the same revisions and at least as many writes; otherwise it is asked as before.
+  Such a read took 1.7 to 2.3 ms, and that of the staged range 2.6 to 3.1. Ranges stay as they were, as a large answer might come twice.
+- **A node grows its table of open files before it has threads.** Linux doubles that table at the 64th file, the 128th and so on, and with threads it then waits for every processor.
+  In a small program that took 17 to 36 ms each time. A worker's thread for tasks stood still so long, also when it joined its first wide run.
+
+These are the median runs of 20, by `baton run` through a random worker, on an idle 32-core machine with etcd 3.6 and one disk. They have all changes but the last.
+
+| ms | 10 workers | 500 | 500, with 3 reference machines |
+| --- | --- | --- | --- |
+| the command starts | 12 | 11 | 13 |
+| a sandbox starts, and parses the workflow | 9 | 9 | 11 |
+| most reference machines confirm the folder | 4 | **163** | 4 |
+| dry run, pin, and create the record | 11 | 16 | 14 |
+| claim, and ten iterations | 15 | 20 | 25 |
+| write the checkpoint, and commit it | 11 | 18 | 13 |
+| confirm that, on 4 or 28 mirrors | 12 | 26 | 20 |
+| the client writes its files | 9 | 17 | 9 |
+| in all | 83 | 280 | 110 |
+
 ## Where the rest goes
 
-- **Nine calls of the catalog still follow each other.** To have fewer, a run would have to be admitted and claimed in the write that creates it.
-- **Many of these runs come through a worker that has had none.** Its sandbox takes 9 ms to start. More than half of the machines must confirm a folder, and in a local cluster each worker is
-  a machine: with 150 of them, 75 new connections took 19 ms. That explains only part of the 0.2 s more on 500, where we have no timeline. A client that kept to a few workers
-  would find them warm, but one analyst's many runs would then crowd those.
-- The command takes about 9 ms to start, with 1,300 page faults.
+- **On 500 machines it is the vote on the folder**, for which a worker that has had no submission dials 250 others. A bucket or a table with a log needs none.
+  To ask fewer would weaken [a promise](who-lists.md). To pass the vote to a worker that has those connections needs a new message, and was not built.
+  To make the dry run beside it would gain 5 ms here.
+- **Four writes of the catalog follow each other**, with two rounds of syncs on workers. To have fewer, a run would have to be admitted and claimed in the write that creates it.
+- **The command and a sandbox take about 9 ms each to start**, much of it to relocate the program. A program at a fixed address would spare that, but is easier to attack.
+- A mirror could write its head in place, and save a sync. That would make a torn head a usual event, for a gain of perhaps 3 ms.
 - **An iteration has a flat profile.** The thread for tasks has half of the processor time. With three in flight an iteration takes half as long, so about
   half of the time is waiting for the next thread or worker. A tiny run could do without its second worker, but then nobody would take it over at once.
+  In a later profile no function had 2% of the samples, and the compute threads alone had about as much time as the aim allows in all.
 
 ## What did not help, and wrong guesses
 

@@ -35,7 +35,8 @@ The times are three runs of `bench/power_cut.py`, with three etcd members and th
 One more run was stopped before its power cut, as etcd had been losing its quorum for a minute. The host's disk had stalled at other times; this was not traced.
 
 **The aim of 2,000 lines fewer is missed.** `cluster` has as many as it had. `protocol` has lost 1,000, and gained more for other features.
-A later search found nothing left that only the witnesses needed. The roll call, the canvass, the second member's check of each answer and the launcher's reading of etcd's files
+A later search found nothing left that only the witnesses needed. Nor did the compiler, with every public item of these crates marked as deprecated: only four functions had no use in the
+product, and those serve tests or the next release. The roll call, the canvass, the second member's check of each answer and the launcher's reading of etcd's files
 look as if the mirrors covered them. But each keeps a promise in a history that the mirrors do not help with, and that has a test.
 
 ## What it costs
