@@ -208,32 +208,37 @@ fn unpack<const WIDTH: usize>(from: &[u8], groups: &mut [[u32; 8]]) {
     }
 }
 
-#[test]
-fn bits_in_words_are_those_that_come_run_by_run() {
-    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-    let mut draws = (0u64..).map(|at| BuildHasherDefault::<DefaultHasher>::new().hash_one(at));
-    let mut below = |end: u64| (draws.next().unwrap() >> 8) % end;
-    for _ in 0..2000 {
-        let mut bytes = Vec::new();
-        for _ in 0..=below(11) {
-            let length: u8 = 1 + below(63) as u8;
-            match below(41) as u8 {
-                0..20 => bytes.extend([length << 1 | 1].into_iter().chain((0..length).map(|_| below(256) as u8))),
-                value => bytes.extend([length << 1 | 0x80, below(3) as u8, value / 10 - 2]),
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bits_in_words_are_those_that_come_run_by_run() {
+        use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+        let mut draws = (0u64..).map(|at| BuildHasherDefault::<DefaultHasher>::new().hash_one(at));
+        let mut below = |end: u64| (draws.next().unwrap() >> 8) % end;
+        for _ in 0..2000 {
+            let mut bytes = Vec::new();
+            for _ in 0..=below(11) {
+                let length: u8 = 1 + below(63) as u8;
+                match below(41) as u8 {
+                    0..20 => bytes.extend([length << 1 | 1].into_iter().chain((0..length).map(|_| below(256) as u8))),
+                    value => bytes.extend([length << 1 | 0x80, below(3) as u8, value / 10 - 2]),
+                }
             }
-        }
-        bytes.truncate(bytes.len() - below(2) as usize);
-        let [mut in_words, mut by_runs] = [(); 2].map(|()| Runs::new(bytes.clone().into(), 1).unwrap());
-        loop {
-            let count: usize = 1 + below(700) as usize;
-            let want = (0..count).try_fold(vec![0; count.div_ceil(64)], |mut words, at| {
-                let (Run::Repeated(bit @ ..2, _) | Run::Values(&[bit])) = by_runs.next(1)? else { return None };
-                words[at / 64] |= u64::from(bit) << (at % 64);
-                Some(words)
-            });
-            assert_eq!(in_words.bits(count), want);
-            if want.is_none() {
-                break;
+            bytes.truncate(bytes.len() - below(2) as usize);
+            let [mut in_words, mut by_runs] = [(); 2].map(|()| Runs::new(bytes.clone().into(), 1).unwrap());
+            loop {
+                let count: usize = 1 + below(700) as usize;
+                let want = (0..count).try_fold(vec![0; count.div_ceil(64)], |mut words, at| {
+                    let (Run::Repeated(bit @ ..2, _) | Run::Values(&[bit])) = by_runs.next(1)? else { return None };
+                    words[at / 64] |= u64::from(bit) << (at % 64);
+                    Some(words)
+                });
+                assert_eq!(in_words.bits(count), want);
+                if want.is_none() {
+                    break;
+                }
             }
         }
     }
