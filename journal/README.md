@@ -93,6 +93,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [every-row](every-row.md): Tiles, layers and clustered categories, for loops that can skip nothing; the floors in C, which were not reached.
 - [strips](strips.md): An interpreter that keeps 64 rows in registers, in place of a kernel for each step; the floors again.
 - [narrow-vectors](narrow-vectors.md): Look-ups, filters and integer sums without AVX-512; a loss that more runs did not confirm.
+- [slow-wordings](slow-wordings.md): Constant keys, descending windows, decimals and other wordings that missed the fast paths; six new unseen workflows.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [prepared-predicates](prepared-predicates.md): Rules that differ only in their numbers are parsed once.
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.

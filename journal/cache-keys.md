@@ -86,7 +86,7 @@ way is taken, and not the rows.
 | answers of a text column (`column/answers.rs`) | the column | the whole condition; its 64-bit hash only makes the comparison quick | exact |
 | rows in doubt, and the partial groups of settled rows (`operators/src/skipping/`) | the process | the stage's operators, compared by equality; the fingerprints of the prepared tables that it joins; the source's batches, by their addresses, which the entry keeps from reuse (`runtime/src/memory/cache/skippers.rs`); and the box: the keys and texts of each table that the stage joins, the form of each rule, and an interval for each number; each version checks that its state is in it | exact |
 | dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
-| composed selections (`column/selection.rs`), a column's tally and size | the object | the object itself, whose address a weak reference keeps from reuse | exact |
+| composed selections (`column/selection.rs`), a column's tally, size, runs and order; the sizes of numbered groups | the object | the object itself, whose address a weak reference keeps from reuse | exact |
 | a stream's next batch (`runtime/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
 | `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
