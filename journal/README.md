@@ -20,6 +20,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [lost-shards](lost-shards.md): A lost shard is built again from its input. A spare copy was quicker, and not worth its memory.
 - [counting-memory](counting-memory.md): Every allocation is charged to a run or a request, and a worker that passes its budget stops the largest.
 - [keeping-work](keeping-work.md): Columns and prepared tables are cached in memory and on disk, so a death costs only the dead machine's share.
+- [churn](churn.md): All workers read a lost share, a newcomer copies replicated tables, and a stopping worker waits for its runs.
 - [resuming-a-shuffle](resuming-a-shuffle.md): A shuffle before the loop is cut into waves, and a new epoch sends only what has not arrived.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: one is owed only while something is outstanding.
 - [slow-is-not-dead](slow-is-not-dead.md): A quiet peer is probed by datagram before it is given up, connections are resumed, and a pair of machines shares a link.
