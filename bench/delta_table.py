@@ -40,10 +40,10 @@ def write_table(table: Path, files: int) -> None:
                 print(json.dumps({"add": model | {"path": path, "partitionValues": {"day": day}}}), file=log)
 
 
-def baton(*arguments: object) -> float:
+def baton(*arguments: object, check: bool = True) -> float:
     """The seconds that the command takes."""
     began = time.monotonic()
-    subprocess.run([BATON, *map(str, arguments)], check=True, capture_output=True)
+    subprocess.run([BATON, *map(str, arguments)], check=check, capture_output=True)
     return time.monotonic() - began
 
 
@@ -52,7 +52,8 @@ def measure(folder: Path, name: str) -> None:
     checks, submissions = [baton("check", *workflow) for _ in range(REPEATS)], []
     for number in range(REPEATS):
         submissions.append(baton("submit", *workflow, "--id", f"{name}-{number}", *cluster))
-        baton("cancel", f"{name}-{number}", *cluster)
+        # It may have finished already.
+        baton("cancel", f"{name}-{number}", *cluster, check=False)
     for command, times in [("check", checks), ("submit", submissions)]:
         print(f"{name}, {command}: median {statistics.median(times):.2f} s ({min(times):.2f} to {max(times):.2f})")
 

@@ -80,7 +80,19 @@ In each, the count and two sums of the ids were those of the claims sent, and a 
 Catching up missed its aim of a million in two runs of three, with only three to four cores busy. Whether the host's other work or the cutter's one thread held it back was not found out.
 
 Those runs pinned records by xxh3, which the test of weak hashes rightly refused: files are pinned by BLAKE3, and now records are too. One run of 60 s with that, on 8 cores of an idle host, took 68, 108 and 328 ms from a cut.
-It caught up at 792,000 claims a second, and 5.19 µs a claim. Hashing a whole slice at once, in place of each record, has not been tried.
+It caught up at 792,000 claims a second, and 5.19 µs a claim.
+
+A profile then gave the cutter a fifth of that, on one thread, which bounds the rate near a million. It now cuts the partitions of a large batch on up to four threads. These are three turns of `--seconds 30` on 8 cores
+of a machine that ran nothing else. In the last, its host withheld 27 s of processor time, against under 3 s in the others.
+
+| | one thread | four, and the changes for leaders |
+| --- | --- | --- |
+| catching up, in claims a second | 818,000; 876,000; 876,000 | 984,000; 1,022,000; 742,000 |
+| from a batch's end by the clock: median | 218; 221; 222 ms | 121; 130; 178 ms |
+| from its cut: 99th percentile | 134; 129; 112 ms | 106; 233; 313 ms |
+
+Under six cores are busy. BLAKE3 takes about a fifth of the processor time, and JSON and librdkafka's handling of single records most of the rest. Hashing a whole slice at once would spare most of that fifth.
+It was not built: saved cuts have today's digests, so both kinds would have to stay.
 
 Delivery had to change for this. It looked for new versions every 200 ms, and now waits for a run's next one: at 100,000 claims a second, in a less optimized build, the median from a cut fell from 214 to 81 ms (one run each).
 A standby also no longer waits out the 3 s lease of a process that is known to be dead. One kill before and one after that change both cost 1.9 s, so its gain is not shown; in those short runs the victim was back after 2 s.

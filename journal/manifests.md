@@ -24,7 +24,7 @@ The price is up to 2 bytes a deleted row.
 
 **A long log without a checkpoint.** Of a submission over 100 commits of 70 MB in all, 46% of the processor time was the replay, and a tenth was hashing the manifest a few bytes at a time. The kernel
 decodes each commit twice, and the first pass wants only `protocol` and `metaData`. That pass now skips a commit which has neither word, the log is fetched once, and the hash is fed 64 KiB at a time.
-What that gains has not been timed with an optimized build.
+Commits are also decoded on several threads, and copied less on their way to the sandbox. On four crowded cores no gain showed through the noise, and none of this has been timed on a quiet machine.
 
 ## Round trips to a bucket
 

@@ -37,3 +37,8 @@ pinned in 53 ms and read in 56 ms on 16 threads. A CSV file in a later batch of 
 
 `synthetic:claims=N` makes the same ten columns in 885 ms for 10 million rows on one thread: 1.8 times what reading them
 from Parquet takes. It has its own `log2` and `exp2`, because those of the C library differ in the last bit between machines.
+
+## The scan's share of TPC
+
+Of Baton's processor time for `bench/tpc`'s 42 queries, Snappy took about 13%, and pinning the files and checking their blocks 12%, which DuckDB does not do. Both stay.
+A decoder of our own for Snappy would be unsafe code on untrusted bytes, for a guessed 5%.

@@ -50,9 +50,23 @@ From the second tenth on, an iteration took 1.33 to 1.95 ms of processor time, a
 Two things grow.
 
 - **Memory**, by 38%, until the seventh tenth. From then on it was 433 to 443 MiB. In a second run, without huge pages or refreshes and with 1,500 versions retained,
-  it was 91 MiB at version 42,000, 156 at 240,000, and 162 at 400,000. The heap is full of old segments' bytes. The likely cause is that each of
-  some 16 threads for the disk keeps up to 4 MiB of the blocks that it has freed. That was not proved, and is not mended.
+  it was 91 MiB at version 42,000, 156 at 240,000, and 162 at 400,000. See below.
 - **The cache** keeps the columns and tables of every refresh until its own limits push them out. All files together went from 2,210 to 3,179.
+
+## Where the memory went
+
+A debugger read each thread's counters at version 200,000. One worker had 99 MiB, of which 1.3 were in use. Ten threads for the disk kept 17 to 33 MiB of [free blocks](allocator.md) in each worker:
+they free what others have allocated, and each kept block holds on to a huge page. Now they keep none. Each line is one run on a busy host, with the three workers' memory in MiB.
+
+| | first tenth | second | fifth | eighth | ninth | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400,000 versions, before | 208 | 251 | 304 | 429 | 478 | 505 |
+| the same, now | 199 | 232 | 286 | 288 | 281 | 270 |
+| a million, now | 235 | 249 | 237 | 215 | 256 | 289 |
+| 250,000, now, with `MIMALLOC_ALLOW_THP=0` | 66 | 74 | 89 | 93 | 95 | 96 |
+
+Over the million it goes up and down, and ended 23% above its first tenth. Two thirds of what is left are huge pages, which stay because they speed up large runs.
+What still grows without them, by 10 MiB a worker and ever more slowly, was not traced.
 
 ## Wrong guesses
 

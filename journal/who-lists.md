@@ -43,3 +43,11 @@ where all did. Together with one system call a file in place of several, a secon
 On 64 machines and three cores, two turns then took 17 s against 0.11 and 0.13 s, which is 132 and 152 times. Each of 32 voters took 0.35 s, over half of it in the kernel, and the lister 1.5 s.
 So the system calls alone are twice the aim. Two ways round them were rejected. If each voter looked at only a share of the files, a few stale machines could decide a file.
 To believe machines that share a kernel would help only a benchmark.
+
+A later profile gave the worker that takes the submission 2.3 s, for listing, footers and the manifest, and no function over 8% of all samples. So even free votes would only just meet the aim.
+
+## Small batches
+
+A batch of 100 rows took as long with three versions in flight as with one, and the profile was flat. The bound was the catalog: a batch's digest is in the run's record before its version opens, and
+no more than 24 were pinned ahead for each write. With 96, a batch took 0.37 ms (0.35 to 0.43) in place of 0.71 (0.60 to 0.88), and with one in flight 0.40 in place of 0.70.
+Those are nine runs each of `bench/lake.py FOLDER 0 batch`, in turns, on 32 idle cores. **That change, of `MOST_LEAD` in `coordinator/src/streams.rs`, is the next to make.** It has passed the simulator and the tests of inputs, but not yet the whole gate.
