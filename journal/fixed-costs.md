@@ -77,9 +77,25 @@ These are the median runs of 20, by `baton run` through a random worker, on an i
 | the client writes its files | 9 | 17 | 9 |
 | in all | 83 | 280 | 110 |
 
+The next table has all four changes, and [the first round's method](#a-tiny-runs-timeline). Before is 43077cf6 and after is c1fbce35, which has other work too, such as the scheduler's.
+The digests were equal. **The changes were not timed one by one.**
+
+| ms, by `baton run` unless it says otherwise | before | after | aim |
+| --- | --- | --- | --- |
+| the filter, 10 workers | 100 (100 to 136) | **83** (79 to 93) | 53 |
+| by HTTP | 71 (63 to 76) | 57 (57 to 60) | |
+| calibrate, 10 workers | 122 (121 to 133) | 114 (104 to 119) | |
+| the filter, 500 workers | 331 (322 to 446) | **150** (134 to 160) | 127 |
+| by HTTP | 319 (304 to 386) | 130 (128 to 130) | |
+| calibrate, 500 workers | 410 (403 to 523) | 181 (172 to 198) | |
+| an iteration, 1 in flight | 1.78 (1.66 to 2.81) | **1.64** (1.62 to 1.77) | 0.84 |
+| 3 in flight | 0.82 (0.80 to 1.04) | 0.86 (0.80 to 0.92) | |
+
+An iteration has not changed beyond the noise.
+
 ## Where the rest goes
 
-- **On 500 machines it is the vote on the folder**, for which a worker that has had no submission dials 250 others. A bucket or a table with a log needs none.
+- **On 500 machines the largest part is probably still the vote on the folder**, for which a worker that has had no submission dials 250 others. A bucket or a table with a log needs none.
   To ask fewer would weaken [a promise](who-lists.md). To pass the vote to a worker that has those connections needs a new message, and was not built.
   To make the dry run beside it would gain 5 ms here.
 - **Four writes of the catalog follow each other**, with two rounds of syncs on workers. To have fewer, a run would have to be admitted and claimed in the write that creates it.
