@@ -137,11 +137,13 @@ class Run:
 
     def follow_state(self):
         nodes = self.load.nodes if self.load.options.probe else []
-        with ThreadPoolExecutor(len(self.load.nodes)) as pool, self.follower("state", "--json") as (process, event):
-            probes = [pool.submit(self.probe, node, process) for node in nodes]
+        with ThreadPoolExecutor(len(nodes) + 1) as pool, self.follower("state", "--json") as (process, event):
+            # On a busy host it takes seconds to start these threads, and the follower's lines must not wait for that.
+            probes = pool.submit(lambda: [pool.submit(self.probe, node, process) for node in nodes])
             for line in process.stdout:
                 self._followed, self._followed_at = self._followed + 1, time.time()
                 self.record(op="state-line", start=event["start"], end=time.time(), value=parse(line))
+            probes = probes.result()
         for probe in probes:
             probe.result()
 
