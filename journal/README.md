@@ -163,6 +163,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [the-gate](the-gate.md): Stages overlap, and what has no time limit takes only spare processor time.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
 - [checking-the-promises](checking-the-promises.md): The recorded checks behind that list, with their seeds and counts.
+- [checking-drains-and-upgrades](checking-drains-and-upgrades.md): Drains and rolling upgrades, recorded under load; every scene again; the assertions that have changed.
 - [checking-endless-runs](checking-endless-runs.md): Kafka, `refresh` and `retain`, recorded under faults; the old bugs' scripts after the redesign.
 - [checking-experiments-and-mirrors](checking-experiments-and-mirrors.md): Amendments, forks, changing tables and backups, recorded through power cuts; the tests that were replaced.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.

@@ -16,9 +16,9 @@ on waits and on memory are in. [Another entry](why-the-promises-hold.md) says wh
   bugs were found by reading the code and aiming at it, so a broken promise can have evidence that shows no breach.
 
 "The answer" is the output of the same workflow over the same input in a run without failures, which must itself agree
-with an independent implementation. [journal/checking-the-promises.md](checking-the-promises.md) has the latest checks.
+with an independent implementation. [journal/checking-drains-and-upgrades.md](checking-drains-and-upgrades.md) has the latest checks.
 
-Of the 108 promises, 103 held, 5 are broken, and 0 are unchecked.
+Of the 116 promises, 111 held, 5 are broken, and 0 are unchecked.
 
 ## Versions and answers
 
@@ -99,7 +99,7 @@ Of the 108 promises, 103 held, 5 are broken, and 0 are unchecked.
 | P53 | What a cancelled or failed run released stays until `delete`. | Design | held | | The test of a backup of one machine passes. No breach in the recorded scenes. |
 | P54 | A deleted run does not come back, whatever disks return, and its files go. | guarantees, Orders; security, Errors | held | | The tests of its former bugs pass. |
 | P55 | `epoch` counts a run's attempts from 1, and never goes back. | Design | held | | The stories `lost_epochs` and `lone_epochs` pass. It is null while it is not confirmed. |
-| P56 | `drain` returns when the worker can be stopped without loss. `forget` refuses a worker that is working. | commands; operations, Changing it | held | | The tests of its former bugs pass. |
+| P56 | `drain` returns when the worker can be stopped without loss. `forget` refuses a worker that is working. | commands; operations, Changing it | held | | `drains.py`. It was breached after an interrupted backup, when a drain never returned. |
 | P57 | A run that passes `--max-run-time` or `--max-run-output` pauses at a saved version and says which. The counts survive restarts. | operations, Limits on a run | held | | No breach: through eight restarts. |
 
 ## Inputs and streams
@@ -201,3 +201,13 @@ The evidence here is from [the scene `endless`, and from staged histories](check
 | P111 | `retain` lets old versions go, but neither the newest nor any that a database has yet to get. | workflows, Runs without an end | held | | `endless.py`. |
 | P112 | A fork has its parent's cuts and refreshed inputs, and a carried table loses just the keys of `delete`. | inputs, Kafka; workflows | held | | `endless.py`. |
 | P113 | What cannot be computed again is on `f + 2` machines before it is acknowledged. | guarantees, The fault model | held | | It was breached by cuts. `tests/kafka/test_retention.py` now counts their copies. |
+
+## Upgrades
+
+The evidence here is from [the scenes `drains` and `upgrade`, and from staged histories](checking-drains-and-upgrades.md).
+
+| # | promise | source | state | open bugs | evidence |
+| --- | --- | --- | --- | --- | --- |
+| P114 | Neighbouring releases work together, so a rolling upgrade fails no run and changes no row. | operations, Upgrading | held | | From 43077cf6. A coordinator of that release is slow to leave out workers that plan differently. |
+| P115 | The folders of fc3fce1 and of later releases open whole, and their runs go on. | operations, Upgrading | held | | 34 runs of each of two releases, after a power cut. |
+| P116 | Drains leave two machines, however many come at once, and no run goes on with a drained worker. | operations, Changing it | held | | `drains.py`. |
