@@ -126,4 +126,38 @@ for each try, so the tries grew as the square of the requests. That list dates f
 | **Mark the member on the condition that two entries that stay are unchanged** | The two are drawn at random, so requests seldom meet. The list goes, and so does the calling off of a request that had died between its two writes. |
 
 On one host, 160 workers on 20 labels shared four cores, and 80 were asked to drain at once. In three turns the slowest request took 4.3, 6.4 and 3.8 s before, and 0.96, 1.4 and 0.71 s after.
-None failed either way, so **the fleet's failures were not reproduced, and the day has not been played since.** The story `all_drain` checks that two of twelve machines stay.
+None failed either way, so **the fleet's failures were not reproduced, and no hasty day has been played at that size since.** The story `all_drain` checks that two of twelve machines stay.
+
+## Why the median was slow
+
+E and G had eight machines, 30 analysts and 200 runs, which offered 40%. F and H had 50, and 1,000 runs. After E each node had a session of its own. That favours Baton,
+since Linux had weighed all of a machine's workers as one process of the store. Cells are the median and the 99th percentile, against the time alone. No answer was wrong.
+
+| fleet | commit | upgrade | small | medium | all claims |
+| --- | --- | --- | --- | --- | --- |
+| E | 43077cf6 | restart | 2.6, 11 | 4.9, 24 | 3.1, 12 |
+| E | 43077cf6 | hasty | 2.5, 14 | 4.3, 24 | 3.2, 14 |
+| G | f86c8a32 | hasty | 1.9, 6.8 | 2.7, 8.4 | 3.4, 13 |
+| F | 444be217 | restart, of 42 machines | 1.2, 4.5 | 1.9, 5.8 | 2 of 10 ended |
+| H | 7f68559c | restart, of 18 machines | 3.5, 38 | 6.8, never | none ended |
+
+F's times alone and digests are an earlier fleet's; H's calm runs gave the same 62 digests. F was stopped after 424 s, with one run given up after 300 s and seven still open.
+H was stopped after 568 s, with five given up and seven open. On H that patience is less than six times `logistic`'s 61 to 74 s alone.
+
+On E, small runs were slow while a giant loaded, and each drain or death made it load again. The mends were not timed apart. They are in [pacing S3](pacing-s3.md#short-runs-beside-a-large-read),
+[small runs beside giants](small-beside-giants.md) and [churn](churn.md), and these two:
+
+- **The disk cache had 2 GB for eight workers.** The file system claims 252 GB, of which 21 are used and 23 free, so the reserve was its full 16 GiB. Withheld blocks no longer count.
+- **On F, epochs ended because a live worker was "gone",** seconds after its restart. A worker that learned of the new life hung up its idle link, which already led to the new process.
+  A link that is held is now dialled again instead. The cause is inferred from the logs and the code.
+
+F's single runs are in [the manual](../docs/performance.md#on-a-fleet). fc3fce1 was not run there, so they settle no ratio. After a freeze, 2.3 of the 4.6 s passed before a new epoch began.
+
+## What is left
+
+- **H was the last build's only day, and it went badly.** Seven machines lost 33 to 61% of their processor time to their hosts, against at most 26% on F. They were party to 95% of the 17,663 connections that
+  stuck or were given up. The store has one copy of each file, on those machines too, and its timeouts ended 184 of the 281 epochs that were lost. H can neither show nor rule out that the changes after F help.
+- Baton makes such a store worse. A read that times out ends the epoch of all 400 workers, and starved machines are taken back and lost again.
+- On F the upgrade took a machine every 8 s, and a giant needed 4 to 9 s to save again. One had 22 epochs for 26 versions, and the others queued behind it.
+- Nine of F's ten slowest small runs met the one cold giant's load. Their submission alone took up to 3.5 s.
+- Timing the jobs alone takes 13 minutes of a fleet, which is more than the day. Writing the table takes two.

@@ -36,3 +36,6 @@ We first blamed the kernel's scheduler, as threads waited two to four times as l
 One request at a time would starve a reader of a distant store. So a bulk reader gets the store's least delay times what its threads can decode, and at least a request for each thread.
 It is held to that only for a minute after two runs have met on its worker, so that a run that is alone pays nothing.
 A window that follows the measured delay, as LEDBAT's does, would take a store's usual spread for congestion.
+
+On 400 workers the round trip was still about 10 ms during a giant's load, and the machines were saturated. So a reader of over 128 MiB now also rests, for up to 0.1 s a request,
+while answers take over four times the least delay. Neither rule has been timed by itself.

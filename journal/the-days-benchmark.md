@@ -10,6 +10,8 @@ run with a cold time alone, which flatters. `bench/day` replaces it. These are i
 | What does a run over one day of claims join? | Each day has its own policies and providers, and all three tables are partitioned by day. | One book of policies. At full size a run over 5 million claims would read a billion policies, and the sizes would mean nothing. |
 | Which snapshot must a run over all claims see? | The append waits until the earlier such submissions have been answered. So exactly one answer is right. | Asking `show` for the version: that takes the engine's word. |
 | How are machines killed? | Each computes its timetable from the seed and one start time. On one host they are threads with the same code. | A driver with a shell on each machine: it needs credentials, and a second path for one host. |
+| How is the fleet upgraded? | As the manual says: SIGTERM and a new start, once the machine before is back. An independent check accepted the change. | `--upgrade hasty`, which the first days had, drains a machine every 2 s whether or not the last is back. It is another load, so every figure names its upgrade. |
+| When is the record written? | As the day goes, so `report` can read a part of one. Runs are explained afterwards, which adds no load. | At the end: one day's was lost. |
 | What is a run that does not end? | Infinitely slow, after `--patience`. | Its time when the day ends: one that began late would look quick. |
 | What load does the mix offer? | The workers' processor time for the runs alone, divided by what the threads could give while the analysts think and wait alone. Above 70%, the day is played again with longer thinking. | A day without thinking, to find the capacity: it would measure the scheduler against itself. |
 
