@@ -11,6 +11,8 @@ files, each with its partition values and a bitmap of its deleted rows. The ques
 | `apache-avro` and our own structs | No second Arrow. | Three versions of the metadata's JSON, and the rules of manifests, written by hand. |
 | **`iceberg::spec` alone, and `iceberg-catalog-rest`** | The format's own parsers. They run in the sandbox that Delta's log has, which must ask the worker for each file. | About 90 more crates to build, among them a `parquet` that never runs. |
 
+Manifests are the exception. Baton reads them with `apache-avro`, as the crate [loses partition values](bugs/R2-A3-an-iceberg-partition-column-was-null.md).
+
 ## Deletes
 
 Position deletes and deletion vectors are positions already. Equality deletes name values.

@@ -17,8 +17,9 @@ pub struct ColumnMapping {
 /// What a table's files call a column, or a child of one. That stays the same when it is renamed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct StoredColumn {
+    /// It is empty if only its id can tell it from other columns.
     pub name: String,
-    /// Other names that it has in files without ids.
+    /// Of an Iceberg table, every name that it may have in a file without ids. Capitals count only if there are any.
     pub aliases: Vec<String>,
     /// Its Parquet field id, if that counts and not its name.
     pub id: Option<i64>,
@@ -26,4 +27,9 @@ pub(crate) struct StoredColumn {
     pub default: Option<String>,
     /// One for each child of its type in a plan.
     pub children: Vec<StoredColumn>,
+}
+
+/// How Delta compares the names of columns.
+pub(crate) fn is_same_in_any_case(one: &str, other: &str) -> bool {
+    one.chars().flat_map(char::to_lowercase).eq(other.chars().flat_map(char::to_lowercase))
 }

@@ -84,7 +84,7 @@ impl Probe {
         if let Revision::Logged { .. } = self.file.revision {
             // A vacuum may leave none of the files, but it leaves the log.
             let mut folders = Path::new(&self.file.path).ancestors().skip(1).filter_map(Path::to_str);
-            return Ok(folders.any(|folder| source::table::is_at(store, folder)));
+            return Ok(folders.any(|folder| matches!(source::table::kind_at(store, folder), Ok(Some(_)))));
         } else if self.file.part.partition.is_empty() {
             return store.is_removed(&self.file.path, &self.neighbours);
         }

@@ -78,9 +78,10 @@ pub(crate) trait Store: Send + Sync {
     /// as it really is if that differs.
     fn locations(&self, path: &str) -> Result<Vec<String>>;
 
-    /// At least the first few names in the folder at such a `location`. There are none if it does not exist, or if this
-    /// worker may not look at it. An error names `path`, for whose sake it is looked at.
-    fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>>;
+    /// Whether the folder at such a `location` holds a name that `is_wanted`, or else any name. It is an error if that
+    /// cannot be told, unless the folder is outside the data root and closed to this worker. An error names `path`, for
+    /// whose sake it is looked at.
+    fn has_name_at(&self, path: &str, location: &str, is_wanted: Option<fn(&str) -> bool>) -> Result<bool>;
 
     /// Pins files that [need it](File::needs_digest) to their contents: all of each, unless it has a coverage.
     fn digest(&self, files: &[(File, Option<Coverage>)], _block_bytes: u64) -> Result<Vec<File>> {
@@ -94,6 +95,12 @@ pub(crate) trait Store: Send + Sync {
 
     /// Opens a pinned file, and reads its `tail`.
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)>;
+}
+
+/// Why the folder at `location` must be listed, as the rest of a sentence.
+fn may_be_a_log(location: &str) -> String {
+    let last = location.rmatch_indices('/').nth(1).map_or(location, |(at, _)| &location[at + 1..]);
+    format!("may be part of a table, as `{last}/` cannot be listed")
 }
 
 fn listed_elsewhere(file: &File) -> InputError {

@@ -4,9 +4,7 @@ mod engine;
 mod replay;
 mod statistics;
 
-use arrow::{array::ArrayRef, datatypes::DataType};
 use baton_sandbox::Task;
-use delta_kernel::engine::arrow_conversion::TryFromArrow;
 
 use self::replay::Request;
 use super::{Survey, join, table};
@@ -25,18 +23,15 @@ pub const DELTA_LOG_TASK: Task = Task { name: "delta-log", run: |request| table:
 /// The folder in a table that holds its log.
 pub(crate) const LOG: &str = "_delta_log";
 
-/// Whether a table can be seen at `path`. This does not list its data files, of which there may be very many.
-pub(crate) fn is_at(store: &dyn Store, path: &str) -> bool {
-    list(store, path).is_some()
-}
-
 /// What its [`survey`] begins with, if a table can be seen at `path`. In a bucket it takes a listing of the log to tell, so that is
 /// passed on. Machines compare what they list of a folder, and a commit must not make them disagree.
-pub(super) fn list(store: &dyn Store, path: &str) -> Option<Vec<File>> {
-    match store.is_remote() {
-        true => store.log_files(&join(path, LOG)).ok().filter(|log| !log.is_empty()),
-        false => (store.exists(&join(path, LOG)) == Ok(true)).then(Vec::new),
+pub(super) fn list(store: &dyn Store, path: &str) -> Result<Option<Vec<File>>> {
+    if store.is_remote() {
+        return Ok(Some(store.log_files(&join(path, LOG))?).filter(|log| !log.is_empty()));
     }
+    // If `path` itself is closed, the error should name no log.
+    let exists = store.exists(&join(path, LOG)).map_err(|error| store.find(path).err().unwrap_or(error))?;
+    Ok(exists.then(Vec::new))
 }
 
 pub(super) fn is_in_log(file: &File, path: &str) -> bool {
@@ -69,10 +64,4 @@ pub(super) fn survey(store: &dyn Store, path: &str, spec: &InputSpec, log: Vec<F
     let real_place = store.real_place(path)?;
     replayed.files.iter_mut().for_each(|file| file.real_place.clone_from(&real_place));
     replayed.survey(store, path)
-}
-
-/// A partition value, as a log writes it.
-pub(super) fn parse_partition(text: &str, data_type: &DataType) -> Option<ArrayRef> {
-    let data_type = delta_kernel::schema::DataType::try_from_arrow(data_type).ok()?;
-    data_type.as_primitive_opt()?.parse_scalar(text).ok()?.to_array(1).ok()
 }

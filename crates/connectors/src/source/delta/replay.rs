@@ -24,12 +24,12 @@ use super::{
 use crate::{
     ColumnMapping, File, InputError, TableVersion,
     error::Result,
-    file::{Deleted, Part, Revision, Selection},
+    file::{Deleted, Part, Partition, Revision, Selection},
     format::{Format, parquet::Parquet},
-    mapping::StoredColumn,
+    mapping::{StoredColumn, is_same_in_any_case},
     parallel,
     source::{
-        join,
+        join, parse_constant,
         table::{Ask, MOST_FILE_BYTES, Replayed},
     },
 };
@@ -58,7 +58,7 @@ pub(super) fn replay(mut request: Request, ask: Ask) -> Result<Replayed> {
         Ok(Ok(replayed)) => return Ok(replayed),
         Ok(Err(Error::Kernel(error))) => without_preamble(error),
         Ok(Err(error)) => error.to_string(),
-        Err(panic) => panic,
+        Err(_) => "its log has a value that is out of range".into(),
     };
     let problem = match (request.version, oldest.zip(newest)) {
         (Some(version), Some((_, newest))) if version > newest => {
@@ -91,7 +91,7 @@ fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
     let stored: Vec<_> = columns.fields().map(|column| stored_column(column, mode)).collect::<Result<_, _>>()?;
     let schema = Schema::new(columns.fields().map(field).collect::<Result<Vec<_>, _>>()?);
     let partition_column = |name: &String| {
-        let column = columns.field(name).or_else(|| columns.fields().find(|it| it.name().eq_ignore_ascii_case(name)));
+        let column = columns.field(name).or_else(|| columns.fields().find(|it| is_same_in_any_case(it.name(), name)));
         column
             .ok_or_else(|| KernelError::generic(format!("it is partitioned by `{name}`, which is none of its columns")))
     };
@@ -109,8 +109,7 @@ fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
             .unwrap_or_default();
         let mut files = Vec::new();
         for mut added in batch.visit_scan_files(Vec::new(), Vec::push)? {
-            let mut value = |column: &StructField| added.partition_values.remove(column.physical_name(mode));
-            let partition = partitioned_by.iter().map(|column| (column.name().clone(), value(column))).collect();
+            let partition = partition(&mut added, &partitioned_by, mode)?;
             let selection = if excluded.contains(&added.path) { Selection::Nothing } else { Selection::All };
             let part =
                 Part { partition, rows: added.stats.as_ref().map(|it| it.num_records), selection, ..Part::default() };
@@ -146,6 +145,23 @@ fn file(request: &Request, added: &ScanFile) -> Result<File, KernelError> {
     Ok(File::new(path, bytes, revision, Parquet.layout()))
 }
 
+/// An empty text is NULL, and the kernel leaves the other NULLs out.
+fn partition(added: &mut ScanFile, by: &[&StructField], mode: ColumnMappingMode) -> Result<Partition, KernelError> {
+    let (mut values, mut is_any_absent) = (Vec::from_iter(added.partition_values.drain()), false);
+    let of_column = |column: &&StructField| {
+        let position = values.iter().position(|(name, _)| is_same_in_any_case(name, column.physical_name(mode)));
+        is_any_absent |= position.is_none();
+        (column.name().clone(), position.map(|at| values.swap_remove(at).1).filter(|value| !value.is_empty()))
+    };
+    let partition = by.iter().map(of_column).collect();
+    match values.iter().min().filter(|_| is_any_absent) {
+        Some((name, _)) => {
+            Err(KernelError::generic(format!("a file is partitioned by `{name}`, and the table is not")))
+        }
+        None => Ok(partition),
+    }
+}
+
 /// Finds at submission what would otherwise give rows twice, or fail in mid-run.
 fn check(files: &[File], schema: &Schema) -> Result<(), KernelError> {
     if let Some([file, _]) = files.array_windows().find(|[one, other]| one.path == other.path) {
@@ -154,7 +170,7 @@ fn check(files: &[File], schema: &Schema) -> Result<(), KernelError> {
     let partitions = files.chunk_by(|one, other| one.part.partition == other.part.partition);
     for (name, value) in BTreeSet::from_iter(partitions.flat_map(|files| &files[0].part.partition)) {
         let data_type = schema.field_with_name(name)?.data_type();
-        if let Some(value) = value.as_ref().filter(|value| super::parse_partition(value, data_type).is_none()) {
+        if let Some(value) = value.as_ref().filter(|value| parse_constant(value, data_type).is_none()) {
             return Err(KernelError::generic(format!("`{name}` is {data_type}, but a partition has `{value:.60}`")));
         }
     }

@@ -13,7 +13,8 @@ use arrow::{
 use roaring::RoaringTreemap;
 
 use super::{
-    evolution::{Conversion, Found},
+    constants::parse_constant,
+    evolution::{Conversion, Found, Origin},
     names, partitions,
 };
 use crate::{
@@ -25,7 +26,7 @@ use crate::{
         parquet::{Footer, Rows},
     },
     mapping::StoredColumn,
-    source::{Decoder, Wanted, delta},
+    source::{Decoder, Wanted},
     split::Piece,
     store::OpenFile,
 };
@@ -102,14 +103,10 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
         if let Some(value) = constant_in(&piece.file, field, &wanted.spec, &wanted.mapping)? {
             return Ok(Column::Constant(value));
         }
-        match Conversion::new(&stored[column], field.data_type(), found) {
-            Ok(Some(conversion)) => Ok(Column::Decoded(conversion.position, Some(conversion))),
-            Ok(None) => {
-                let default =
-                    stored[column].default.as_ref().and_then(|it| delta::parse_partition(it, field.data_type()));
-                Ok(Column::Constant(default.unwrap_or_else(|| new_null_array(field.data_type(), 1))))
-            }
-            Err((own, table)) => Err(InputError::columns(path, format!("`{}` has {own}, not {table}", field.name()))),
+        match Origin::of(&stored[column], field.data_type(), found) {
+            Ok(Origin::File(conversion)) => Ok(Column::Decoded(conversion.position, Some(conversion))),
+            Ok(Origin::Constant(value)) => Ok(Column::Constant(value)),
+            Err(why) => Err(InputError::columns(path, format!("`{}` {why}", field.name()))),
         }
     };
     (0..stored.len()).try_for_each(|column| source(column).map(drop))?;
@@ -130,7 +127,10 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
 pub(crate) fn position_in(footer: &Footer, field: &Field, column: usize, mapping: &ColumnMapping) -> Option<usize> {
     let Some(stored) = &mapping.stored else { return footer.schema.index_of(field.name()).ok() };
     let found = Found { meant: footer.schema.fields(), numbered: footer.decoded.fields() };
-    Some(Conversion::new(stored.get(column)?, field.data_type(), found).ok()??.position)
+    match Origin::of(stored.get(column)?, field.data_type(), found).ok()? {
+        Origin::File(conversion) => Some(conversion.position),
+        Origin::Constant(_) => None,
+    }
 }
 
 /// The column's one value, if the file is partitioned by it.
@@ -141,7 +141,7 @@ pub(crate) fn constant_in(
     mapping: &ColumnMapping,
 ) -> Result<Option<ArrayRef>> {
     let parse = |text: &str| match mapping.stored {
-        Some(_) => delta::parse_partition(text, field.data_type()),
+        Some(_) => parse_constant(text, field.data_type()),
         None => parse_folder(text, field, spec),
     };
     let value = |(_, text): &(String, Option<String>)| match text {

@@ -2,14 +2,15 @@
 //! renamed or widened since, and so may the fields of structs.
 
 use arrow::{
-    array::{Array, ArrayRef, make_array, new_null_array},
-    compute::{CastOptions, cast_with_options},
+    array::{Array, ArrayRef, Int32Array, make_array, new_null_array},
+    compute::{CastOptions, cast_with_options, take},
     datatypes::{DataType, FieldRef},
     error::ArrowError,
 };
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
-use crate::mapping::StoredColumn;
+use super::constants::parse_constant;
+use crate::mapping::{StoredColumn, is_same_in_any_case};
 
 /// The columns of a file, or the children of one of them.
 #[derive(Clone, Copy)]
@@ -25,31 +26,41 @@ pub(super) struct Conversion {
     pub position: usize,
     own: DataType,
     wanted: DataType,
-    /// One for each child of the wanted type. Those that the file lacks are `None`.
-    children: Vec<Option<Conversion>>,
+    /// One for each child of the wanted type.
+    children: Vec<Origin>,
 }
 
-impl Conversion {
-    /// Gives `None` if the file lacks the column. An error has the type in the file, and that which it cannot become.
-    pub fn new(stored: &StoredColumn, wanted: &DataType, found: Found) -> Result<Option<Self>, (DataType, DataType)> {
-        let Some(position) = found.position(stored) else { return Ok(None) };
+/// Where the values of a column come from, or those of a child of one.
+pub(super) enum Origin {
+    File(Conversion),
+    /// The file has none, so all of its rows have this one.
+    Constant(ArrayRef),
+}
+
+impl Origin {
+    /// An error completes the sentence "the column ...".
+    pub fn of(stored: &StoredColumn, wanted: &DataType, found: Found) -> Result<Self, String> {
+        let Some(position) = found.position(stored)? else {
+            return Ok(Self::Constant(match &stored.default {
+                Some(text) => parse_constant(text, wanted).ok_or("has a default that does not fit it")?,
+                None => new_null_array(wanted, 1),
+            }));
+        };
         let (own, numbered) = (found.meant[position].data_type(), found.numbered[position].data_type());
         if own.is_null() {
-            return Ok(None);
+            return Ok(Self::Constant(new_null_array(wanted, 1)));
         } else if !may_become(own, wanted) {
-            return Err((own.clone(), wanted.clone()));
+            return Err(format!("has {own}, not {wanted}"));
         }
         let found = Found { meant: children(own), numbered: children(numbered) };
         let children = stored.children.iter().zip(children(wanted));
-        let children = children.map(|(stored, field)| Self::new(stored, field.data_type(), found));
-        Ok(Some(Self {
-            position,
-            own: own.clone(),
-            wanted: wanted.clone(),
-            children: children.collect::<Result<_, _>>()?,
-        }))
+        let children = children.map(|(stored, field)| Self::of(stored, field.data_type(), found));
+        let children = children.collect::<Result<_, _>>()?;
+        Ok(Self::File(Conversion { position, own: own.clone(), wanted: wanted.clone(), children }))
     }
+}
 
+impl Conversion {
     pub fn apply(&self, array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         if self.changes_nothing() {
             return Ok(array.clone());
@@ -57,19 +68,18 @@ impl Conversion {
             return self.cast(array);
         }
         let data = array.to_data();
-        let child = |(conversion, field): (&Option<Self>, &FieldRef)| match conversion {
-            Some(it) => Ok(it.apply(&make_array(data.child_data()[it.position].clone()))?.to_data()),
-            None => Ok(new_null_array(field.data_type(), data.child_data()[0].len()).to_data()),
+        let child = |origin: &Origin| match origin {
+            Origin::File(it) => Ok(it.apply(&make_array(data.child_data()[it.position].clone()))?.to_data()),
+            Origin::Constant(value) => {
+                Ok(take(value, &Int32Array::from_value(0, data.child_data()[0].len()), None)?.to_data())
+            }
         };
-        let children =
-            self.children.iter().zip(children(&self.wanted)).map(child).collect::<Result<_, ArrowError>>()?;
+        let children = self.children.iter().map(child).collect::<Result<_, ArrowError>>()?;
         Ok(make_array(data.into_builder().data_type(self.wanted.clone()).child_data(children).build()?))
     }
 
     fn changes_nothing(&self) -> bool {
-        let stays = |(position, child): (usize, &Option<Self>)| {
-            child.as_ref().is_some_and(|child| child.position == position && child.changes_nothing())
-        };
+        let stays = |(position, child): (usize, &Origin)| matches!(child, Origin::File(child) if child.position == position && child.changes_nothing());
         self.own == self.wanted && self.children.iter().enumerate().all(stays)
     }
 
@@ -92,17 +102,22 @@ impl Conversion {
 }
 
 impl Found<'_> {
-    fn position(&self, stored: &StoredColumn) -> Option<usize> {
+    fn position(&self, stored: &StoredColumn) -> Result<Option<usize>, String> {
         let mut ids = self.numbered.iter().map(|field| field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok());
         if stored.id.is_some() && ids.clone().any(|id| id.is_some()) {
-            return ids.position(|id| id == stored.id);
+            return Ok(ids.position(|id| id == stored.id));
         }
-        // A table's names are the same in any case.
         let mut names = self.meant.iter().map(|field| field.name());
-        names
-            .clone()
-            .position(|name| *name == stored.name || stored.aliases.contains(name))
-            .or_else(|| names.position(|it| it.eq_ignore_ascii_case(&stored.name)))
+        let is_own = |name: &String| !name.is_empty() && (*name == stored.name || stored.aliases.contains(name));
+        match (names.clone().position(is_own), stored.name.is_empty()) {
+            (Some(_), true) => Err("may be another column of the same name, as the file has no field ids; \
+                                    give the table a `schema.name-mapping.default`"
+                .into()),
+            (None, false) if stored.aliases.is_empty() => {
+                Ok(names.position(|it| is_same_in_any_case(it, &stored.name)))
+            }
+            (exact, _) => Ok(exact),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Inputs that are files: any [`Format`](format::Format), in any [`Store`].
 
 mod assembled;
+mod constants;
 mod evolution;
 mod glob;
 mod names;
@@ -11,9 +12,13 @@ mod walk;
 use self::glob::Glob;
 pub(crate) use self::{
     assembled::{constant_in, decode, position_in},
+    constants::parse_constant,
     names::join,
 };
-use super::{Decoder, Source, Survey, Wanted, delta, iceberg};
+use super::{
+    Decoder, Source, Survey, Wanted, delta, iceberg,
+    table::{self, Kind},
+};
 use crate::{
     File, InputError, InputSpec,
     error::Result,
@@ -40,7 +45,7 @@ impl<S: Store> Source for Files<S> {
             (place.as_str(), self.batch_at(&place)?.ok_or_else(|| InputError::missing(&first, missing))?)
         } else if iceberg::is_metadata(&place) {
             return Ok(Vec::new());
-        } else if let Some(log) = delta::list(&self.0, &place) {
+        } else if let Some(log) = delta::list(&self.0, &place)? {
             return Ok(log);
         } else {
             // A name that exists means itself, whatever characters it has.
@@ -49,7 +54,7 @@ impl<S: Store> Source for Files<S> {
                     let (top, glob) = Glob::parse(&place)?.ok_or(missing)?;
                     (top, self.0.find(top)?, Some(glob))
                 }
-                Ok(Found::Folder(entries)) if tables::is_readable(&self.0, &place, &entries) => {
+                Ok(Found::Folder(entries)) if tables::is_readable(&self.0, &place, &entries)? => {
                     return Ok(Vec::new());
                 }
                 found => (place.as_str(), found?, None),
@@ -86,12 +91,15 @@ impl<S: Store> Source for Files<S> {
     fn survey(&self, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
         let path = inside(&spec.path)?;
         let Some(first) = files.first().filter(|file| !delta::is_in_log(file, &path)) else {
+            let kind = match std::mem::take(files) {
+                _ if iceberg::is_metadata(&path) => Some(Kind::Iceberg),
+                log if log.is_empty() => table::kind_at(&self.0, &path)?,
+                log => Some(Kind::Delta(log)),
+            };
             let survey;
-            (*files, survey) = match iceberg::is_metadata(&path)
-                || (files.is_empty() && !delta::is_at(&self.0, &path) && iceberg::is_at(&self.0, &path))
-            {
-                true => iceberg::survey(&self.0, &path, spec)?,
-                false => delta::survey(&self.0, &path, spec, std::mem::take(files))?,
+            (*files, survey) = match kind.ok_or_else(|| InputError::missing(&path, "holds no table"))? {
+                Kind::Iceberg => iceberg::survey(&self.0, &path, spec)?,
+                Kind::Delta(log) => delta::survey(&self.0, &path, spec, log)?,
             };
             return Ok(survey);
         };

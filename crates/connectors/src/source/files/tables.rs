@@ -15,18 +15,16 @@ const LOGS: [(&str, &str); 3] =
     [(delta::LOG, DELTA), (".hoodie", "a Hudi table"), ("_spark_metadata", "the output of a Spark streaming query")];
 
 /// Whether the `entries` of the folder at `path` show a table that Baton can read.
-pub(super) fn is_readable(store: &dyn Store, path: &str, entries: &[Entry]) -> bool {
+pub(super) fn is_readable(store: &dyn Store, path: &str, entries: &[Entry]) -> Result<bool> {
     let has = |name| entries.iter().any(|entry| entry.name == name);
-    has(delta::LOG) || (has(iceberg::METADATA) && iceberg::is_at(store, path))
+    Ok(has(delta::LOG) || (has(iceberg::METADATA) && iceberg::is_at(store, path)?))
 }
 
 /// Refuses the folder at `path` if its `entries` show it to be a table.
 pub(super) fn check_is_none(store: &dyn Store, path: &str, entries: &[Entry]) -> Result<()> {
     for Entry { name, is_folder, .. } in entries {
         let table = match name.as_str() {
-            iceberg::METADATA if *is_folder => {
-                iceberg::is_at_location(store, path, &store.locations(path)?[0])?.then_some(ICEBERG)
-            }
+            iceberg::METADATA if *is_folder => iceberg::is_at(store, path)?.then_some(ICEBERG),
             name if name.starts_with("_committed_") => Some("a table under Databricks' commit protocol"),
             name => LOGS.iter().find(|(log, _)| *log == name).map(|(_, table)| *table),
         };
@@ -43,10 +41,10 @@ pub(super) fn check_outside(store: &dyn Store, path: &str, checked: &str) -> Res
     for location in store.locations(path)? {
         let mut inner = location.as_str();
         while !inner.is_empty() {
-            let (outer, name) = inner.rsplit_once('/').unwrap_or(("", inner));
+            let outer = inner.rsplit_once('/').map_or("", |(outer, _)| outer);
             if !checked.is_empty() && checked.starts_with(outer) {
                 break;
-            } else if let Some(table) = table_at(store, path, outer, name)? {
+            } else if let Some(table) = table_at(store, path, outer)? {
                 // What is above the data root is not for everyone to know, and may differ between machines.
                 let folder = outer.rsplit_once('/').map_or(outer, |(_, folder)| folder);
                 return Err(refusal(path, table, &format!("is inside `{folder}/`, which is {table}")));
@@ -57,14 +55,14 @@ pub(super) fn check_outside(store: &dyn Store, path: &str, checked: &str) -> Res
     Ok(())
 }
 
-/// The kind of table that is at `location`, if its folder `child` holds data of that table.
-fn table_at(store: &dyn Store, path: &str, location: &str, child: &str) -> Result<Option<&'static str>> {
+/// The kind of table that is at `location`. One that was converted in place has data in folders of any name.
+fn table_at(store: &dyn Store, path: &str, location: &str) -> Result<Option<&'static str>> {
     for (log, table) in LOGS {
-        if !store.some_names_at(path, &join(location, log))?.is_empty() {
+        if store.has_name_at(path, &join(location, log), None)? {
             return Ok(Some(table));
         }
     }
-    Ok((child == "data" && iceberg::is_at_location(store, path, location)?).then_some(ICEBERG))
+    Ok(iceberg::is_at_location(store, path, location)?.then_some(ICEBERG))
 }
 
 /// `what` says that `path` is such a `table`, or a part of one.

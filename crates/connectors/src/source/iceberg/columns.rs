@@ -1,42 +1,74 @@
 //! An Iceberg table's types and values, as a plan has them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use arrow::datatypes::{DataType, Field, TimeUnit};
-use iceberg::spec::{Literal, MappedField, NestedField, PrimitiveType, Type};
-use serde_json::Value;
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Field, TimeUnit};
+use chrono::DateTime;
+use iceberg::spec::{Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType, TableMetadata, Type};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 
-use crate::{mapping::StoredColumn, source::delta::parse_partition};
+use super::manifest::Raw;
+use crate::{mapping::StoredColumn, source::parse_constant};
 
-/// A column, and how the files name it. `mapped` is the table's name mapping, for files that have no ids.
-pub(super) fn column(column: &NestedField, mapped: Option<Vec<&MappedField>>) -> Result<(Field, StoredColumn), String> {
-    let (field, mut stored) = field(column, mapped)?;
-    let refusal = || format!("the default value of `{}` is of a kind that is not supported", column.name);
-    stored.default = column
-        .initial_default
-        .as_ref()
-        .map(|it| text(it, &column.field_type, field.data_type()).ok_or_else(refusal))
-        .transpose()?;
-    Ok((field, stored))
-}
-
-/// A value as a manifest keeps a partition's, if it can be kept so. It was written as `own`, and is read as `wanted`.
-pub(super) fn text(value: &Literal, own: &Type, wanted: &DataType) -> Option<String> {
+/// A value of the type `meant`, as [`parse_constant`] reads it. There is none for bytes that are no text, or beyond the
+/// year 262,000.
+pub(super) fn text(value: &Raw, meant: &Type) -> Option<String> {
     use PrimitiveType::*;
-    let text = match (own.as_primitive_type()?, value.clone().try_into_json(own).ok()?) {
-        (Boolean | Int | Long | Float | Double, value @ (Value::Bool(_) | Value::Number(_))) => value.to_string(),
-        (Decimal { .. } | Date | String | Uuid, Value::String(text)) => text,
-        (Timestamp | Timestamptz, Value::String(text)) => text.trim_end_matches("+00:00").replace('T', " "),
+    const DAY_MICROSECONDS: i128 = 86_400_000_000;
+    let time = |microseconds: i128| Some(DateTime::from_timestamp_micros(microseconds.try_into().ok()?)?.naive_utc());
+    let meant = meant.as_primitive_type()?;
+    let text = match (meant, value) {
+        (Boolean, Raw::Boolean(value)) => value.to_string(),
+        (Int | Long | Time | TimestampNs | TimestamptzNs, Raw::Number(number)) => number.to_string(),
+        (Float | Double, Raw::Float(bits)) => f64::from_bits(*bits).to_string(),
+        (Decimal { scale, .. }, Raw::Number(units)) => Decimal128Type::format_decimal(*units, 38, *scale as i8),
+        (Date, Raw::Days(days)) => time(i128::from(*days) * DAY_MICROSECONDS)?.date().to_string(),
+        (Date, Raw::Number(days)) => time(days.checked_mul(DAY_MICROSECONDS)?)?.date().to_string(),
+        (Timestamp, Raw::Days(days)) => time(i128::from(*days) * DAY_MICROSECONDS)?.to_string(),
+        (TimestampNs, Raw::Days(days)) => (i128::from(*days) * DAY_MICROSECONDS * 1000).to_string(),
+        (Timestamp | Timestamptz, Raw::Number(ticks)) => time(*ticks)?.to_string(),
+        (String | Binary, Raw::Bytes(bytes)) => str::from_utf8(bytes).ok()?.into(),
+        (Uuid, Raw::Bytes(bytes)) => apache_avro::Uuid::from_slice(bytes).ok()?.to_string(),
+        (Fixed(_), Raw::Bytes(bytes)) => percent_encode(bytes, NON_ALPHANUMERIC).to_string(),
         _ => return None,
     };
-    parse_partition(&text, wanted).filter(|parsed| parsed.is_valid(0) && parsed.data_type() == wanted).map(|_| text)
+    parse_constant(&text, &baton_types::in_plan(&leaf(meant))).map(|_| text)
 }
 
-fn field(field: &NestedField, siblings: Option<Vec<&MappedField>>) -> Result<(Field, StoredColumn), String> {
+fn default(value: &Literal, meant: &Type) -> Option<String> {
+    use PrimitiveLiteral::*;
+    let value = match value.as_primitive_literal()? {
+        Boolean(value) => Raw::Boolean(value),
+        Int(number) => Raw::Number(number.into()),
+        Long(number) => Raw::Number(number.into()),
+        Int128(units) => Raw::Number(units),
+        Float(number) => Raw::Float(f64::from(number.0).to_bits()),
+        Double(number) => Raw::Float(number.0.to_bits()),
+        String(text) => Raw::Bytes(text.into()),
+        Binary(bytes) => Raw::Bytes(bytes),
+        UInt128(uuid) => Raw::Bytes(uuid.to_be_bytes().into()),
+        AboveMax | BelowMin => return None,
+    };
+    text(&value, meant)
+}
+
+/// Every name that a field has had, and whether another has had any of them too.
+fn names_so_far(table: &TableMetadata, id: i32) -> (Vec<String>, bool) {
+    let names = BTreeSet::from_iter(table.schemas_iter().filter_map(|it| Some(&it.field_by_id(id)?.name)));
+    let paths = BTreeSet::from_iter(table.schemas_iter().filter_map(|it| it.name_by_field_id(id)));
+    let mut owners = paths.iter().flat_map(|path| table.schemas_iter().filter_map(|it| it.field_id_by_name(path)));
+    (names.into_iter().cloned().collect(), owners.any(|owner| owner != id))
+}
+
+/// A column, and how the files name it. `siblings` is its level of the table's name mapping, for files that have no ids.
+pub(super) fn column(
+    field: &NestedField,
+    siblings: Option<Vec<&MappedField>>,
+    table: &TableMetadata,
+) -> Result<(Field, StoredColumn), String> {
     let mapped = siblings.map(|siblings| siblings.into_iter().find(|it| it.field_id() == Some(field.id)));
-    let child = |child: &Arc<NestedField>| match child.initial_default {
-        Some(_) => Err(format!("the nested field `{}` has a default value, which is not supported", child.name)),
-        None => self::field(child, mapped.map(|own| own.iter().flat_map(|it| it.fields()).map(|it| &**it).collect())),
+    let child = |child: &Arc<NestedField>| {
+        column(child, mapped.map(|own| own.iter().flat_map(|it| it.fields()).map(|it| &**it).collect()), table)
     };
     // Writers name the parts of a list or a map as they like, and a plan has one name for each.
     let part = |name: &str, nested| {
@@ -65,9 +97,15 @@ fn field(field: &NestedField, siblings: Option<Vec<&MappedField>>) -> Result<(Fi
         other => return Err(format!("its column `{}` has the type {other}, which is not supported", field.name)),
     };
     // A column that the mapping leaves out is in no file without ids, even if one has a dropped column of that name.
-    let mut aliases = mapped.map_or(vec![field.name.clone()], |own| own.map_or(&[][..], |it| it.names()).to_vec());
-    let name = aliases.pop().unwrap_or_default();
-    let stored = StoredColumn { name, aliases, id: Some(field.id.into()), default: None, children };
+    let (aliases, is_ambiguous) = match mapped {
+        Some(own) => (own.map_or(&[][..], |it| it.names()).to_vec(), false),
+        None => names_so_far(table, field.id),
+    };
+    let name = aliases.iter().find(|it| **it == field.name).or(aliases.last()).filter(|_| !is_ambiguous);
+    let name = name.cloned().unwrap_or_default();
+    let refusal = || format!("the default value of `{}` is of a kind that is not supported", field.name);
+    let default = field.initial_default.as_ref().map(|it| default(it, &field.field_type).ok_or_else(refusal));
+    let stored = StoredColumn { name, aliases, id: Some(field.id.into()), default: default.transpose()?, children };
     Ok((Field::new(&field.name, baton_types::in_plan(&data_type), true), stored))
 }
 

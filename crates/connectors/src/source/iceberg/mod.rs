@@ -4,6 +4,8 @@
 mod columns;
 mod deletes;
 mod equality;
+mod hint;
+mod manifest;
 mod places;
 mod replay;
 mod rest;
@@ -15,14 +17,19 @@ use baton_types::ConnectedTable;
 use self::replay::{Metadata, Request};
 pub use self::rest::{ICEBERG_VARIABLES, use_iceberg_catalogs};
 use super::{Survey, join, table};
-use crate::{File, InputError, InputSpec, ListedBytes, error::Result, source, store::Store};
+use crate::{
+    File, InputError, InputSpec, ListedBytes,
+    error::Result,
+    listing, source,
+    store::{Found, Store},
+};
 
 /// For a program's list of the tasks that a sandbox can do.
 pub const ICEBERG_TASK: Task = Task { name: "iceberg", run: |request| table::serve(replay::replay, &request) };
 
 /// The folder in a table that holds its log.
 pub(super) const METADATA: &str = "metadata";
-const HINT: &str = "metadata/version-hint.text";
+const HINT: &str = "version-hint.text";
 
 /// Whether it is the name of a metadata file.
 pub(super) fn is_metadata(path: &str) -> bool {
@@ -30,15 +37,18 @@ pub(super) fn is_metadata(path: &str) -> bool {
 }
 
 /// Whether a table's folder can be seen at `path`.
-pub(super) fn is_at(store: &dyn Store, path: &str) -> bool {
-    store.locations(path).and_then(|locations| is_at_location(store, path, &locations[0])) == Ok(true)
+pub(super) fn is_at(store: &dyn Store, path: &str) -> Result<bool> {
+    is_at_location(store, path, &store.locations(path)?[0])
 }
 
 /// The same for one of [`Store::locations`], which is looked at for the sake of `path`.
 pub(super) fn is_at_location(store: &dyn Store, path: &str, location: &str) -> Result<bool> {
-    // A bucket gives only the first names, which may all be those of manifests.
-    let is_icebergs = |name: &String| is_metadata(name) || (store.is_remote() && name.ends_with(".avro"));
-    Ok(store.some_names_at(path, &join(location, METADATA))?.iter().any(is_icebergs))
+    // Manifests and their lists count too, so that a long listing can end early.
+    let is_icebergs = |name: &str| match name.strip_suffix(".avro") {
+        Some(stem) => stem.starts_with("snap-") || stem.rsplit_once("-m").is_some_and(|it| it.1.parse::<u32>().is_ok()),
+        None => is_metadata(name) || name == HINT,
+    };
+    store.has_name_at(path, &join(location, METADATA), Some(is_icebergs))
 }
 
 /// The manifest and the columns of the table whose folder or metadata file is at `path`.
@@ -47,13 +57,27 @@ pub(super) fn survey(store: &dyn Store, path: &str, spec: &InputSpec) -> Result<
         ", whose metadata gives the types; remove `columns` and `csv`, and use CAST in a step"
     } else if is_metadata(path) {
         return survey_from(store, Metadata::File(path.into()), spec);
-    } else if store.exists(&join(path, HINT))? {
-        return survey_from(store, Metadata::Hint(join(path, HINT)), spec);
+    } else if let Some(newest) = newest_metadata(store, &join(path, METADATA), spec)? {
+        return survey_from(store, Metadata::File(newest), spec);
     } else {
         " without a version hint, so its newest metadata file may never have been committed; give the metadata file that \
          its catalog names, or the catalog, as in `{iceberg: {connection: lake, table: core.policies}}`"
     };
     Err(InputError::path(path, format!("is an Iceberg table{problem}")))
+}
+
+/// The path of the last commit's file in this `folder`, if that has a hint.
+fn newest_metadata(store: &dyn Store, folder: &str, spec: &InputSpec) -> Result<Option<String>> {
+    let path = join(folder, HINT);
+    if !store.exists(&path)? {
+        return Ok(None);
+    }
+    // The listing comes second, so it has the file that the hint names.
+    let hint = table::read(store, &table::Needed { path, bytes: None })?;
+    let Found::Folder(entries) = store.find(folder)? else { return Err(InputError::path(folder, "is no folder")) };
+    listing::check(folder, &entries)?;
+    let names = Vec::from_iter(entries.into_iter().map(|entry| entry.name));
+    Ok(Some(join(folder, &hint::follow(String::from_utf8_lossy(&hint).trim(), &names, spec)?)))
 }
 
 /// Finds the `files` of a table in a REST catalog. Its own folder takes the place of the data root.
@@ -63,7 +87,8 @@ pub(crate) fn survey_in_catalog(table: &ConnectedTable, spec: &InputSpec, files:
     let unknown = || InputError::path(&spec.path, format!("is at {root}, which is neither a folder nor in S3"));
     let source =
         (root.starts_with('/') || root.starts_with("s3://")).then(|| source::open(&root)).ok_or_else(unknown)??;
-    let metadata = serde_json::to_vec(&metadata).map_err(|error| InputError::damaged(&spec.path, error))?;
+    let metadata = baton_sandbox::catch_panic(|| serde_json::to_vec(&metadata).ok()).ok().flatten();
+    let metadata = metadata.ok_or_else(|| InputError::damaged(&spec.path, replay::IMPOSSIBLE))?;
     let survey;
     (*files, survey) = survey_from(source.store().ok_or_else(unknown)?, Metadata::Given(metadata), spec)?;
     files.iter_mut().for_each(|file| file.part.root = Some(root.clone()));

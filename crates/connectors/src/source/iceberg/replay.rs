@@ -2,20 +2,18 @@
 
 use std::{collections::HashMap, error::Error, sync::Arc};
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{FieldRef, Schema};
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
-use iceberg::spec::{
-    self, DataContentType, DataFileFormat, Manifest, ManifestEntry, ManifestFile, ManifestList, ManifestMetadata,
-    NameMapping, Snapshot, Struct, TableMetadata, Transform,
-};
+use iceberg::spec::{self, ManifestFile, ManifestList, NameMapping, Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
 
 use super::{
     columns,
     deletes::{DeleteFile, Deletes, Kind, Scope},
     equality::Key,
-    is_metadata,
+    manifest::{Entry, Manifest, PartitionField, Raw},
     places::Places,
 };
 use crate::{
@@ -23,7 +21,6 @@ use crate::{
     file::{Part, Partition, Revision, Selection},
     format::{Format, parquet::Parquet},
     parallel,
-    root::inside,
     source::table::{Ask, MOST_FILE_BYTES, Needed, Replayed},
 };
 
@@ -31,7 +28,15 @@ const MANIFESTS_AT_ONCE: usize = 16;
 /// A manifest takes some thirty times its size once it is parsed.
 const BYTES_AT_ONCE: i64 = 4 << 20;
 
-type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
+/// What a manifest's file may hold.
+const DATA: i32 = 0;
+const POSITION_DELETES: i32 = 1;
+const EQUALITY_DELETES: i32 = 2;
+
+/// The library panics on some values, with words that mean nothing to a user.
+pub(super) const IMPOSSIBLE: &str = "its metadata has a value that is out of range";
+
+pub(super) type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
@@ -49,8 +54,6 @@ pub(super) struct Request {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Metadata {
     File(String),
-    /// The file at this path names it.
-    Hint(String),
     /// As a catalog has sent it.
     Given(Vec<u8>),
 }
@@ -58,14 +61,15 @@ pub(super) enum Metadata {
 pub(super) fn replay(request: Request, ask: Ask) -> crate::error::Result<(Replayed, Deletes)> {
     let outcome = baton_sandbox::catch_panic(|| snapshot(&request, &ask).map_err(|error| error.to_string()));
     let refusal = |cause| format!("is an Iceberg table that cannot be read: {cause:.500}");
-    outcome.flatten().map_err(|cause| InputError::unsupported(&request.path, refusal(cause)))
+    outcome
+        .unwrap_or_else(|_| Err(IMPOSSIBLE.into()))
+        .map_err(|cause| InputError::unsupported(&request.path, refusal(cause)))
 }
 
 fn snapshot(request: &Request, ask: &Ask) -> Result<(Replayed, Deletes)> {
     let (path, table) = match &request.metadata {
         Metadata::Given(json) => (None, serde_json::from_slice(json)?),
         Metadata::File(path) => (Some(path), read_metadata(ask, path)?),
-        Metadata::Hint(path) => (Some(path), read_metadata(ask, &follow_hint(ask, path)?)?),
     };
     if table.encryption_keys_iter().len() > 0 {
         return Err("it uses encryption, which is not supported".into());
@@ -81,11 +85,10 @@ fn snapshot(request: &Request, ask: &Ask) -> Result<(Replayed, Deletes)> {
     let names = names.map(|json| serde_json::from_str::<NameMapping>(json)).transpose()?;
     let version = snapshot.map_or(0, |snapshot| snapshot.snapshot_id() as u64);
     let places = Places::new(table.location(), path.map(String::as_str), request.roots.clone())?;
-    let (fields, mapping) = layout(schema.as_struct().fields().iter(), names.as_ref())?;
+    let (fields, mapping) = layout(schema.as_struct().fields().iter(), names.as_ref(), &table)?;
     let mut reading = Reading {
         table: &table,
         schema: &schema,
-        fields: &fields,
         names: names.as_ref(),
         request,
         data: Vec::new(),
@@ -113,30 +116,25 @@ fn fetch_one(ask: &Ask, path: &str) -> Result<Bytes> {
     Ok(fetch(ask, vec![Needed { path: path.into(), bytes: None }])?.remove(0))
 }
 
-/// Spark writes a number there, and others the file's name, with or without its ending.
-fn follow_hint(ask: &Ask, path: &str) -> Result<String> {
-    let (hint, folder) = (fetch_one(ask, path)?, path.rsplit_once('/').map_or("", |(folder, _)| folder));
-    Ok(inside(&match str::from_utf8(&hint)?.trim() {
-        "" => return Err("its version hint is empty".into()),
-        name if is_metadata(name) => format!("{folder}/{name}"),
-        number if number.parse::<u64>().is_ok() => format!("{folder}/v{number}.metadata.json"),
-        stem => format!("{folder}/{stem}.metadata.json"),
-    })?)
-}
-
 fn read_metadata(ask: &Ask, path: &str) -> Result<TableMetadata> {
     let stored = fetch_one(ask, path)?;
-    Ok(match path.ends_with(".gz") || path.ends_with(".gz.metadata.json") {
+    let mut json: Json = match path.ends_with(".gz") || path.ends_with(".gz.metadata.json") {
         true => serde_json::from_str(&std::io::read_to_string(MultiGzDecoder::new(&stored[..]))?)?,
         false => serde_json::from_slice(&stored)?,
-    })
+    };
+    // Each manifest has its own spec. The library refuses the table's if a field that was dropped has lost its column too.
+    for spec in json.get_mut("partition-specs").and_then(Json::as_array_mut).into_iter().flatten() {
+        spec.get_mut("fields").and_then(Json::as_array_mut).into_iter().for_each(Vec::clear);
+    }
+    Ok(serde_json::from_value(json)?)
 }
 
 fn layout<'a>(
     fields: impl Iterator<Item = &'a spec::NestedFieldRef>,
     names: Option<&NameMapping>,
+    table: &TableMetadata,
 ) -> Result<(Schema, ColumnMapping)> {
-    let each = fields.map(|field| columns::column(field, names.map(|names| names.fields().iter().collect())));
+    let each = fields.map(|field| columns::column(field, names.map(|names| names.fields().iter().collect()), table));
     let (fields, stored): (Vec<_>, _) = each.collect::<std::result::Result<_, _>>()?;
     Ok((Schema::new(fields), ColumnMapping { stored: Some(stored), ..Default::default() }))
 }
@@ -145,14 +143,12 @@ fn layout<'a>(
 struct Reading<'a> {
     table: &'a TableMetadata,
     schema: &'a spec::Schema,
-    /// The same, with a plan's types.
-    fields: &'a Schema,
     names: Option<&'a NameMapping>,
     request: &'a Request,
     data: Vec<(File, Scope)>,
     deletes: Deletes,
     /// The number of each partition, by its spec and its values.
-    partitions: HashMap<(i32, Struct), usize>,
+    partitions: HashMap<(i32, Vec<Raw>), usize>,
 }
 
 impl Reading<'_> {
@@ -160,6 +156,11 @@ impl Reading<'_> {
         let list = fetch_one(ask, &self.deletes.places.path(snapshot.manifest_list())?)?;
         let list = ManifestList::parse_with_version(&list, self.table.format_version())?;
         let mut rest = list.entries();
+        // Nothing records the size of the list, and Avro marks no end.
+        let total = snapshot.summary().additional_properties.get("total-data-files");
+        if rest.is_empty() && total.is_some_and(|total| total.parse().is_ok_and(|files: u64| files > 0)) {
+            return Err("its snapshot has files, but the list of its manifests is empty; it may be cut short".into());
+        }
         while !rest.is_empty() {
             let mut bytes = 0_i64;
             let has_room = |next: &&ManifestFile| {
@@ -173,20 +174,20 @@ impl Reading<'_> {
                 Ok(Needed { path, bytes: Some(listed.manifest_length.try_into()?) })
             };
             let contents = fetch(ask, group.iter().map(needed).collect::<Result<_>>()?)?;
-            for (listed, manifest) in group.iter().zip(parallel::map(&contents, 1, |it| Manifest::parse_avro(it))) {
-                let manifest = manifest?;
-                let mut live = manifest.entries().iter().filter(|entry| entry.is_alive());
-                live.try_for_each(|entry| self.add(listed, manifest.metadata(), entry))?;
+            for (listed, manifest) in group.iter().zip(parallel::map(&contents, 1, |it| Manifest::parse(it))) {
+                let name = listed.manifest_path.rsplit('/').next().unwrap_or_default();
+                let Manifest { partitioned_by, live } = manifest.map_err(|cause| format!("`{name}`: {cause}"))?;
+                live.into_iter().try_for_each(|(entry, values)| self.add(listed, &partitioned_by, entry, values))?;
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, listed: &ManifestFile, manifest: &ManifestMetadata, entry: &ManifestEntry) -> Result<()> {
-        let (stored, path) = (entry.data_file(), self.deletes.places.path(entry.file_path())?);
-        let bytes = Some(stored.file_size_in_bytes()).filter(|bytes| (1..MOST_FILE_BYTES).contains(bytes));
+    fn add(&mut self, listed: &ManifestFile, by: &[PartitionField], entry: Entry, values: Vec<Raw>) -> Result<()> {
+        let (path, stored) = (self.deletes.places.path(&entry.data_file.file_path)?, entry.data_file);
+        let bytes = Some(stored.file_size_in_bytes).filter(|bytes| (1..MOST_FILE_BYTES).contains(bytes));
         let bytes = bytes.ok_or_else(|| format!("it gives `{path}` an impossible size"))?;
-        let sequence = entry.sequence_number().unwrap_or(listed.sequence_number);
+        let sequence = entry.sequence_number.unwrap_or(listed.sequence_number);
         // It stands in for a time: it orders the files, and is another if a file of that name is added again.
         let modified_ms = entry.file_sequence_number.unwrap_or(sequence);
         let mut file = File::new(
@@ -195,42 +196,37 @@ impl Reading<'_> {
             Revision::Logged { modified_ms, is_object: self.request.is_remote },
             Parquet.layout(),
         );
-        file.part.rows = Some(stored.record_count());
+        file.part.rows = Some(stored.record_count);
 
-        let (next, values) = (self.partitions.len(), stored.partition().iter().map(|it| it.cloned().map(widened)));
-        let partition = *self.partitions.entry((listed.partition_spec_id, values.collect())).or_insert(next);
-        let scope = Scope { sequence, partition: (!manifest.partition_spec().is_unpartitioned()).then_some(partition) };
-        let kind = match (stored.content_type(), stored.file_format()) {
-            _ if stored.key_metadata().is_some_and(|key| !key.is_empty()) => {
+        let next = self.partitions.len();
+        let partition = *self.partitions.entry((listed.partition_spec_id, values.clone())).or_insert(next);
+        let scope = Scope { sequence, partition: (!by.is_empty()).then_some(partition) };
+        let kind = match (stored.content, &*stored.file_format.to_ascii_lowercase()) {
+            _ if stored.key_metadata.as_ref().is_some_and(|key| !key.is_empty()) => {
                 return Err("it uses encryption, which is not supported".into());
             }
-            (DataContentType::Data, DataFileFormat::Parquet) => {
-                let is_read = super::statistics::may_pass(stored, &self.request.filter, self.schema);
+            (DATA, "parquet") => {
+                let is_read = super::statistics::may_pass(&stored, &self.request.filter, self.schema);
                 let selection = if is_read { Selection::All } else { Selection::Nothing };
-                let part =
-                    Part { selection, partition: self.identity_values(manifest, stored.partition()), ..file.part };
+                let part = Part { selection, partition: self.identity_values(by, &values), ..file.part };
                 self.data.push((File { part, ..file }, scope));
                 return Ok(());
             }
-            (DataContentType::PositionDeletes, DataFileFormat::Parquet) => Kind::Positions,
-            (DataContentType::PositionDeletes, DataFileFormat::Puffin) => {
-                let parts =
-                    stored.referenced_data_file().zip(stored.content_offset().zip(stored.content_size_in_bytes()));
+            (POSITION_DELETES, "parquet") => Kind::Positions,
+            (POSITION_DELETES, "puffin") => {
+                let parts = stored.referenced_data_file.zip(stored.content_offset.zip(stored.content_size_in_bytes));
                 let (of, (offset, bytes)) = parts.ok_or("a deletion vector has no place")?;
-                Kind::Vector {
-                    of: self.deletes.places.path(&of)?,
-                    offset: offset.try_into()?,
-                    bytes: bytes.try_into()?,
-                }
+                Kind::Vector { of: self.deletes.places.path(&of)?, offset, bytes }
             }
-            (DataContentType::EqualityDeletes, DataFileFormat::Parquet) => {
+            (EQUALITY_DELETES, "parquet") => {
                 let ids =
-                    stored.equality_ids().filter(|ids| !ids.is_empty()).ok_or("an equality delete has no columns")?;
+                    stored.equality_ids.filter(|ids| !ids.is_empty()).ok_or("an equality delete has no columns")?;
                 if !self.deletes.keys.contains_key(&ids) {
                     self.deletes.keys.insert(ids.clone(), self.key(&ids)?);
                 }
                 Kind::Equality(ids)
             }
+            (content, "parquet") => return Err(format!("it has files of the unknown kind {content}").into()),
             (_, format) => return Err(format!("it has {format} files, and only Parquet is supported").into()),
         };
         self.deletes.files.push(DeleteFile { file, scope, kind });
@@ -245,29 +241,24 @@ impl Reading<'_> {
             let refusal = "it has equality deletes by a nested field, which are not supported";
             Ok(having.max_by_key(|(schema, _)| *schema).ok_or(refusal)?.1)
         };
-        let (schema, mapping) = layout(ids.iter().map(newest).collect::<Result<Vec<_>>>()?.into_iter(), self.names)?;
+        let fields = ids.iter().map(newest).collect::<Result<Vec<_>>>()?;
+        let (schema, mapping) = layout(fields.into_iter(), self.names, self.table)?;
+        // A file's partition has the names of the schema that is read, which may be other columns' in other schemas.
+        let rename = |(field, id): (&FieldRef, &i32)| {
+            let name = self.schema.as_struct().field_by_id(*id).map(|it| it.name.clone());
+            field.as_ref().clone().with_name(name.unwrap_or_else(|| format!("{} (field {id})", field.name())))
+        };
+        let schema = Schema::new(Vec::from_iter(schema.fields().iter().zip(ids).map(rename)));
         Ok(Key { schema: Arc::new(schema), mapping: Arc::new(mapping) })
     }
 
-    /// Files that came from Hive lack these columns. A value that a manifest cannot keep is left to the file.
-    fn identity_values(&self, manifest: &ManifestMetadata, values: &Struct) -> Partition {
-        let value = |(by, value): (&spec::PartitionField, Option<&spec::Literal>)| {
-            (by.transform == Transform::Identity).then_some(())?;
-            let field =
-                self.fields.field(self.schema.as_struct().fields().iter().position(|it| it.id == by.source_id)?);
-            let own = &manifest.schema().field_by_id(by.source_id)?.field_type;
-            let text = value.map_or(Some(None), |value| columns::text(value, own, field.data_type()).map(Some))?;
-            Some((field.name().clone(), text))
+    /// Files that came from Hive lack these columns. A value that has no text was no folder's name, so its file has it.
+    fn identity_values(&self, by: &[PartitionField], values: &[Raw]) -> Partition {
+        let value = |(by, value): (&PartitionField, &Raw)| {
+            let field = self.schema.as_struct().field_by_id(by.source_id.filter(|_| by.transform == "identity")?)?;
+            let text = if *value == Raw::Null { None } else { Some(columns::text(value, &field.field_type)?) };
+            Some((field.name.clone(), text))
         };
-        manifest.partition_spec().fields().iter().zip(values.iter()).filter_map(value).collect()
-    }
-}
-
-/// A partition stays the same when the type of its column is promoted.
-fn widened(value: spec::Literal) -> spec::Literal {
-    match value {
-        spec::Literal::Primitive(spec::PrimitiveLiteral::Int(value)) => spec::Literal::long(value),
-        spec::Literal::Primitive(spec::PrimitiveLiteral::Float(value)) => spec::Literal::double(value.0),
-        value => value,
+        by.iter().zip(values).filter_map(value).collect()
     }
 }

@@ -1,7 +1,9 @@
 //! What the statistics in a manifest prove about a file's values.
 
 use baton_types::{Bounds, Filter, Value};
-use iceberg::spec::{DataFile, Datum, NestedField, PrimitiveLiteral, PrimitiveType, Schema};
+use iceberg::spec::{NestedField, PrimitiveType, Schema};
+
+use super::manifest::{DataFile, OfColumn, decimal_units};
 
 /// Whether any row of the `file` may pass.
 pub(super) fn may_pass(file: &DataFile, filter: &Filter, schema: &Schema) -> bool {
@@ -11,30 +13,32 @@ pub(super) fn may_pass(file: &DataFile, filter: &Filter, schema: &Schema) -> boo
 
 fn bounds(file: &DataFile, column: &NestedField) -> Bounds {
     let Some(meant) = column.field_type.as_primitive_type() else { return Bounds::default() };
-    let nulls = file.null_value_counts().get(&column.id).copied();
+    let nulls = of(column, &file.null_value_counts).and_then(|&nulls| u64::try_from(nulls).ok());
     Bounds {
-        least: file.lower_bounds().get(&column.id).and_then(|bound| value(bound, meant)),
-        greatest: file.upper_bounds().get(&column.id).and_then(|bound| value(bound, meant)),
+        least: of(column, &file.lower_bounds).and_then(|bound| value(bound, meant)),
+        greatest: of(column, &file.upper_bounds).and_then(|bound| value(bound, meant)),
         may_have_nulls: nulls != Some(0),
-        may_have_values: nulls != Some(file.record_count()),
+        may_have_values: nulls != Some(file.record_count),
     }
 }
 
-/// Floats are left to the files' footers, as early writers let a NaN spoil their bounds.
-fn value(bound: &Datum, meant: &PrimitiveType) -> Option<Value> {
+fn of<'a, T>(column: &NestedField, all: &'a Option<Vec<OfColumn<T>>>) -> Option<&'a T> {
+    all.iter().flatten().find(|it| it.key == column.id).map(|it| &it.value)
+}
+
+/// A bound's length tells whether its column has been widened since. Floats are left to the files' footers, as early
+/// writers let a NaN spoil their bounds.
+fn value(bound: &[u8], meant: &PrimitiveType) -> Option<Value> {
     use PrimitiveType::*;
-    let number = match bound.literal() {
-        PrimitiveLiteral::String(text) => return Some(Value::Text(text.as_bytes().into())),
-        PrimitiveLiteral::Int(number) => i128::from(*number),
-        PrimitiveLiteral::Long(number) => i128::from(*number),
-        PrimitiveLiteral::Int128(number) => *number,
-        _ => return None,
-    };
-    let has_same_unit = match (bound.data_type(), meant) {
-        (Int | Long, Int | Long) => true,
-        (Decimal { scale: own, .. }, Decimal { scale, .. }) => own == scale,
+    let int = bound.try_into().ok().map(|bytes| i128::from(i32::from_le_bytes(bytes)));
+    let long = bound.try_into().ok().map(|bytes| i128::from(i64::from_le_bytes(bytes)));
+    Some(Value::Number(match meant {
+        String => return Some(Value::Text(bound.into())),
+        Int | Long => int.or(long)?,
+        Decimal { .. } => decimal_units(bound)?,
         // Before 1970, files that were added to a table may be in another calendar.
-        (own, _) => own == meant && number >= 0,
-    };
-    has_same_unit.then_some(Value::Number(number))
+        Date => int.filter(|&days| days >= 0)?,
+        Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs => long.filter(|&ticks| ticks >= 0)?,
+        _ => return None,
+    }))
 }

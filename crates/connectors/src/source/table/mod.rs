@@ -45,9 +45,20 @@ pub(super) struct Replayed {
     pub files: Vec<File>,
 }
 
-/// Whether a table can be seen at `path`. This does not list its data files, of which there may be very many.
-pub(crate) fn is_at(store: &dyn Store, path: &str) -> bool {
-    delta::is_at(store, path) || iceberg::is_at(store, path)
+/// The format of a table.
+pub(crate) enum Kind {
+    /// With what [`delta::list`] has given.
+    Delta(Vec<File>),
+    Iceberg,
+}
+
+/// The table that is at `path`, if any. This does not list its data files, of which there may be very many. Iceberg's
+/// metadata beside a Delta log is a converter's copy, which may lag.
+pub(crate) fn kind_at(store: &dyn Store, path: &str) -> Result<Option<Kind>> {
+    Ok(match delta::list(store, path)? {
+        Some(log) => Some(Kind::Delta(log)),
+        None => iceberg::is_at(store, path)?.then_some(Kind::Iceberg),
+    })
 }
 
 /// Runs the `replay` of the table at `path`, which the `task` must [`serve`].
@@ -82,7 +93,7 @@ impl Replayed {
 }
 
 /// All of a file that the log consists of, or refers to.
-fn read(store: &dyn Store, needed: &Needed) -> Result<Bytes> {
+pub(super) fn read(store: &dyn Store, needed: &Needed) -> Result<Bytes> {
     let path = needed.path.clone();
     let bytes = match needed.bytes {
         Some(bytes) => bytes,

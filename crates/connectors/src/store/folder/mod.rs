@@ -19,7 +19,7 @@ use bytes::Bytes;
 pub(crate) use self::digests::{ByColumn, DIGEST_BYTES, Digests};
 use self::local_file::LocalFile;
 pub use self::{digests::block_bytes, mount::watch_mounts};
-use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store};
+use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store, may_be_a_log};
 use crate::{
     File, InputError, confine,
     error::Result,
@@ -131,18 +131,29 @@ impl Store for Folder {
         })
     }
 
-    fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>> {
+    fn has_name_at(&self, path: &str, location: &str, is_wanted: Option<fn(&str) -> bool>) -> Result<bool> {
         use ErrorKind::*;
-        let folder = Path::new("/").join(location);
-        mount::call(&self.0, path, 0, move |_, path| {
+        let (folder, doubt) = (Path::new("/").join(location), may_be_a_log(location));
+        mount::call(&self.0, path, 0, move |root, path| {
             // A table may begin above the allowed roots. But a link must not tell of what else is outside them.
             let entries = fs::symlink_metadata(&folder).and_then(|found| match found.is_symlink() {
-                true => confine::with(folder, entries_in),
-                false => entries_in(folder),
+                true => confine::with(folder.clone(), entries_in),
+                false => entries_in(folder.clone()),
             });
             match entries {
-                Ok(entries) => Ok(entries.into_iter().map(|entry| entry.name).collect()),
-                Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(Vec::new()),
+                Ok(entries) => Ok(entries.iter().any(|entry| is_wanted.is_none_or(|is_wanted| is_wanted(&entry.name)))),
+                Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+                Err(error) if error.kind() == PermissionDenied => {
+                    let mut roots = [std::path::absolute(root), fs::canonicalize(root)].into_iter().flatten();
+                    match is_wanted {
+                        // Its own name is evidence enough.
+                        None => Ok(true),
+                        Some(_) if roots.any(|root| folder.starts_with(root)) => {
+                            Err(InputError::path(path, format!("{doubt}; let the workers list it, or rename it")))
+                        }
+                        Some(_) => Ok(false),
+                    }
+                }
                 Err(error) => Err(InputError::io(path, error)),
             }
         })

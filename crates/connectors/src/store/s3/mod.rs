@@ -14,9 +14,10 @@ use std::{collections::BTreeMap, fmt::Display, ops::Range, sync::Arc, time::Dura
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{
-    BackoffConfig, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder},
     client::{HttpError, HttpErrorKind},
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use parking_lot::Mutex;
@@ -30,7 +31,7 @@ pub use self::{
     window::{limit_bucket_reads, share_buckets, spare_the_network},
 };
 use self::{object::Object, refusal::Refusal, silence::Silence, window::Window};
-use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
+use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store, may_be_a_log};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
 /// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
@@ -82,17 +83,7 @@ impl Store for Prefix {
     }
 
     fn find(&self, path: &str) -> Result<Found> {
-        let (store, folder) = (self.store()?, self.key(path)?);
-        let listing = wait({
-            let folder = folder.clone();
-            async move { store.list_with_delimiter(Some(&folder)).await }
-        });
-        let listing = listing.map_err(|error| match error {
-            Error::NotFound { .. } => {
-                InputError::missing(path, format!("does not exist: there is no bucket {}", self.bucket))
-            }
-            error => request_error(path, &error),
-        })?;
+        let (listing, folder) = (self.list(path)?, self.key(path)?);
         let files = listing.objects.iter().map(|object| (object.location.clone(), false));
         let keys = Vec::from_iter(files.chain(listing.common_prefixes.into_iter().map(|prefix| (prefix, true))));
         if keys.is_empty() {
@@ -112,22 +103,23 @@ impl Store for Prefix {
         Ok(vec![self.key(path)?.into()])
     }
 
-    /// The first few names below a prefix. Credentials may be good for an input alone, and then there are none. No
-    /// request leaves the roots that the operator allows.
-    fn some_names_at(&self, path: &str, location: &str) -> Result<Vec<String>> {
+    /// No request leaves the roots that the operator allows.
+    fn has_name_at(&self, path: &str, location: &str, is_wanted: Option<fn(&str) -> bool>) -> Result<bool> {
         if !confine::is_allowed(&format!("s3://{}/{location}", self.bucket)) {
-            return Ok(Vec::new());
+            return Ok(false);
         }
         let (store, folder) = (self.store()?, parse_key(path, location)?);
-        match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>()) {
-            Ok(objects) => {
-                Ok(objects.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
-            }
-            Err(error) if is_absent(&error) => Ok(Vec::new()),
-            Err(error) => match request_error(path, &error) {
-                InputError::Denied { .. } => Ok(Vec::new()),
-                error => Err(error),
-            },
+        let is_outside = !folder.prefix_matches(&self.key("")?);
+        let look = || wait(has_name(store.clone(), folder.clone(), is_wanted));
+        // Credentials may be good for the data root alone. A policy says so every time.
+        match look().or_else(|error| if is_forbidden(&error) { look() } else { Err(error) }) {
+            Err(error) if is_absent(&error) || (is_outside && is_forbidden(&error)) => Ok(false),
+            found => found.map_err(|error| match request_error(path, &error) {
+                InputError::Denied { cause, .. } => {
+                    InputError::denied(path, format!("it {}: {cause}", may_be_a_log(location)))
+                }
+                error => error,
+            }),
         }
     }
 
@@ -168,9 +160,7 @@ impl Store for Prefix {
     }
 
     fn log_files(&self, path: &str) -> Result<Vec<File>> {
-        let (store, key) = (self.store()?, self.key(path)?);
-        let listing = wait(async move { store.list_with_delimiter(Some(&key)).await });
-        let objects = listing.map_err(|error| request_error(path, &error))?.objects;
+        let objects = self.list(path)?.objects;
         let file = |object: ObjectMeta| {
             let file = File::logged(join(path, object.location.filename()?), object.size, true);
             let tag = object.e_tag.filter(|tag| !tag.trim_matches('"').is_empty());
@@ -189,6 +179,16 @@ impl Store for Prefix {
 }
 
 impl Prefix {
+    fn list(&self, path: &str) -> Result<ListResult> {
+        let (store, folder) = (self.store()?, self.key(path)?);
+        wait(async move { store.list_with_delimiter(Some(&folder)).await }).map_err(|error| match error {
+            Error::NotFound { .. } => {
+                InputError::missing(path, format!("does not exist: there is no bucket {}", self.bucket))
+            }
+            error => request_error(path, &error),
+        })
+    }
+
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
         let (store, key) = (self.store()?, self.key(path)?);
         match wait(async move { store.head(&key).await }) {
@@ -217,6 +217,21 @@ impl Prefix {
             stores.clear();
         }
         Ok(stores.entry(self.bucket.clone()).or_insert((store, silence, window)).clone())
+    }
+}
+
+/// Lists the `folder` only as far as the first such name, and none of the folders in it.
+async fn has_name(store: Arc<AmazonS3>, folder: Path, is_wanted: Option<fn(&str) -> bool>) -> Result<bool, Error> {
+    let (prefix, mut page_token) = (format!("{folder}/"), None);
+    loop {
+        let options = PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+        let page = store.list_paginated(Some(&prefix), options).await?;
+        let keys = page.result.objects.iter().map(|object| &object.location).chain(&page.result.common_prefixes);
+        let is_found = keys.filter_map(Path::filename).any(|name| is_wanted.is_none_or(|is_wanted| is_wanted(name)));
+        page_token = page.page_token.filter(|token| !token.is_empty());
+        if is_found || page_token.is_none() {
+            return Ok(is_found);
+        }
     }
 }
 
@@ -284,6 +299,11 @@ fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'stat
 /// The outer errors repeat it, with a count of milliseconds that would make each status differ.
 fn first_cause(error: &Error) -> &dyn std::error::Error {
     causes(error).last().expect("an error is its own first cause")
+}
+
+/// Whether the store knows the credentials, and its policy is against the request.
+fn is_forbidden(error: &Error) -> bool {
+    status(error) == Some(403) && first_cause(error).to_string().ends_with("AccessDenied")
 }
 
 /// Whether the store itself says so. A gateway that has lost its store answers 404 too, as does a store without its disk.
