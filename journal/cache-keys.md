@@ -62,7 +62,7 @@ way is taken, and not the rows.
 
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
-| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, or the worker group and the build. For a split: the same with the input's [lineage](caches-by-file.md) in place of its contents, and the split's own contents in the columns that the table depends on | **fixed**, in the fingerprint and in the split; but see "Still open" |
+| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, or the worker group, and the epoch and table that built it. For a split: the same with the input's [lineage](caches-by-file.md) in place of its contents, and the split's own contents in the columns that the table depends on | **fixed**, in the fingerprint and in the split |
 | columns of inputs (the same file) | the same | the input's lineage; the split's files with their contents, partitions, deleted rows and kept row groups; the column's position, name, type and [own bytes](pins-by-column.md) | exact |
 | fetched matches (`runtime/src/memory/cache/matches.rs`) | the process | the fingerprints of the table's rows, of its key and of each column; the digest of a batch's keys | exact |
 | waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
@@ -105,9 +105,6 @@ fingerprint of an input's files, on which all prepared tables rest, is in [input
 
 **Still open.** Two `GROUP BY` keys, or two named windows, that differ only in brackets, casts or subqueries are refused
 as duplicates. That is an error at submission, and not a wrong answer.
-
-A prepared table's fingerprint also leaves out the columns that a scan decodes only to find damage in them (`checked_columns`).
-The table's rows do not depend on those, but whether the run fails does. So a warm run can succeed where a cold one reports a damaged file.
 
 ## The test
 

@@ -56,5 +56,3 @@ temporary assertion against that on the random workflows, and ran every example 
 ## What is left
 
 - A change to one column can also change the fingerprints of its neighbours, with which it shares a block. That costs only a cache miss.
-- Some columns are decoded only so that damage in them fails every plan alike. A prepared table is not named by those. So a warm run
-  can succeed, with the right rows, where a cold one would report the damage.

@@ -8,7 +8,6 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    InputError,
     by_column::BlockColumns,
     source::kafka::PinnedSlice,
     split::scale,
@@ -178,30 +177,24 @@ impl File {
         }
     }
 
-    /// For a run that inherits it, and may read other row groups or `more_columns`. If its pin lacks those, it is again
-    /// as it was listed, so that [`crate::digest`] takes it only if it has not been written since.
-    pub fn unpin_if_too_narrow(&mut self, more_columns: bool) -> Result<(), InputError> {
-        let Revision::Contents(digests) = &self.revision else { return Ok(()) };
-        let more_groups = self.by_column().and_then(|it| it.groups.as_ref()).is_some_and(|pinned| {
-            self.part.kept_groups().is_none_or(|kept| kept.iter().any(|group| pinned.binary_search(group).is_err()))
-        });
-        if (more_columns || more_groups) && !self.is_pruned() && digests.omits_any() {
-            let stamp = self.by_column().and_then(|it| it.stamp);
-            self.revision = Revision::Listed(stamp.ok_or_else(|| InputError::path(&self.path, "was pinned in part"))?);
-        }
-        Ok(())
-    }
-
     /// Whether it is a listed file that is worth pinning only in part.
     pub fn may_omit_columns(&self) -> bool {
         self.needs_digest() && self.bytes >= LEAST_BYTES_TO_OMIT
     }
 
-    pub(crate) fn by_column(&self) -> Option<&ByColumn> {
-        if let Revision::Contents(digests) = &self.revision { digests.by_column.as_deref() } else { None }
+    pub(crate) fn digests(&self) -> Option<&Digests> {
+        if let Revision::Contents(digests) = &self.revision { Some(digests) } else { None }
     }
 
-    /// All that its rows depend on, but for the bytes of [single columns](ByColumn::columns).
+    pub(crate) fn by_column(&self) -> Option<&ByColumn> {
+        self.digests()?.by_column.as_deref()
+    }
+
+    pub(crate) fn by_column_mut(&mut self) -> Option<&mut ByColumn> {
+        if let Revision::Contents(digests) = &mut self.revision { digests.by_column.as_deref_mut() } else { None }
+    }
+
+    /// All that its rows depend on, but for the bytes of [single columns](Self::names_of_columns).
     pub(crate) fn name_of_rows(&self) -> impl Hash {
         let footer = self.by_column().map(|it| it.footer);
         let whole = (footer.is_none() && !self.needs_digest()).then_some(&self.revision);

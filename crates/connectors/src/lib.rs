@@ -34,6 +34,7 @@ mod listing;
 mod mapping;
 mod metadata_cache;
 mod parallel;
+mod pinned_columns;
 mod probe;
 mod prune;
 mod reader;
@@ -56,7 +57,7 @@ pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, needs_confirmation, poll_gap, resolve_root};
 pub use snapshot::{
     Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, look_at,
-    omissible_columns, pin, preview, survey,
+    omissible_columns, pin, preview, shown_digest, survey,
 };
 pub use source::{
     captured::Capture,

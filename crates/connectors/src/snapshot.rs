@@ -1,6 +1,6 @@
 //! Pinning: fixing which files an input has, and what is in them.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use baton_digest::{Digest, Digester};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ColumnMapping, File, InputError, InputSpec, PinnedTopic, block_bytes,
     error::Result,
-    file::{Layout, fingerprint},
+    file::{Layout, Revision, fingerprint, identity},
     format::{self, Opener},
     is_bucket, parallel,
     root::inside,
@@ -112,15 +112,35 @@ impl Snapshot {
 
     /// With its `files` as [`digest`] has pinned them, and their fingerprints.
     pub fn with_files(self, files: Vec<File>) -> Self {
-        let (read, mut columns) = (files.iter().filter(|file| !file.is_pruned()), BTreeMap::<_, Digester>::new());
-        for (name, digest) in read.clone().filter_map(File::by_column).flat_map(|it| &it.columns) {
-            columns.entry(name).or_default().add(&digest.0.to_le_bytes());
+        let (read, mut columns) = (files.iter().filter(|file| !file.is_pruned()), Vec::new());
+        for name in read.clone().filter_map(File::names_of_columns) {
+            columns.resize_with(self.schema.fields().len(), Digester::default);
+            for (column, field) in columns.iter_mut().zip(self.schema.fields()) {
+                column.add(&name(field.name()).0.to_le_bytes());
+            }
         }
-        let of_column = |field: &Arc<Field>| columns.get(field.name()).map_or(Digest(0), Digester::digest).0;
-        let column_fingerprints = self.schema.fields().iter().filter(|_| !columns.is_empty()).map(of_column).collect();
+        let column_fingerprints = columns.iter().map(|column| column.digest().0).collect();
         let fingerprint = fingerprint((self.lineage(), Vec::from_iter(read.map(File::name_of_rows))));
         Self { files, lineage: self.lineage(), fingerprint, column_fingerprints, ..self }
     }
+
+    /// What users compare, to learn whether two runs had the same input. It has these `files`, below this data `root`.
+    pub fn shown_digest(&self, root: &str, files: &[File]) -> Digest {
+        // Two versions of a table may have the same files, with other rows deleted. An Iceberg table's columns can
+        // change within a version.
+        let table = self.table.as_ref().map(|table| {
+            let columns = self.schema.fields().iter().map(|field| (field.name(), field.data_type().to_string()));
+            serde_json::json!([table.id, table.version, Vec::from_iter(columns), *self.mapping]).to_string()
+        });
+        let topic = self.topic.as_ref().map(|topic| serde_json::json!(topic).to_string());
+        Digest::of_parts([shown_digest(root, files).to_string(), table.or(topic).unwrap_or_default()])
+    }
+}
+
+/// [`Snapshot::shown_digest`], of the `files` alone. Their place counts only if their rows are made from it.
+pub fn shown_digest(root: &str, files: &[File]) -> Digest {
+    let (own, is_made) = (Digest(identity(files)), files.iter().any(|file| file.revision == Revision::Synthetic));
+    source::synthetic::digest(root).filter(|_| is_made).map_or(own, |settings| own.then(settings))
 }
 
 /// Pins the input, or its first batch if it is a stream, on this machine alone.

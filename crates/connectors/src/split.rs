@@ -71,9 +71,9 @@ impl Split {
         Some(halves.map(|pieces| Self { pieces, cut: self.cut }))
     }
 
-    /// Of a column's own bytes, in each of the files that are pinned column by column.
+    /// Of a column's values, in each of the files that are pinned column by column.
     pub fn column_digests(&self, column: &str) -> impl Iterator<Item = Digest> {
-        self.pieces.iter().filter_map(move |piece| piece.file.by_column()?.columns.get(column).copied())
+        self.pieces.iter().filter_map(|piece| piece.file.names_of_columns()).map(move |name| name(column))
     }
 }
 

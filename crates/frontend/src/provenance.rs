@@ -1,8 +1,7 @@
 //! What a run was given, from its stored submission alone. No input is looked at, and nothing is compiled.
 
-use baton_connectors::{File, Snapshot, identity};
+use baton_connectors::{File, Snapshot, shown_digest};
 use baton_coordinator::{amendments_of, refreshes_from};
-use baton_digest::Digest;
 use baton_protocol::{
     amendments::Amendment,
     provenance::{FileList, FixedFile, FixedInput, MAX_LISTED_FILES, Provenance, ShownAmendment},
@@ -44,7 +43,9 @@ impl Worker {
                 workflow: definition.workflow.clone(),
                 params: definition.params.clone(),
                 data: definition.data.clone(),
-                inputs: inputs.map(|((name, pinned), snapshot)| fixed_input(name, pinned, snapshot, share)).collect(),
+                inputs: inputs
+                    .map(|((name, pinned), snapshot)| fixed_input(name, &definition.data, pinned, snapshot, share))
+                    .collect(),
                 refreshes: refreshes.into_iter().map(|refresh| refresh.shown).collect(),
                 parent,
                 given_state: submission.inheritance.given_state.clone(),
@@ -63,7 +64,11 @@ impl Worker {
             let all = names.iter().zip(&submission.inputs);
             let all =
                 all.flat_map(|(name, input)| input.files.iter().chain(&input.pruned).map(move |file| (name, file)));
-            let files = all.clone().skip(offset).take(MAX_LISTED_FILES).map(|(name, file)| fixed_file(name, file));
+            let files = all
+                .clone()
+                .skip(offset)
+                .take(MAX_LISTED_FILES)
+                .map(|(name, file)| fixed_file(name, &submission.definition.data, file));
             FileList { uid: run.uid, files: files.collect(), total: all.count() }
         })
         .await
@@ -97,10 +102,14 @@ fn shown_amendments(all: &[Amendment], run: &RunStatus, submission: &Submission)
     all.iter().enumerate().map(show).collect()
 }
 
-pub(crate) fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapshot, listed: usize) -> FixedInput {
+pub(crate) fn fixed_input(
+    name: String,
+    root: &str,
+    pinned: &PinnedInput,
+    snapshot: &Snapshot,
+    listed: usize,
+) -> FixedInput {
     let (PinnedInput { scope, files, pruned, .. }, schema) = (pinned, snapshot.schema());
-    // Two versions of a table may have the same files, with other rows deleted.
-    let table = snapshot.table.as_ref().map(|table| format!("{} {}", table.id, table.version));
     FixedInput {
         path: scope.path.clone(),
         version: snapshot.table.as_ref().map(|table| table.version),
@@ -108,20 +117,20 @@ pub(crate) fn fixed_input(name: String, pinned: &PinnedInput, snapshot: &Snapsho
         unread_columns: scope.omitted.clone(),
         rows: snapshot.rows + snapshot.pruned.rows,
         bytes: files.iter().chain(pruned).map(|file| file.bytes).sum(),
-        digest: Digest::of_parts([Digest(identity(files)).to_string(), table.unwrap_or_default()]).to_string(),
+        digest: snapshot.shown_digest(root, files).to_string(),
         file_count: files.len() + pruned.len(),
-        files: files.iter().chain(pruned).take(listed).map(|file| fixed_file(&name, file)).collect(),
+        files: files.iter().chain(pruned).take(listed).map(|file| fixed_file(&name, root, file)).collect(),
         name,
     }
 }
 
-fn fixed_file(input: &str, file: &File) -> FixedFile {
+fn fixed_file(input: &str, root: &str, file: &File) -> FixedFile {
     let (etag, version_id) = file.object_revision().unzip();
     FixedFile {
         input: input.into(),
         path: file.path.clone(),
         bytes: file.bytes,
-        digest: Digest(identity(std::slice::from_ref(file))).to_string(),
+        digest: shown_digest(root, std::slice::from_ref(file)).to_string(),
         pruned: file.is_pruned(),
         etag: etag.map(str::to_owned),
         version_id: version_id.flatten().map(str::to_owned),

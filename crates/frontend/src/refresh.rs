@@ -141,7 +141,8 @@ impl Worker {
         }
         for &(position, at_ms) in due {
             let (name, pinned) = (graph.inputs[position].name.clone(), &submission.inputs[position]);
-            let fixed = fixed_input(name, pinned, &submission.definition.inputs[position], 0);
+            let fixed =
+                fixed_input(name, &submission.definition.data, pinned, &submission.definition.inputs[position], 0);
             let shown = RefreshedInput {
                 input: fixed.name,
                 version,

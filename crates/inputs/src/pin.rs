@@ -6,6 +6,8 @@
 //! Only the compiled workflow can tell what is read of an input, and compiling takes the input's columns. So there are two steps:
 //! [`survey_input`] reads little more than footers, and [`pin_input`] prunes the input and digests what is left.
 
+use std::collections::BTreeSet;
+
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
 use baton_types::Filter;
@@ -84,7 +86,7 @@ pub async fn pin_input(
 ) -> Result<(Snapshot, InputScope), InputError> {
     let more_columns = !scope.omitted.iter().all(|column| unread.contains(column));
     let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
-    let source = Source { spec, batch: None, omitted: unread.into() };
+    let mut source = Source { spec, batch: None, omitted: unread.into() };
     match origin {
         _ if source.spec.is_captured() || scope.is_topic => return Ok((snapshot, scope)),
         Origin::Copies | Origin::Inherited if !more_columns && wanted.filter == scope.filter => {
@@ -94,9 +96,11 @@ pub async fn pin_input(
             if !wanted.filter.implies(&scope.filter) {
                 snapshot.files.iter_mut().for_each(File::unprune);
             }
-            return Ok((narrow(root, &source, snapshot, more_columns).await?, wanted));
+            // A pin never gets narrower. A stream's scope goes on naming all that its parent has pinned.
+            source.omitted.retain(|column| scope.omitted.contains(column));
+            return Ok((narrow(root, &source, snapshot).await?, wanted));
         }
-        Origin::Here => match narrow(root, &source, snapshot, false).await {
+        Origin::Here => match narrow(root, &source, snapshot).await {
             // A file may have been replaced meanwhile, or only this machine may fail to read it.
             Err(error) if error.is_local() && baton_connectors::needs_confirmation(root.name, &source.spec) => {}
             pinned => return Ok((pinned?, wanted)),
@@ -104,7 +108,7 @@ pub async fn pin_input(
         Origin::Copies => {}
     }
     let (snapshot, scope, origin) = confirm(root, &source, list_one(root, &source).await).await?;
-    let snapshot = if origin == Origin::Here { narrow(root, &source, snapshot, false).await? } else { snapshot };
+    let snapshot = if origin == Origin::Here { narrow(root, &source, snapshot).await? } else { snapshot };
     Ok((snapshot, InputScope { is_provisional: scope.is_provisional, ..wanted }))
 }
 
@@ -193,7 +197,7 @@ async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Resu
 
 /// Both steps at once.
 pub(crate) async fn pin_listed(root: DataRoot<'_>, source: &Source, listed: Vec<File>) -> Result<Snapshot, InputError> {
-    narrow(root, source, survey(root, source, listed).await?, false).await
+    narrow(root, source, survey(root, source, listed).await?).await
 }
 
 async fn survey(root: DataRoot<'_>, source: &Source, mut files: Vec<File>) -> Result<Snapshot, InputError> {
@@ -207,19 +211,21 @@ async fn survey(root: DataRoot<'_>, source: &Source, mut files: Vec<File>) -> Re
     }
 }
 
-/// See [`File::unpin_if_too_narrow`] for `more_columns`.
-async fn narrow(
-    root: DataRoot<'_>,
-    source: &Source,
-    mut snapshot: Snapshot,
-    more_columns: bool,
-) -> Result<Snapshot, InputError> {
-    let spec = source.spec.clone();
+/// Prunes the snapshot, and pins whatever the source reads of it and its files' own pins lack.
+async fn narrow(root: DataRoot<'_>, source: &Source, mut snapshot: Snapshot) -> Result<Snapshot, InputError> {
+    let (schema, omitted) = (snapshot.schema(), BTreeSet::from_iter(&source.omitted));
+    let names = schema.fields().iter().map(|field| field.name());
+    let columns = Vec::from_iter(names.filter(|name| !omitted.contains(name)).cloned());
+    let (spec, read) = (source.spec.clone(), columns.clone());
     let prune = move |root: &str| {
         baton_connectors::prune(root, &spec, &mut snapshot)?;
-        snapshot.files.iter_mut().try_for_each(|file| file.unpin_if_too_narrow(more_columns)).map(|()| snapshot)
+        snapshot.files.iter_mut().try_for_each(|file| file.unpin_if_too_narrow(&read)).map(|()| snapshot)
     };
     let mut snapshot = root.with(prune).await?;
-    let files = digests::digest(root, std::mem::take(&mut snapshot.files), &source.omitted).await?;
-    Ok(root.with(move |_| snapshot.with_files(files)).await)
+    let mut files = digests::digest(root, std::mem::take(&mut snapshot.files), &source.omitted).await?;
+    let name = move |_: &str| {
+        files.iter_mut().for_each(|file| file.note_pinned(&columns));
+        snapshot.with_files(files)
+    };
+    Ok(root.with(name).await)
 }

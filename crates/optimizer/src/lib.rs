@@ -57,8 +57,8 @@ pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
     plan
 }
 
-/// For each input, the positions of the columns that some plan of the workflow may read. No rule may make a plan read
-/// another, as that may not have been pinned.
+/// For each input, the positions of the columns that some plan of the workflow may read. Only these are pinned, and
+/// only these does a scan read.
 pub fn readable_columns(graph: &Graph) -> Vec<Columns> {
     analysis::Needs::of(graph).of_inputs(graph)
 }

@@ -6,7 +6,7 @@ mod files;
 pub(crate) mod iceberg;
 pub(crate) mod kafka;
 pub(crate) mod model;
-mod synthetic;
+pub(crate) mod synthetic;
 pub(crate) mod table;
 
 use arrow::{

@@ -17,8 +17,8 @@ mod scan;
 use std::{collections::HashMap, sync::Arc};
 
 use baton_plan::{
-    Expr, Graph, NodeId, Operator, Placement, Plan, Relation, Role, Route, Scope, Sizing, Source, TableId, Target,
-    fields_of, schema_of,
+    Columns, Expr, Graph, NodeId, Operator, Placement, Plan, Relation, Role, Route, Scope, Sizing, Source, TableId,
+    Target, fields_of, schema_of,
 };
 
 use self::{
@@ -33,8 +33,8 @@ use crate::{
 
 /// Builds the stages. `original` is the graph before any rewrite.
 pub(crate) fn cut(original: Arc<Graph>, sizing: Sizing, facts: &Facts, layout: &[Choice]) -> Plan {
-    let graph = facts.graph();
-    let mut cutter = Cutter { facts, graph, layout, draft: Draft::default(), flows: HashMap::new() };
+    let (graph, readable) = (facts.graph(), crate::readable_columns(&original));
+    let mut cutter = Cutter { facts, graph, readable, layout, draft: Draft::default(), flows: HashMap::new() };
     cutter.add_given_tables();
     // In order, so that no chain of steps is long enough to exhaust the stack.
     for node in (0..graph.nodes.len()).filter(|node| layout[*node].spread != Spread::Everywhere) {
@@ -56,6 +56,8 @@ enum Home {
 struct Cutter<'a> {
     facts: &'a Facts,
     graph: &'a Graph,
+    /// See [`crate::readable_columns`].
+    readable: Vec<Columns>,
     layout: &'a [Choice],
     draft: Draft,
     flows: HashMap<(NodeId, Home), Flow>,

@@ -1,13 +1,13 @@
 //! Where rows enter: from files, and from the work before the loop.
 
-use baton_plan::{Columns, NodeId, Placement, Relation, Source, Subject, fields_of, schema_of};
+use baton_plan::{Columns, Expr, NodeId, Placement, Relation, Source, Subject, fields_of, schema_of};
 
 use super::{
     Cutter, Home,
     flow::{Flow, Stored},
     row_counters::Spot,
 };
-use crate::layout::Move;
+use crate::{layout::Move, rewrite::errors::null};
 
 impl Cutter<'_> {
     /// A stage that reads the needed columns of `node` from these inputs, which all have its columns.
@@ -15,18 +15,19 @@ impl Cutter<'_> {
         self.scan_columns(node, inputs, self.facts.needs.outputs[node].clone())
     }
 
-    fn scan_columns(&mut self, node: NodeId, inputs: Vec<usize>, mut columns: Columns) -> Flow {
+    /// A rewrite may have made a key of a column that reaches no result. That is not pinned, so NULL stands in for it.
+    fn scan_columns(&mut self, node: NodeId, inputs: Vec<usize>, mut wanted: Columns) -> Flow {
         let checked = self.graph.inputs[inputs[0]].checked_columns.clone();
-        columns.extend(&checked);
-        let columns = Vec::from_iter(columns);
+        wanted.extend(&checked);
+        let (columns, blanks): (Vec<_>, Vec<_>) = wanted.iter().partition(|it| self.readable[inputs[0]].contains(it));
         let fields = fields_of(&self.graph.inputs[inputs[0]].schema);
-        let schema = schema_of(columns.iter().map(|column| fields[*column].clone()));
+        let schema = schema_of(columns.iter().map(|column: &usize| fields[*column].clone()));
         let source = Source::Inputs { inputs, columns: columns.clone(), checked };
-        Flow::having(
-            self.draft.add_stage(self.scope(node), Placement::Scattered, source, schema),
-            fields.len(),
-            columns,
-        )
+        let tap = self.draft.add_stage(self.scope(node), Placement::Scattered, source, schema);
+        let read = columns.iter().enumerate().map(|(at, &column)| Expr::column(at, fields[column].1.clone()));
+        let exprs = read.chain(blanks.iter().map(|&column| null(&fields[column].1))).collect();
+        let tap = self.draft.select(tap, exprs, &self.owner(node));
+        Flow::having(tap, fields.len(), columns.into_iter().chain(blanks))
     }
 
     /// One stage for a whole union, if its branches pick the same columns of different inputs.
@@ -44,7 +45,9 @@ impl Cutter<'_> {
         if inputs.iter().any(|input| checked(input) != first) || first.iter().any(|column| !picked.contains(column)) {
             return None;
         }
-        let columns = self.facts.needs.outputs[union].iter().map(|column| picked[*column]).collect();
+        let columns: Columns = self.facts.needs.outputs[union].iter().map(|column| picked[*column]).collect();
+        let readable = |input: &usize| &self.readable[*input] & &columns;
+        inputs.iter().all(|input| readable(input) == readable(&inputs[0])).then_some(())?;
         Some(self.scan_columns(union, inputs, columns).picking(&picked))
     }
 

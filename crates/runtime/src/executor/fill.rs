@@ -9,7 +9,7 @@ use std::{
 };
 
 use baton_plan::{Placement, Role, TableId, Target};
-use baton_protocol::frame::Data;
+use baton_protocol::{Digest, frame::Data};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -65,12 +65,9 @@ impl Opened {
         let parts =
             Parts::from_iter(arrived.into_iter().map(|rows| Stored::new(plan.tables[table].schema.clone(), rows)));
         if is_kept(plan, table) {
-            memory.cache.keep_table(
-                Key::whole(plan, table, &start.worker_group),
-                &start.run,
-                start.fence,
-                parts.clone(),
-            );
+            // Two tables of one plan may have one fingerprint, and yet each is scattered in its own way.
+            let build = Digest::of_value((start.fence, table)).0 as u64;
+            memory.cache.keep_table(Key::whole(plan, table, &start.worker_group), &start.run, build, parts.clone());
         }
         executor.tables.set(table, self.version, parts);
         Ok(())

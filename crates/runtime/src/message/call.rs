@@ -269,8 +269,8 @@ pub struct Holdings {
 /// What a worker has of one prepared table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
-    /// All of its part, as the epoch with this fence built it.
-    Whole(Fence),
+    /// All of its part, from the build with this number. Each table of each epoch has its own.
+    Whole(u64),
     /// The rows that come from these splits.
     Splits(Vec<SplitKey>),
     /// These of its shards.

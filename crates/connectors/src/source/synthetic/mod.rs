@@ -2,6 +2,7 @@
 
 use arrow::array::RecordBatch;
 use baton_datagen::{Spec, StreamBatch, Table};
+use baton_digest::Digest;
 
 use super::{Decoder, Source, Survey, Wanted};
 use crate::{
@@ -14,6 +15,7 @@ use crate::{
     store::Store,
 };
 
+const SCHEME: &str = "synthetic:";
 const MAX_CLAIMS: u64 = 1_000_000_000_000;
 
 struct Synthetic(Spec);
@@ -21,10 +23,16 @@ struct Synthetic(Spec);
 /// Knows `synthetic:claims=N,seed=S`.
 pub(super) fn parse(root: &str) -> Option<Result<Box<dyn Source>>> {
     let malformed = "is not a synthetic data root; write it like `synthetic:claims=1000000,seed=1`";
-    Some(match parse_settings(root.strip_prefix("synthetic:")?) {
+    Some(match parse_settings(root.strip_prefix(SCHEME)?) {
         Some(spec) => Ok(Box::new(Synthetic(spec))),
         None => Err(InputError::path(root, malformed)),
     })
+}
+
+/// Of all that the rows of a synthetic data root are made from.
+pub(crate) fn digest(root: &str) -> Option<Digest> {
+    let Spec { claims, seed, streams: _ } = parse_settings(root.strip_prefix(SCHEME)?)?;
+    Some(Digest::of_parts([claims.to_le_bytes(), seed.to_le_bytes()]))
 }
 
 /// The seed is 1 if it is left out.

@@ -22,7 +22,7 @@ use arrow::datatypes::DataType;
 use baton_plan::{Columns, Expr, ExprKind, Graph, NodeId, Relation};
 use datafusion_common::ScalarValue;
 
-pub(super) use self::rows::null;
+pub(crate) use self::rows::null;
 use self::rows::{Rows, attempt, first_error, only_if, raise};
 use super::{
     builder::{Builder, either, is_null, not},

@@ -27,7 +27,7 @@ use std::{
 };
 
 use baton_host::Host;
-use baton_protocol::{Fence, checkpoint::RunKey};
+use baton_protocol::checkpoint::RunKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -107,8 +107,8 @@ struct Entry {
     /// If it is set, the parts are its source, and have entries of their own.
     skipper: Option<Box<skippers::Kept>>,
     bytes: u64,
-    /// For a share, the epoch that has built it.
-    built_by: Fence,
+    /// For a share, a digest of the epoch that has built it, and of which table of its plan that was.
+    built_by: u64,
     /// For a table, the last run that has used it. Its file will be that run's.
     run: Option<RunKey>,
     last_use: u64,
@@ -158,11 +158,11 @@ impl Cache {
     }
 
     /// The same for a prepared table, whose file is removed when `run` is deleted.
-    pub fn keep_table(&self, key: Key, run: &RunKey, built_by: Fence, parts: Parts) {
+    pub fn keep_table(&self, key: Key, run: &RunKey, built_by: u64, parts: Parts) {
         self.insert(key, Some(run.clone()), built_by, parts);
     }
 
-    fn insert(&self, key: Key, run: Option<RunKey>, built_by: Fence, parts: Parts) {
+    fn insert(&self, key: Key, run: Option<RunKey>, built_by: u64, parts: Parts) {
         let bytes = ENTRY_BYTES + parts.iter().map(|part| part.bytes() as u64).sum::<u64>();
         let mut entries = self.entries.lock();
         let entry = Entry { parts, skipper: None, bytes, built_by, run, last_use: entries.clock, is_favourite: false };
