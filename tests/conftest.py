@@ -3,7 +3,8 @@ import os
 import pytest
 
 import oracle
-from harness import Cluster, claims_data
+from harness import ROOT, Cluster, claims_data
+from harness.command import TARGET
 
 # With this limit some channels stay quiet and some go direct, even on this little data.
 # Its runs also leave their random plans for cheaper ones, if they last long enough.
@@ -100,3 +101,12 @@ def cache(tmp_path_factory, worker_id):
 @pytest.fixture(scope="session")
 def claims(cache):
     return claims_data(cache, 100_000)
+
+
+@pytest.fixture(scope="session")
+def earlier():
+    """The binary of the release before."""
+    binary = TARGET / "earlier" / (ROOT / "tests/editions/release-before.txt").read_text().strip() / "baton"
+    if not binary.exists():
+        pytest.skip("`scripts/build-earlier` has not built the release before; it needs the git history")
+    return binary.resolve()

@@ -9,15 +9,8 @@ import pytest
 
 from harness.postgres import Postgres
 from peers import lines
-from peers.engines import Baton, DuckPeer, Failure, PostgresPeer, Single
+from peers.engines import Baton, DuckPeer, Failure, PostgresPeer, Single, only_in, parts
 from peers.table import IDS
-
-# `baton check` reports no more mistakes than this.
-EXPRESSIONS_PER_RUN = 100
-
-
-def parts(items):
-    return [items[at : at + EXPRESSIONS_PER_RUN] for at in range(0, len(items), EXPRESSIONS_PER_RUN)]
 
 
 @pytest.fixture(scope="module")
@@ -72,10 +65,6 @@ def our_outcomes(ours, theirs):
     for (it, rows), column in zip(together.items(), columns, strict=True):
         outcomes[it] |= {row: column[row] for row in rows}
     return outcomes
-
-
-def only_in(rows, sql):
-    return sql if rows == list(IDS) else f"CASE WHEN id IN ({', '.join(map(str, [-1, *rows]))}) THEN {sql} END"
 
 
 def is_right(ours, theirs, note):

@@ -16,7 +16,7 @@ MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 HAS_ROOM_FOR_ALL = (40 + 2 * len(CORES)) << 30 <= MEMORY_BYTES
 LEAST_CORES_TO_OVERLAP = 8
 # These fill every core. Timed tests wait for them, as a virtual machine's host knows nothing of `nice`.
-BUSY_RUST = ["clippy", "build-tests", "simulator", "doctests", "memcheck"]
+BUSY_RUST = ["clippy", "build-tests", "build-earlier", "simulator", "doctests", "memcheck"]
 BUSY = [*BUSY_RUST, "answers"] if len(CORES) >= LEAST_CORES_TO_OVERLAP else BUSY_RUST
 # Side by side, the tests sync more than one disk can take. So on a large machine only those that need it use it.
 MEMORY_FOLDER = Path("/dev/shm")
@@ -80,6 +80,7 @@ def everything() -> list[Stage]:
         *lints(),
         Stage("build", [*BUILD, "--quiet"]),
         Stage("build-tests", [*test, "--no-run"], needs=["build"], background=True),
+        Stage("build-earlier", ["scripts/build-earlier"], needs=["build"], after=["clippy"], background=True),
         Stage("rust-tests", [*NEXTEST, "--workspace", "-E", "not package(baton-sim)", *few_threads()], built, BUSY),
         Stage("simulator", [*NEXTEST, "--workspace", "-E", "package(baton-sim)"], needs=built, background=True),
         Stage("doctests", [*test, "--doc"], needs=built, background=True),

@@ -13,6 +13,17 @@ from harness import baton
 
 from .table import COLUMNS, IDS, TABLE
 
+# `baton check` reports no more mistakes than this.
+EXPRESSIONS_PER_RUN = 100
+
+
+def parts(items):
+    return [items[at : at + EXPRESSIONS_PER_RUN] for at in range(0, len(items), EXPRESSIONS_PER_RUN)]
+
+
+def only_in(rows, sql):
+    return sql if rows == list(IDS) else f"CASE WHEN id IN ({', '.join(map(str, [-1, *rows]))}) THEN {sql} END"
+
 
 @dataclass
 class Failure:
@@ -80,14 +91,19 @@ class Baton:
         assert bool(found) == bool(done.returncode), done.output
         return found
 
-    def outcomes(self, expressions):
-        """One run computes them all. If it fails, each half gets a run."""
+    def run(self, expressions):
+        """The command's outcome, and the folder of the rows if it has succeeded."""
         columns = ", ".join(f"{it} AS v{at}" for at, it in enumerate(expressions))
         steps = f"  s: {json.dumps(f'SELECT id, {columns} FROM t')}\nsinks: {{s: {{from: s}}}}\n"
         out = self.folder / uuid.uuid4().hex
         done = self.cluster.run(self._write(steps), self.folder, out, check=False)
-        if done.returncode == 0:
-            return [values(column) for column in pq.read_table(out / "sinks/s").drop_columns(["_version", "id"])]
+        return done, None if done.returncode else out / "sinks/s"
+
+    def outcomes(self, expressions):
+        """One run computes them all. If it fails, each half gets a run."""
+        done, out = self.run(expressions)
+        if out:
+            return [values(column) for column in pq.read_table(out).drop_columns(["_version", "id"])]
         if len(expressions) == 1:
             return [[Failure(done.stderr.partition("failed")[2] or done.stderr, is_of_row=True)] * len(IDS)]
         half = len(expressions) // 2

@@ -5,7 +5,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use baton_catalog::{Range, Unavailable, Watch};
+use baton_catalog::{Range, Revision, Unavailable, Watch};
 use baton_net::PROTOCOL_VERSION;
 use tokio::time::sleep;
 
@@ -22,6 +22,14 @@ impl Membership {
     /// The cluster's level, or the one before this release's until that is known.
     pub fn feature_level(&self) -> u16 {
         self.feature_level.load(Relaxed).max(PROTOCOL_VERSION - 1)
+    }
+
+    /// Whether the cluster has reached this release's level. Until it is known to have, this asks the catalog.
+    pub async fn is_upgraded(&self) -> Result<bool, Unavailable> {
+        if self.feature_level() < PROTOCOL_VERSION {
+            self.read().await?;
+        }
+        Ok(self.feature_level() >= PROTOCOL_VERSION)
     }
 
     /// Follows the cluster's level, and raises it. Returns, with the reason, if this release cannot work at that level.
@@ -45,12 +53,17 @@ impl Membership {
         }
     }
 
-    async fn read_and_raise(&self) -> Result<u16, Unavailable> {
-        let Some(entry) = self.registry.catalog.get(LEVEL).await? else { return Ok(PROTOCOL_VERSION) };
+    async fn read(&self) -> Result<Option<(u16, Revision)>, Unavailable> {
+        let Some(entry) = self.registry.catalog.get(LEVEL).await? else { return Ok(None) };
         let level = parse(LEVEL, &entry.value)?;
         self.feature_level.store(level, Relaxed);
+        Ok(Some((level, entry.revision)))
+    }
+
+    async fn read_and_raise(&self) -> Result<u16, Unavailable> {
+        let Some((level, revision)) = self.read().await? else { return Ok(PROTOCOL_VERSION) };
         if level == PROTOCOL_VERSION - 1 && self.may_raise().await? {
-            self.registry.catalog.swap(LEVEL, Some(entry.revision), PROTOCOL_VERSION.to_string().into()).await?;
+            self.registry.catalog.swap(LEVEL, Some(revision), PROTOCOL_VERSION.to_string().into()).await?;
             tracing::info!(level = PROTOCOL_VERSION, "every worker runs this release, so the feature level is raised");
         }
         Ok(level)

@@ -83,6 +83,11 @@ impl Captor for Capturing<'_> {
         &self.worker.clearance
     }
 
+    async fn edition(&mut self) -> Result<u32, Refusal> {
+        let is_upgraded = self.worker.parts.membership.is_upgraded().await.map_err(unavailable)?;
+        Ok(baton_submission::EDITION - u32::from(!is_upgraded))
+    }
+
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal> {
         let (capture, version) = match &spec.service {
             Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),

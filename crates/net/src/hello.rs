@@ -14,7 +14,7 @@ use crate::Tag;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with each release that changes what nodes send each other. Neighbouring versions talk, by the cluster's feature level.
-pub const PROTOCOL_VERSION: u16 = 11;
+pub const PROTOCOL_VERSION: u16 = 12;
 const FIRST_WITH_NEIGHBOURS: u16 = 11;
 /// More than any two ids, and the numbers.
 const MAX_HELLO_BYTES: u16 = 4096;

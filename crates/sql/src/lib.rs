@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::Sections;
 pub use crate::{
-    edition::{EDITION, as_in_edition},
+    edition::{Changed, EDITION, Edition},
     file::{Assembled, MAX_FILE_BYTES},
     params::with_settings,
     predicate::Predicates,

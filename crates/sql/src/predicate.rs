@@ -44,6 +44,11 @@ impl Predicates {
     pub fn parts(&self) -> (Params, Vec<FunctionText>) {
         (self.0.params.clone(), self.0.functions().cloned().collect())
     }
+
+    /// How long a predicate counts as, for the stack that it needs.
+    pub(crate) fn bytes_of(&self, text: &str) -> usize {
+        if self.0.functions().next().is_some() { EXPANDED_BYTES } else { text.len() }
+    }
 }
 
 impl PredicateParser for Predicates {
@@ -86,8 +91,7 @@ impl PredicateParser for Predicates {
     }
 
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        let bytes = if self.0.functions().next().is_some() { EXPANDED_BYTES } else { text.len() };
-        with_stack_for(bytes, || predicate(text, scope, &self.0)).map_err(|sql_error| {
+        with_stack_for(self.bytes_of(text), || predicate(text, scope, &self.0)).map_err(|sql_error| {
             let shown: String = text.chars().take(200).collect();
             EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", sql_error.cause, sql_error.hint))
         })

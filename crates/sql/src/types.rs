@@ -30,3 +30,7 @@ pub fn type_name(data_type: &DataType) -> String {
         other => other.to_string(),
     }
 }
+
+pub fn has_places(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
+}

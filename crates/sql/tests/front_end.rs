@@ -224,26 +224,3 @@ fn syntax_that_would_be_ignored_is_refused_by_name() {
     }
     step("SELECT '/*! text */' AS a, /*+ a hint */ 1e3 AS b FROM claims WHERE id IN (1)AND id = 1AND true").unwrap();
 }
-
-#[test]
-fn a_stored_run_goes_on_only_if_its_sql_means_the_same() {
-    let table = "(SELECT *, CAST(amount AS DECIMAL(12, 2)) AS m, CAST(id AS BIGINT UNSIGNED) AS w, \
-                 DATE '2024-01-01' + id AS d, CAST(id AS TIMESTAMP) AS ts FROM claims)";
-    let is_same = |item: &str| {
-        let compile = || step(&format!("SELECT {item} AS v FROM {table}")).expect(item);
-        assert!(baton_sql::as_in_edition(baton_sql::EDITION, compile).is_ok(), "{item}");
-        baton_sql::as_in_edition(0, compile).is_ok()
-    };
-    let same = "amount * 1.15 / 7; sum(m * 3 - m); m > 100.5; w = 5; id = '7'; coalesce(region, 'none'); coalesce(m, 0); \
-        ifnull(id, 0); CASE WHEN id > 1 THEN region ELSE '0' END; id & 1; d + INTERVAL '1' MONTH; d > '2024-02-01'; \
-        to_char(d, '%Y'); to_date(region, '%d/%m/%Y'); region || id || d; date_part('epoch', ts - ts); \
-        regexp_replace(region, '(a)', '\\1-'); regexp_match(region, '(a)(b)'); region SIMILAR TO 'a%'";
-    let changed = "m * 1.15; m / 3; avg(m); CAST(m AS INT); trunc(m, 1); m > 100 * 1.15; coalesce(m, 0.5); ifnull(m, 0); \
-        m < sqrt(id); w / 10; CASE WHEN id > 1 THEN id ELSE '0' END; id ^ 2; id | 2 & 1; to_char(d, 'YYYY'); region || ts; \
-        CAST(region AS DATE); to_date(id, '%Y%m%d'); date_part('hour', ts - ts); regexp_replace(region, '(a)', '$1'); \
-        regexp_match(region, '(a)?(b)'); region SIMILAR TO '\\d'; sqrt(CAST(id AS REAL)); CAST(ts AS TIMESTAMP(0)); \
-        d + CAST(region AS INTERVAL); lag(id, 1, 0.5) OVER (ORDER BY id); \
-        (SELECT -id AS id FROM claims ORDER BY id + 0 LIMIT 1)";
-    assert_eq!(Vec::from_iter(same.split("; ").filter(|item| !is_same(item))), [""; 0]);
-    assert_eq!(Vec::from_iter(changed.split("; ").filter(|item| is_same(item))), [""; 0]);
-}

@@ -63,9 +63,7 @@ impl Basis<'_> {
 
     pub(crate) fn shape(&self, definition: &mut Definition) {
         (definition.has_amended_rules, definition.queries) = (self.has_amended_rules, self.queries.clone());
-        if definition.workflow == self.parent.definition.workflow {
-            definition.edition = self.parent.definition.edition;
-        }
+        definition.edition = self.parent.definition.edition;
     }
 
     /// The last step, for a submission whose inputs are [`Self::inherited`] so.

@@ -11,6 +11,7 @@
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
 //! | `pinning`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
+//! | `edition/` | whether a run of an earlier release means the same in this one |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand`, `sweep_width` | how many workers and how much memory a run is taken to need |
 //! | `tuning` | the sizes that change how a run goes, and never what it gives |
@@ -20,6 +21,7 @@ mod copies;
 pub mod demand;
 mod derive;
 mod dry_run;
+mod edition;
 mod filters;
 mod given_state;
 mod outline;
@@ -32,6 +34,8 @@ mod sources;
 mod submission;
 mod sweep_width;
 mod tuning;
+
+pub use baton_sql::EDITION;
 
 pub use crate::{
     cache::Submissions,

@@ -14,6 +14,9 @@ pub trait Captor: Send {
     /// What that client may use.
     fn clearance(&self) -> &Clearance;
 
+    /// The newest edition that every worker of the cluster can compute.
+    async fn edition(&mut self) -> Result<u32, Refusal>;
+
     /// All rows of an input that [is captured](InputSpec::is_captured). If they come from other `sources`, it adds those.
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal>;
 }

@@ -19,7 +19,7 @@ use baton_protocol::{
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
-use baton_sql::{EDITION, InputFacts, InputPath, Workflow, as_in_edition};
+use baton_sql::{EDITION, Edition, InputFacts, InputPath, Workflow};
 use baton_types::Service;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,7 @@ pub struct Definition {
     /// The value of each of its parameters, also of those that have their defaults.
     #[serde(default)]
     pub params: Params,
-    /// The [`EDITION`] of the SQL when it was submitted.
+    /// The [`EDITION`] of the cluster when it was submitted, or its parent was.
     #[serde(default)]
     pub edition: u32,
     /// Without their files, which go only to the workers that read them.
@@ -236,16 +236,18 @@ impl Definition {
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let (workflow, facts) = (self.parse()?, Vec::from_iter(self.inputs.iter().map(facts)));
-        let compile =
-            || workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint());
-        let mut graph = as_in_edition(self.edition, compile)
-            .map_err(|cause| vec![Diagnostic { line: 1, column: 1, cause, hint: "submit it again".into() }])??;
+        let mut graph =
+            workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
+        self.check_edition(&workflow, &graph)?;
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             Arc::make_mut(&mut input.spec).is_literal = !pinned.knows_writers;
             (input.lineage, input.pruned) = (pinned.lineage(), pinned.pruned);
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
-        Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates(workflow.predicates(), self.edition)), ..graph }))
+        Ok(Arc::new(Graph {
+            predicates: Arc::new(VettedPredicates(workflow.predicates(), Edition(self.edition))),
+            ..graph
+        }))
     }
 }
 
@@ -277,7 +279,7 @@ impl Submission {
         (tuning, table_bytes): (&Tuning, u64),
         request: &Submit,
         basis: Option<Basis<'_>>,
-        captor: impl Captor,
+        mut captor: impl Captor,
         may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
@@ -301,12 +303,14 @@ impl Submission {
         if let Some(basis) = basis.as_ref().filter(|_| inherits_rows) {
             sources.take_in(basis.sources, &Default::default())?;
         }
+        let edition = captor.edition().await?;
         let root = DataRoot { inputs, name: &request.data, turn };
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut sources).await?;
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
+        definition.edition = edition;
         basis.iter().for_each(|basis| basis.shape(&mut definition));
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         let pinning = Pinning { plans, root, paths: &paths, table_bytes };

@@ -283,9 +283,9 @@ impl Executor {
         self.is_prepared.peek(|is_prepared| *is_prepared)
     }
 
-    /// By this, workers check that they have all made the same plan.
+    /// By this, workers check that they have all made the same plan, and mean the same by it.
     pub fn plan_digest(&self) -> Digest {
-        Digest::of(self.plan.to_string().as_bytes())
+        Digest::of(format!("{} in edition {}", self.plan, baton_submission::EDITION).as_bytes())
     }
 
     /// Where the run's inputs are.

@@ -193,11 +193,6 @@ fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Resul
 /// A timestamp that loses its zone keeps the time on its clock, as one that gains a zone does. Arrow would give the time
 /// in UTC. DataFusion adds such a cast wherever a timestamp meets a date, which would then begin at midnight in UTC.
 pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
-    if matches!((&value.data_type, to), (DataType::Utf8, DataType::Timestamp(_, None) | DataType::Date32))
-        && constant_of(&value).is_none_or(|known| known.try_as_str().flatten().is_some_and(baton_types::names_a_zone))
-    {
-        crate::edition::note("a text that may name a zone, and becomes a DATE or a TIMESTAMP");
-    }
     match (&value.data_type, to) {
         (DataType::Timestamp(unit, Some(zone)), DataType::Timestamp(_, None)) if &**zone != "UTC" => {
             let data_type = DataType::Timestamp(*unit, None);

@@ -22,7 +22,6 @@ pub fn has_own_text(data_type: &DataType) -> bool {
 
 /// `CAST(... AS VARCHAR)`.
 pub fn to_text() -> Kernel {
-    crate::edition::note("a float, a time or an interval that becomes a text");
     Kernel::new("to_text", Some(DataType::Utf8), |arguments| {
         let values = &arguments[0];
         Ok(match values.data_type() {

@@ -14,13 +14,11 @@ use arrow::{
 use datafusion_common::Result;
 
 use super::Kernel;
-use crate::edition::note;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// Rounds timestamps to whole `unit`s. An infinity stays as it is.
 pub fn round_timestamps(unit: TimeUnit) -> Kernel {
-    note("a timestamp that is rounded");
     Kernel::new(format!("round_to_{unit}"), None, move |arguments| {
         let (ticks, tick) = ticks(&arguments[0])?;
         let step = (nanoseconds_in(unit) / tick).max(1);
@@ -39,7 +37,6 @@ pub fn durations_as_intervals() -> Kernel {
 
 /// `date_part('epoch', interval)`, in which a year has 365.25 days, and each further month 30.
 pub fn seconds_of_intervals() -> Kernel {
-    note("the `epoch` of an interval");
     Kernel::new("epoch", Some(DataType::Float64), |arguments| {
         Ok(Arc::new(intervals(&arguments[0])?.unary::<_, Float64Type>(|it| {
             let days = f64::from(it.months / 12) * 365.25 + f64::from(it.months % 12) * 30.0 + f64::from(it.days);

@@ -6,7 +6,6 @@ use baton_plan::Expr;
 use super::Result;
 use crate::{
     algebra::expr::{cast, constant_of},
-    edition::note,
     kernels::{as_strftime, strftime_formats},
     sql_error::SqlError,
     types::type_name,
@@ -28,7 +27,6 @@ pub(super) fn apply_formats(name: &str, arguments: &mut [Expr]) -> Result<()> {
             return Err(SqlError::new(cause, "write CAST(duration AS VARCHAR), or use `date_part`").near(name));
         }
         whole if is_read && (whole.is_integer() || matches!(whole, DataType::Decimal128(_, 0))) => {
-            note("a number that is read by a format");
             *value = cast(value.clone(), &DataType::Utf8);
         }
         number if is_read && number.is_numeric() => {
@@ -41,9 +39,6 @@ pub(super) fn apply_formats(name: &str, arguments: &mut [Expr]) -> Result<()> {
         if let Some(Err(message)) = constant_text(format).map(|it| as_strftime(it, is_read)) {
             let (cause, hint) = message.rsplit_once("; ").unwrap_or((&message, ""));
             return Err(SqlError::new(cause, hint).near(name));
-        }
-        if constant_text(format).is_none_or(|it| !it.contains('%') || name == "to_date" && it.contains("%y")) {
-            note("a format of a date or a time");
         }
         *format = strftime_formats(is_read).apply(vec![format.clone()]);
     }

@@ -56,10 +56,7 @@ fn as_regex(pattern: &str, escape: char) -> String {
     while let Some(next) = rest.next() {
         match next {
             _ if next == escape => match rest.next().unwrap_or(escape) {
-                class if class.is_ascii_alphabetic() && class != escape => {
-                    crate::edition::note("a SIMILAR TO with an escaped letter");
-                    regex.extend(['\\', class]);
-                }
+                class if class.is_ascii_alphabetic() && class != escape => regex.extend(['\\', class]),
                 other => regex += &literally(other),
             },
             '[' if in_class && rest.as_str().starts_with(':') => {

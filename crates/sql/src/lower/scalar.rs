@@ -30,7 +30,6 @@ use crate::{
         fields::{ByName, renamed},
         instants::unwidened,
     },
-    edition::note,
     kernels,
     query::{FIRST, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
     sql_error::SqlError,
@@ -287,7 +286,6 @@ impl Site<'_, '_> {
             arguments[0] = own;
         }
         apply_formats(name, &mut arguments)?;
-        note_corrected(name, &arguments);
         if let ("date_part", [part, span]) = (name, &mut arguments[..]) {
             let is_epoch =
                 constant_text(part).is_some_and(|it| it.trim_matches(['\'', '"']).eq_ignore_ascii_case("epoch"));
@@ -337,31 +335,6 @@ impl Site<'_, '_> {
         let call =
             RuleCall { function: call.function, state: call.state, is_newest: false, scope: scope.into(), arguments };
         Ok(Expr { kind: ExprKind::Rules(call), data_type: data_type.clone() })
-    }
-}
-
-/// Notes a call whose result this edition has changed.
-fn note_corrected(name: &str, arguments: &[Expr]) {
-    let may_be = |place: usize, is_it: fn(&str) -> bool| arguments.get(place).and_then(constant_text).is_none_or(is_it);
-    let is_misread = |to: &str| {
-        let is_one_group = |rest: &str| rest.len() - rest.trim_start_matches(char::is_numeric).len() == 1;
-        to.contains('$') || !to.split('\\').skip(1).all(is_one_group)
-    };
-    match name {
-        "regexp_match"
-            if may_be(1, |it| it.contains('|') || it.split(')').skip(1).any(|it| it.starts_with(['?', '*', '{']))) =>
-        {
-            note("a `regexp_match` with an optional group");
-        }
-        "regexp_replace" if may_be(2, is_misread) => note("a replacement in `regexp_replace`"),
-        "encode" if may_be(1, |it| it == "base64") => note("`encode` to base64"),
-        "date_part"
-            if matches!(arguments[1].data_type, DataType::Duration(_) | DataType::Interval(_))
-                && may_be(0, |it| !it.eq_ignore_ascii_case("epoch")) =>
-        {
-            note("a part of a duration");
-        }
-        _ => {}
     }
 }
 

@@ -144,7 +144,6 @@ impl AggregateUDFImpl for Mean {
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
         Ok(match self.0.return_type(arguments)? {
             DataType::Decimal128(_, ..QUOTIENT_PLACES) => {
-                crate::edition::note("`avg` of a decimal");
                 DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_PLACES)
             }
             other => other,

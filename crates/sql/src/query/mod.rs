@@ -40,7 +40,7 @@ pub use declarations::{Declarations, FunctionText};
 pub use functions::{FIRST, RuleSetFunction, options, scalar_function};
 pub use long_numbers::from_digits;
 pub use names::{SetOperation, path_of, separate_path, with_fields};
-pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for};
+pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for, written_expression, written_query};
 pub use survey::{Mention, Survey};
 pub use time_units::ToTimestamp;
 pub use written_types::is_written_in_full;
@@ -52,7 +52,7 @@ pub fn folded(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
-fn folded_path(name: &ObjectName) -> String {
+pub fn folded_path(name: &ObjectName) -> String {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), folded)).collect::<Vec<_>>().join(".")
 }
 

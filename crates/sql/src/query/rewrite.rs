@@ -16,7 +16,6 @@ use super::{
     take,
     typing::hide_texts,
 };
-use crate::edition::note;
 
 pub fn rewrite(syntax: &mut impl VisitMut) {
     keep_digits(syntax);
@@ -66,16 +65,11 @@ impl VisitorMut for Rewriter {
         match expr {
             // To DataFusion `^` is exclusive or.
             ast::Expr::BinaryOp { left, op: ast::BinaryOperator::BitwiseXor, right } => {
-                note("`^`");
                 *expr = call(Ident::new("power"), vec![argument(take(left)), argument(take(right))]);
             }
             ast::Expr::BinaryOp { left, op: ast::BinaryOperator::PGOverlap, right } => {
                 let known = call(Ident::new("array_compact"), vec![argument(take(left))]);
                 *expr = call(Ident::new("array_has_any"), vec![argument(known), argument(take(right))]);
-            }
-            ast::Expr::BinaryOp { left, op, .. } if matches!(&**left, ast::Expr::BinaryOp { op: first, .. } if first != op && [first, op].into_iter().all(is_on_bits)) =>
-            {
-                note("two operators on bits without parentheses");
             }
             ast::Expr::UnaryOp { op: ast::UnaryOperator::BitwiseNot, expr: bits } => {
                 let ones = ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: number(1).into() };
@@ -157,11 +151,6 @@ fn negated(interval: &ast::Interval) -> Option<ast::Interval> {
     let text = format!("{} months {} days {} nanoseconds", parts.months, parts.days, parts.nanoseconds);
     let value = ast::Expr::value(ast::Value::SingleQuotedString(text)).into();
     Some(ast::Interval { value, leading_field: None, ..interval.clone() })
-}
-
-fn is_on_bits(operator: &ast::BinaryOperator) -> bool {
-    use ast::BinaryOperator::*;
-    matches!(operator, BitwiseAnd | BitwiseOr | PGBitwiseShiftLeft | PGBitwiseShiftRight)
 }
 
 fn opposite(comparison: &ast::BinaryOperator) -> Option<ast::BinaryOperator> {

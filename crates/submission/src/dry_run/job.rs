@@ -146,7 +146,8 @@ fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
-    let graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
+    let graph = compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some)))?;
+    definition.check_edition(&workflow, &graph)?;
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
         let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));

@@ -20,9 +20,9 @@ use super::{DRY_RUN_TASK, job::Job};
 const LIMITS: Limits =
     Limits { memory_bytes: 128 << 20, processor_time: Some(Duration::from_secs(3)), may_yield: true };
 
-/// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple. The number is the run's edition.
+/// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple. The edition is the run's.
 #[derive(Debug)]
-pub(crate) struct VettedPredicates(pub Predicates, pub u32);
+pub(crate) struct VettedPredicates(pub Predicates, pub baton_sql::Edition);
 
 /// Predicates, and the columns that they may name.
 #[derive(Serialize, Deserialize)]
@@ -37,8 +37,11 @@ pub(super) struct NewPredicates {
 
 impl PredicateParser for VettedPredicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        baton_sql::as_in_edition(self.1, || self.0.parse(text, scope))
-            .map_err(|cause| EvalError::Halted(crate::NoPlan::OtherRelease(cause).to_string()))?
+        let condition = self.0.parse(text, scope)?;
+        let halt =
+            |changed: baton_sql::Changed| crate::NoPlan::OtherRelease(format!("in a rule, {changed}")).to_string();
+        self.1.admit_predicate(&self.0, text, &condition).map_err(|changed| EvalError::Halted(halt(changed)))?;
+        Ok(condition)
     }
 
     fn is_simple(&self, text: &str, scope: &[ScopeColumn]) -> bool {

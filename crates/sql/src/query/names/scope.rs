@@ -195,13 +195,7 @@ impl<'a> Scope<'a> {
             {
                 Ok(Some(Meaning::Item(total)))
             }
-            Ok(Some(at)) => {
-                let is_other = |it: usize| self.items[it].value != self.columns[at].reference(Span::empty());
-                if is_sorting && self.find_item(name).is_ok_and(|it| it.is_some_and(is_other)) {
-                    crate::edition::note("an ORDER BY with a name that is both a column's and a result's");
-                }
-                Ok(Some(Meaning::Column(&self.columns[at])))
-            }
+            Ok(Some(at)) => Ok(Some(Meaning::Column(&self.columns[at]))),
             Ok(None) => item(),
             Err(ambiguous) => match item()? {
                 Some(Meaning::Column(selected)) if selected.name == folded(name) => Ok(Some(Meaning::Column(selected))),

@@ -11,7 +11,7 @@ use super::{
     meeting::{make_constants_unsigned, make_fractions_exact},
     operand::Operand,
 };
-use crate::{edition::note, types::QUOTIENT_PLACES};
+use crate::types::QUOTIENT_PLACES;
 
 /// Arrow gives a quotient so many more places than its dividend has.
 const ADDED_PLACES: i8 = 4;
@@ -30,16 +30,12 @@ pub fn prepare(
 ) -> Result<Option<DataType>> {
     keep_hours(left, right);
     keep_hours(right, left);
-    let had_float = left.data_type.is_floating() || right.data_type.is_floating();
     make_fractions_exact(&mut [left, right], schema)?;
     if left.is_whole() && right.is_whole() {
         return Ok(of_integers(left, operator, right));
     }
     let Some((first, second)) = digits(&left.data_type).zip(digits(&right.data_type)) else { return Ok(None) };
     let is_wide = [&left, &right].iter().any(|it| matches!(it.data_type, DataType::Decimal256(..)));
-    if had_float || is_wide || operator == Operator::Divide || first.1.saturating_add(second.1) > MOST_PRODUCT_PLACES {
-        note("arithmetic on decimals");
-    }
     let (wide, narrow) = (
         |places| DataType::Decimal256(DECIMAL256_MAX_PRECISION, places),
         |places| DataType::Decimal128(DECIMAL128_MAX_PRECISION, places),
@@ -70,7 +66,6 @@ pub fn prepare(
 fn of_integers(left: &mut Operand, operator: Operator, right: &mut Operand) -> Option<DataType> {
     let mut sides = [left, right];
     sides.iter().find(|it| it.data_type == DataType::UInt64 || it.data_type.is_decimal())?;
-    note("arithmetic on unsigned numbers");
     make_constants_unsigned(&mut sides);
     if operator != Operator::Minus && sides.iter().all(|it| it.data_type.is_unsigned_integer()) {
         return None;
@@ -84,7 +79,7 @@ fn keep_hours(date: &mut Operand, interval: &Operand) {
     let is_whole_days = matches!(interval.expr.as_literal(),
         Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.nanoseconds % NANOSECONDS_IN_DAY == 0);
     if date.data_type == DataType::Date32 && matches!(interval.data_type, DataType::Interval(_)) && !is_whole_days {
-        date.convert(DataType::Timestamp(TimeUnit::Microsecond, None), "a date plus a computed interval");
+        date.cast(DataType::Timestamp(TimeUnit::Microsecond, None));
     }
 }
 

@@ -19,10 +19,10 @@ use super::{
     untyped::{UNTYPED, read_texts},
 };
 use crate::{
-    edition::note,
     kernels,
     query::{FIRST, long_numbers::beside_floats, time_units::is_comparison},
     sql_error::refusal,
+    types::has_places,
 };
 
 /// These give one of their arguments.
@@ -65,13 +65,7 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
     match &mut outline {
         Expr::ScalarFunction(call) if call.name() == UNTYPED && operands.len() == 1 => return Ok(operands.remove(0)),
         // DataFusion's own makes floats of decimals, and texts of numbers.
-        Expr::ScalarFunction(call) if call.name() == "nvl" && operands.len() == 2 => {
-            let own = call.func.call(operands.iter().map(Operand::stand_in).collect()).get_type(schema).ok();
-            if own.is_none_or(|own| own != operands[0].data_type && !own.is_integer()) {
-                note("an `nvl` or an `ifnull`");
-            }
-            call.func = coalesce();
-        }
+        Expr::ScalarFunction(call) if call.name() == "nvl" && operands.len() == 2 => call.func = coalesce(),
         _ => {}
     }
     let wanted = prepare(&mut outline, &mut operands, schema)?;
@@ -131,16 +125,13 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
             meet(&mut all, Meeting::Choice, schema)?;
         }
         (Expr::ScalarFunction(call), all) if INEXACT.split(' ').any(|name| name == call.name()) => {
-            all.iter_mut()
-                .filter(|it| it.data_type == DataType::Float32)
-                .for_each(|it| it.convert(DataType::Float64, "a function of a FLOAT"));
+            all.iter_mut().filter(|it| it.data_type == DataType::Float32).for_each(|it| it.cast(DataType::Float64));
         }
         (Expr::ScalarFunction(call), [value, places @ ..]) if call.name() == "trunc" => {
             let places = places.first().map_or(Some(&ScalarValue::Int64(Some(0))), |it| it.expr.as_literal());
             if let (&DataType::Decimal128(digits, own @ 1..), Some(&ScalarValue::Int64(Some(places)))) =
                 (&value.data_type, places)
             {
-                note("`trunc` of a decimal");
                 return Ok(Some(DataType::Decimal128(digits, places.clamp(0, own.into()) as i8)));
             }
         }
@@ -162,13 +153,12 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
 
 /// The default of `lag` is cast to the type of its value, which must not cut it.
 fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DFSchema) -> Result<()> {
-    let what = "a default of `lag` or `lead`";
     let is_fraction = |it: &Operand| it.data_type.is_numeric() && !it.data_type.is_integer();
     if value.data_type.is_numeric() && value.data_type != DataType::Float32 && is_fraction(default) {
         meet(&mut [value, default], Meeting::Choice, schema)?;
-        value.convert(coalesce().call(vec![value.stand_in(), default.stand_in()]).get_type(schema)?, what);
+        value.cast(coalesce().call(vec![value.stand_in(), default.stand_in()]).get_type(schema)?);
     } else if let (DataType::Date32, DataType::Timestamp(..)) = (&value.data_type, &default.data_type) {
-        value.convert(default.data_type.clone(), what);
+        value.cast(default.data_type.clone());
     }
     Ok(())
 }
@@ -177,10 +167,10 @@ fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DF
 fn round_for_cast(value: &mut Operand, to: &DataType) {
     match (&value.data_type, to) {
         (DataType::Decimal128(_, 1..), _) if to.is_integer() => {
-            value.convert(DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0), "a cast of a decimal to an integer");
+            value.cast(DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0));
         }
         (DataType::Decimal256(_, 1..), _) if to.is_integer() => {
-            value.convert(DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0), "a cast of a decimal to an integer");
+            value.cast(DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0));
         }
         (DataType::Utf8, DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone)) => {
             value.cast(DataType::Timestamp(TimeUnit::Microsecond, zone.clone()));
@@ -191,10 +181,6 @@ fn round_for_cast(value: &mut Operand, to: &DataType) {
         }
         _ => {}
     }
-}
-
-fn has_places(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }
 
 /// The places, among so many operands, of those that decide which kind of number a part gives.

@@ -10,7 +10,7 @@ use super::{
     expression::as_decimal,
     operand::{Operand, Origin, decimal},
 };
-use crate::{edition::note, query::texts_for_times::select_list, sql_error::refusal};
+use crate::{query::texts_for_times::select_list, sql_error::refusal};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Meeting {
@@ -21,8 +21,6 @@ pub enum Meeting {
 
 pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) -> Result<()> {
     let Some(number) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_numeric) else { return Ok(()) };
-    let types = |values: &[&mut Operand]| Vec::from_iter(values.iter().map(|it| it.data_type.clone()));
-    let before = types(values);
     for value in values.iter_mut() {
         if let Some(known) = value.text().and_then(|text| read_number(text.trim(), &number)) {
             **value = Operand::constant(known);
@@ -51,14 +49,6 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
             {
                 **value = Operand::constant((wide as f32).into());
             }
-        }
-    }
-    for (value, before) in values.iter().zip(before).filter(|(value, before)| value.data_type != *before) {
-        // A comparison has always gone by a constant's own value.
-        let is_exact =
-            if before.is_string() { value.data_type == number } else { value.data_type != DataType::Float32 };
-        if !(meeting == Meeting::Comparison && value.expr.as_literal().is_some() && is_exact) {
-            note("a comparison or a choice between a decimal, a float, an unsigned number or a text");
         }
     }
     Ok(())

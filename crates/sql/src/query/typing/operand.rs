@@ -4,7 +4,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataT
 use datafusion_common::ScalarValue;
 use datafusion_expr::{Expr, cast, lit};
 
-use crate::{edition::note, query::long_numbers::carried};
+use crate::query::long_numbers::carried;
 
 /// A `DOUBLE` constant with more digits before or after its point was not meant as a decimal, as `1e300` is not.
 const MOST_WRITTEN_DIGITS: usize = 20;
@@ -49,14 +49,6 @@ impl Operand {
         if self.data_type != to {
             *self = Self::new(cast(std::mem::take(&mut self.expr), to.clone()), to);
         }
-    }
-
-    /// A cast that the last edition did not make.
-    pub fn convert(&mut self, to: DataType, what: &'static str) {
-        if self.data_type != to {
-            note(what);
-        }
-        self.cast(to);
     }
 
     pub fn text(&self) -> Option<&str> {

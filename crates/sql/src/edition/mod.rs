@@ -1,0 +1,69 @@
+//! Since when a workflow's SQL has meant what it means in this release.
+//!
+//! Every epoch compiles a run's text again. Had the meaning changed, its versions would follow two definitions. So a run
+//! of an earlier edition is computed only if all that it has is listed as unchanged: in `syntax` as it is written, and in
+//! `typed` with its types. Whatever is not listed counts as changed. `tests/editions` holds the lists against the answers
+//! of the earlier releases.
+
+mod syntax;
+mod typed;
+
+use std::fmt::Display;
+
+use baton_plan::{Expr, Graph};
+
+use crate::{
+    Workflow,
+    query::{with_stack_for, written_expression, written_query},
+};
+
+/// Goes up with each release in which a workflow that ran before gives other rows. Commit fc3fce1 has 0, and a42355aa has 1.
+pub const EDITION: u32 = 2;
+
+/// An edition, as a test of what is older.
+#[derive(Clone, Copy, Debug)]
+pub struct Edition(pub u32);
+
+/// Something that may have meant something else in an [`Edition`].
+#[derive(Debug, thiserror::Error)]
+#[error("it has {0}, whose meaning may have changed between releases")]
+pub struct Changed(String);
+
+impl Edition {
+    /// Passes a `construct` that has had its meaning `since` some edition.
+    pub fn admit(self, since: u32, construct: impl Display) -> Result<(), Changed> {
+        if (since..=EDITION).contains(&self.0) { Ok(()) } else { Err(Changed(construct.to_string())) }
+    }
+
+    /// Passes the SQL of a workflow, which has compiled to `graph`.
+    pub fn admit_workflow(self, workflow: &Workflow, graph: &Graph) -> Result<(), Changed> {
+        if self.0 == EDITION {
+            return Ok(());
+        }
+        let sections = &workflow.sections;
+        let declared = Vec::from_iter(sections.functions.iter().map(|(function, _)| &*function.name));
+        let computed = sections.tables.iter().filter(|table| !table.kind.is_input());
+        let queries = computed.flat_map(|table| [&table.source, &table.feedback, &table.delete]);
+        with_stack_for(workflow.bytes, || {
+            for sql in queries.chain([&sections.until]).flatten() {
+                syntax::admit(self, &declared, written_query(&sql.value))?;
+            }
+            for (_, sql) in &sections.functions {
+                syntax::admit(self, &declared, written_expression(&sql.value))?;
+            }
+            graph.nodes.iter().try_for_each(|node| typed::admit_operator(self, &node.relation))
+        })
+    }
+
+    /// Passes a rule's predicate, which `parser` has read as `condition`.
+    pub fn admit_predicate(self, parser: &crate::Predicates, text: &str, condition: &Expr) -> Result<(), Changed> {
+        if self.0 == EDITION {
+            return Ok(());
+        }
+        let declared = Vec::from_iter(parser.0.functions().map(|function| &*function.name));
+        with_stack_for(parser.bytes_of(text), || {
+            syntax::admit(self, &declared, written_expression(text))?;
+            typed::admit_expr(self, condition)
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! Since which edition each piece of syntax has had its meaning. No message quotes a constant, as a rule is a row's value.
+
+use std::ops::ControlFlow;
+
+use datafusion_sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator, Value, Visit, Visitor};
+
+use super::{Changed, EDITION, Edition};
+use crate::query::{folded, folded_path};
+
+/// By edition.
+const FUNCTIONS: [&str; EDITION as usize] = [
+    "abs acos acosh array_append array_cat array_concat array_contains array_dims array_distance array_distinct \
+     array_extract array_has array_has_all array_has_any array_indexof array_intersect array_length array_ndims \
+     array_pop_back array_pop_front array_position array_positions array_prepend array_push_back \
+     array_remove array_replace array_resize array_reverse array_slice array_sort array_to_string ascii asin asinh atan \
+     atan2 atanh avg bit_length bool_and bool_or btrim cardinality cbrt ceil char_length character_length chr coalesce \
+     concat concat_ws contains cos cosh cot count cume_dist date_bin date_part date_trunc datepart datetrunc decode \
+     degrees dense_rank ends_with exp factorial first_value flatten floor from_unixtime gcd generate_series greatest \
+     grouping initcap instr isnan iszero lag last_value lcm lead least left length levenshtein ln log log10 log2 lower \
+     lpad ltrim make_array make_date make_time max md5 mean min named_struct nanvl nth_value ntile nullif octet_length \
+     percent_rank pi radians range rank regexp_count regexp_instr regexp_like repeat replace reverse right round \
+     row_number rpad rtrim rule_score rules_hit sha224 sha256 sha384 sha512 signum sin sinh split_part sqrt starts_with \
+     stddev stddev_pop stddev_samp string_to_array strpos substr substring sum tan tanh to_hex to_unixtime translate \
+     trim trunc unnest upper var_pop var_samp variance",
+    "arg_max arg_min argmax argmin array_agg cast_to_type ceiling corr covar_pop covar_samp element_at encode ifnull \
+     list_any_value list_append list_avg list_cat list_concat list_contains list_distance list_distinct list_element \
+     list_extract list_has list_has_all list_has_any list_indexof list_intersect list_max list_position list_prepend \
+     list_product list_resize list_reverse list_slice list_sort list_sum list_zip map map_entries map_extract map_keys \
+     map_values max_by median min_by nvl nvl2 pow power predict quantile quantile_cont quantile_disc regexp_match \
+     regexp_replace regr_intercept regr_slope row string_agg struct timezone to_char to_date to_timestamp",
+];
+
+/// A longer constant has more digits than a `DOUBLE` keeps.
+const MOST_PLAIN_NUMBER_BYTES: usize = 15;
+
+/// `declared` are the workflow's own functions.
+pub fn admit(edition: Edition, declared: &[&str], syntax: Option<impl Visit>) -> Result<(), Changed> {
+    let Some(syntax) = syntax else { return edition.admit(EDITION, "SQL that this release cannot parse") };
+    syntax.visit(&mut Walk { edition, declared, around: vec![] }).break_value().map_or(Ok(()), Err)
+}
+
+struct Walk<'a> {
+    edition: Edition,
+    declared: &'a [&'a str],
+    /// The expressions that the one at hand is in, outermost first.
+    around: Vec<Form>,
+}
+
+/// How an expression binds its operands.
+#[derive(Clone, PartialEq)]
+enum Form {
+    /// Brackets or keywords enclose them, or it has none.
+    Enclosed,
+    Arithmetic,
+    Comparison,
+    /// Such as `IS NULL`, `IN` and `LIKE`.
+    Test,
+    Logic,
+    Other(Option<BinaryOperator>),
+}
+
+impl Form {
+    fn of(expr: &Expr) -> Self {
+        use BinaryOperator::*;
+        use Expr::*;
+        match expr {
+            BinaryOp { op: Plus | Minus | Multiply | Divide | Modulo, .. } => Self::Arithmetic,
+            UnaryOp { op: UnaryOperator::Plus | UnaryOperator::Minus, .. } => Self::Arithmetic,
+            BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. } => Self::Comparison,
+            BinaryOp { op: And | Or, .. } | UnaryOp { op: UnaryOperator::Not, .. } => Self::Logic,
+            BinaryOp { op, .. } => Self::Other(Some(op.clone())),
+            UnaryOp { .. } => Self::Other(None),
+            IsNull(_) | IsNotNull(_) | IsTrue(_) | IsNotTrue(_) | IsFalse(_) | IsNotFalse(_) => Self::Test,
+            IsUnknown(_) | IsNotUnknown(_) | IsDistinctFrom(..) | IsNotDistinctFrom(..) => Self::Test,
+            InList { .. } | InSubquery { .. } | Between { .. } | Like { .. } | ILike { .. } => Self::Test,
+            _ => Self::Enclosed,
+        }
+    }
+
+    /// Since when it has been an operand of `outer`, where no parentheses say so.
+    fn since_inside(&self, outer: &Self) -> u32 {
+        use Form::*;
+        match (self, outer) {
+            (Enclosed, _) | (_, Enclosed | Logic) | (Arithmetic, Arithmetic | Comparison | Test) => 0,
+            (Other(Some(_)), Comparison | Test) => 0,
+            (Other(Some(inner)), Other(Some(outer))) if inner == outer => 0,
+            _ => 1,
+        }
+    }
+}
+
+impl Walk<'_> {
+    fn admit(&self, expr: &Expr) -> Result<(), Changed> {
+        use BinaryOperator::*;
+        use Expr::*;
+        let (edition, form, outer) = (self.edition, Form::of(expr), self.around.last().unwrap_or(&Form::Enclosed));
+        edition.admit(form.since_inside(outer), "two kinds of operator without parentheses")?;
+        match expr {
+            _ if !matches!(form, Form::Enclosed | Form::Other(_)) => Ok(()),
+            Identifier(_) | CompoundIdentifier(_) | CompoundFieldAccess { .. } | Nested(_) | Case { .. } => Ok(()),
+            Exists { .. } | Subquery(_) | GroupingSets(_) | Cube(_) | Rollup(_) | Array(_) | Interval(_) => Ok(()),
+            Extract { .. } | Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => Ok(()),
+            Overlay { .. } | Tuple(_) | Dictionary(_) => Ok(()),
+            BinaryOp { op, .. } => {
+                let since = match op {
+                    StringConcat | BitwiseAnd | BitwiseOr | PGBitwiseShiftLeft | PGBitwiseShiftRight => 0,
+                    PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch | PGLikeMatch => 0,
+                    BitwiseXor | PGOverlap | AtArrow | ArrowAt => 1,
+                    _ => EDITION,
+                };
+                edition.admit(since, format_args!("`{op}`"))
+            }
+            UnaryOp { op: UnaryOperator::BitwiseNot, .. } => edition.admit(1, "`~`"),
+            AnyOp { .. } | AllOp { .. } => edition.admit(1, "ANY or ALL"),
+            SimilarTo { .. } => edition.admit(1, "SIMILAR TO"),
+            AtTimeZone { .. } => edition.admit(1, "AT TIME ZONE"),
+            Value(constant) => self.admit_constant(&constant.value, outer),
+            TypedString(typed) => {
+                self.admit_constant(&typed.value.value, &Form::Enclosed)?;
+                self.admit_type(&typed.data_type)
+            }
+            Cast { expr: value, data_type, .. } => {
+                // It is made at once, and so leaves no trace in the graph.
+                let is_text = matches!(data_type, ast::DataType::Text | ast::DataType::String(_))
+                    || data_type.to_string().contains("CHAR");
+                edition.admit((is_text && !has_name(value, |_| true)).into(), "a constant that is cast to a text")?;
+                self.admit_type(data_type)
+            }
+            Function(call) => {
+                let name = folded_path(&call.name);
+                let since = if name == "to_char" && ends_in_strftime(call) { 0 } else { self.since_function(&name) };
+                edition.admit(since, format_args!("`{name}`"))
+            }
+            _ => edition.admit(EDITION, "a rare form of expression"),
+        }
+    }
+
+    fn since_function(&self, name: &str) -> u32 {
+        let listed = FUNCTIONS.iter().position(|names| names.split_whitespace().any(|it| it == name));
+        if self.declared.contains(&name) { 1 } else { listed.map_or(EDITION, |since| since as u32) }
+    }
+
+    fn admit_constant(&self, constant: &Value, outer: &Form) -> Result<(), Changed> {
+        let edition = self.edition;
+        match constant {
+            Value::Null | Value::Boolean(_) | Value::Placeholder(_) => Ok(()),
+            Value::Number(digits, _) => {
+                let is_plain =
+                    digits.parse::<i64>().is_ok() || digits.len() <= MOST_PLAIN_NUMBER_BYTES && *outer != CONCATENATION;
+                edition.admit((!is_plain).into(), "a constant with a fraction or many digits")
+            }
+            Value::SingleQuotedString(text) => {
+                let is_only_text = *outer == CONCATENATION || text.trim().parse::<f64>().is_err();
+                let is_compared = matches!(outer, Form::Comparison | Form::Test) && text.parse::<i64>().is_ok();
+                edition.admit((!is_only_text && !is_compared).into(), "a text that may stand for a number")?;
+                let is_zoned = text.trim_start().starts_with(char::is_numeric) && baton_types::names_a_zone(text);
+                edition.admit(is_zoned.into(), "a text that may name a time zone")
+            }
+            _ => edition.admit(EDITION, "a rare form of constant"),
+        }
+    }
+
+    fn admit_type(&self, data_type: &ast::DataType) -> Result<(), Changed> {
+        let has_digits = matches!(data_type, ast::DataType::Timestamp(Some(_), _));
+        self.edition.admit(has_digits.into(), "a TIMESTAMP with a number of digits")
+    }
+
+    /// Such a name is a column of the result, of the `FROM`, or both.
+    fn admit_order(&self, query: &ast::Query) -> Result<(), Changed> {
+        let ast::SetExpr::Select(select) = &*query.body else { return Ok(()) };
+        let is_alias = |name: &str| {
+            let is_it =
+                |item: &_| matches!(item, ast::SelectItem::ExprWithAlias { alias, .. } if folded(alias) == name);
+            select.projection.iter().any(is_it)
+        };
+        let mut keys = Vec::new();
+        if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), .. }) = &query.order_by {
+            keys.extend(order.iter().map(|key| &key.expr));
+        }
+        if let Some(ast::Distinct::On(distinct)) = &select.distinct {
+            keys.extend(distinct);
+        }
+        let has_one = keys.iter().any(|key| !matches!(key, Expr::Identifier(_)) && has_name(key, is_alias));
+        self.edition.admit(has_one.into(), "a sort key that computes with the name of a selected column")
+    }
+}
+
+const CONCATENATION: Form = Form::Other(Some(BinaryOperator::StringConcat));
+
+fn ends_in_strftime(call: &ast::Function) -> bool {
+    let ast::FunctionArguments::List(list) = &call.args else { return false };
+    matches!(list.args.last(), Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(Expr::Value(format))))
+        if matches!(&format.value, Value::SingleQuotedString(text) if text.contains('%')))
+}
+
+fn has_name(expr: &Expr, is_it: impl Fn(&str) -> bool) -> bool {
+    let look = |part: &Expr| match part {
+        Expr::Identifier(name) if is_it(&folded(name)) => ControlFlow::Break(()),
+        Expr::CompoundIdentifier(_) if is_it(&part.to_string()) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(expr, look).is_break()
+}
+
+impl Visitor for Walk<'_> {
+    type Break = Changed;
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Changed> {
+        self.around.push(Form::Enclosed);
+        self.admit_order(query).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Changed> {
+        self.around.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Changed> {
+        let admitted = self.admit(expr);
+        // The text of an interval is a count, as one that is compared with a number is.
+        self.around.push(if let Expr::Interval(_) = expr { Form::Test } else { Form::of(expr) });
+        admitted.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Changed> {
+        self.around.pop();
+        ControlFlow::Continue(())
+    }
+}

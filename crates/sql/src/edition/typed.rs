@@ -1,0 +1,124 @@
+//! Since which edition each operation has had its meaning for the types that it is given.
+
+use arrow::datatypes::DataType::{self, *};
+use baton_plan::{AggregateCall, Expr, ExprKind, Relation, WindowFunction};
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
+
+use super::{Changed, EDITION, Edition};
+use crate::{
+    algebra::expr::constant_of,
+    kernels::Kernel,
+    types::{has_places, type_name},
+};
+
+/// Those of edition 1, which was the first to have any.
+const KERNELS: &str = "divide_interval epoch format_to_read format_to_write interpolate multiply_interval packed round_to_ \
+    to_interval to_text uncut unpacked values_before";
+/// A product with more places is cut.
+const MOST_PLAIN_PLACES: i8 = 24;
+
+pub fn admit_operator(edition: Edition, relation: &Relation) -> Result<(), Changed> {
+    match relation {
+        Relation::Aggregate(_, it) => it.calls.iter().try_for_each(|call| admit_aggregate(edition, call))?,
+        Relation::Window(_, window) => {
+            for call in &window.calls {
+                match &call.function {
+                    WindowFunction::Aggregate(call) => admit_aggregate(edition, call)?,
+                    WindowFunction::Shift { value, .. } if matches!(value.kind, ExprKind::Cast(_)) => {
+                        edition.admit(1, "a `lag` or a `lead` whose value is converted")?;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Relation::Values(rows) => {
+            rows.iter().flatten().try_for_each(|value| admit_expr(edition, &Expr::literal(value.clone())))?;
+        }
+        _ => {}
+    }
+    relation.exprs().into_iter().try_for_each(|expr| admit_expr(edition, expr))
+}
+
+fn admit_aggregate(edition: Edition, call: &AggregateCall) -> Result<(), Changed> {
+    let name = call.function.name();
+    let keeps_type = matches!(name, "count" | "sum" | "min" | "max");
+    let since = u32::from(!keeps_type && !is_plain(&call.data_type));
+    edition.admit(since, format_args!("`{name}` that gives a {}", type_name(&call.data_type)))
+}
+
+pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
+    let (mut operands, result) = (expr.children(), &expr.data_type);
+    let (since, operation) = match &expr.kind {
+        ExprKind::Column(_) | ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_) => return Ok(()),
+        ExprKind::Literal(value) => {
+            let is_plain =
+                value.is_null() || was_integer(value) || !(has_places(result) || matches!(result, Float32 | UInt64));
+            return edition.admit((!is_plain).into(), format_args!("a constant that is a {}", type_name(result)));
+        }
+        ExprKind::Not(_) | ExprKind::Negate(_) | ExprKind::IsNull(_) | ExprKind::Case(..) => (0, String::new()),
+        ExprKind::InList(value, _) => ((value.data_type == Float32).into(), "IN".into()),
+        ExprKind::Binary(operator, left, right) => {
+            // A comparison has always gone by a constant's own value.
+            if operator.supports_propagation() && !operator.is_numerical_operators() && left.data_type != Float32 {
+                operands.retain(|operand| constant_of(operand).is_none());
+            }
+            (since_binary(*operator, &left.data_type, &right.data_type, result), format!("`{operator}`"))
+        }
+        ExprKind::Cast(value) | ExprKind::TryCast(value) => {
+            (since_cast(&value.data_type, result), format!("a cast to {}", type_name(result)))
+        }
+        ExprKind::Function(function, _) if function.inner().is::<Kernel>() => {
+            let is_listed = KERNELS.split_whitespace().any(|it| function.name().starts_with(it));
+            (if is_listed { 1 } else { EDITION }, "a conversion".into())
+        }
+        ExprKind::Function(function, arguments) => {
+            let takes_decimals = matches!(function.name(), "abs" | "ceil" | "floor" | "round" | "least" | "greatest");
+            let is_listed = |it: &Expr| is_plain(&it.data_type) || takes_decimals && it.data_type.is_decimal();
+            ((!arguments.iter().all(is_listed)).into(), format!("`{}`", function.name()))
+        }
+        _ => (EDITION, "an operation".into()),
+    };
+    let types = Vec::from_iter(expr.children().into_iter().take(2).map(|it| type_name(&it.data_type)));
+    edition.admit(since, format_args!("{operation} of a {}", types.join(" and a ")))?;
+    operands.into_iter().try_for_each(|operand| admit_expr(edition, operand))
+}
+
+fn since_binary(operator: Operator, left: &DataType, right: &DataType, result: &DataType) -> u32 {
+    match result {
+        _ if !operator.is_numerical_operators() => 0,
+        Decimal128(_, 1..MOST_PLAIN_PLACES) if operator != Operator::Divide => 0,
+        Decimal128(..) | Decimal256(..) | UInt64 => 1,
+        _ => [left, right].contains(&&UInt64).into(),
+    }
+}
+
+fn since_cast(from: &DataType, to: &DataType) -> u32 {
+    match (from, to) {
+        (Null, _) => 0,
+        (UInt64, Decimal128(..)) => 1,
+        (Boolean | Utf8, _) if to.is_numeric() || *to == Boolean => 0,
+        (Boolean | Date32 | Decimal128(..), Utf8) => 0,
+        _ if from.is_integer() && (to.is_numeric() || matches!(to, Boolean | Utf8)) => 0,
+        _ if from.is_floating() && (to.is_integer() || *to == Float32) => 0,
+        (Decimal128(_, fewer), Decimal128(_, more)) if fewer <= more => 0,
+        (Timestamp(..), Date32) => 0,
+        _ => 1,
+    }
+}
+
+/// A `BIGINT` that meets a decimal gets 20 digits before the point.
+fn was_integer(constant: &ScalarValue) -> bool {
+    matches!(*constant, ScalarValue::Decimal128(Some(units), digits, places @ 0..)
+        if digits == 20 + places as u8 && units % 10i128.pow(places as u32) == 0)
+}
+
+/// Whether functions have always treated it as they do.
+fn is_plain(data_type: &DataType) -> bool {
+    match data_type {
+        List(item) => is_plain(item.data_type()),
+        Struct(fields) => fields.iter().all(|field| is_plain(field.data_type())),
+        Null | Boolean | Utf8 | Binary | Float64 | Date32 | Timestamp(..) => true,
+        other => other.is_integer(),
+    }
+}

@@ -1,0 +1,85 @@
+//! A run of an earlier edition goes on only if its SQL means the same.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use baton_plan::{PredicateParser, ScopeColumn};
+use baton_sql::{EDITION, Edition, InputFacts, Predicates, Workflow};
+
+/// By edition: the expressions to which its release gave another answer than this one does.
+const CHANGED: [&str; EDITION as usize] = [
+    include_str!("../../../tests/editions/changed-since-0.txt"),
+    include_str!("../../../tests/editions/changed-since-1.txt"),
+];
+
+/// Those of `tests/peers/table.py`.
+const COLUMNS: &str = "id Int64; h Int16; i Int32; n Int64; b UInt8; u UInt32; w UInt64; k Int32; m Decimal128(12, 2); \
+    r Decimal128(9, 4); x Float64; f Float32; s Utf8; p Utf8; digits Utf8; ok Boolean; d Date32; e Date32; \
+    opened Timestamp(µs); closed Timestamp(µs); tz Timestamp(µs, \"UTC\"); tm Time64(µs); l List(Int64); words List(Utf8)";
+
+fn goes_on(edition: u32, sections: &str) -> bool {
+    let field = |(name, kind): (&str, &str)| Field::new(name, kind.parse().unwrap(), true);
+    let fields = Vec::from_iter(COLUMNS.split("; ").filter_map(|column| column.split_once(' ')).map(field));
+    let facts = InputFacts {
+        model: None,
+        schema: Arc::new(Schema::new(fields)),
+        rows: 7,
+        variety: vec![],
+        ranges: vec![],
+        sorted_columns: vec![],
+        doubts: vec![],
+        column_fingerprints: vec![],
+        fingerprint: 0,
+    };
+    let workflow = Workflow::parse(&format!("inputs: {{t: t/}}\nloop: {{iterations: 2}}\n{sections}")).unwrap();
+    Edition(edition).admit_workflow(&workflow, &workflow.compile(&[facts]).expect(sections)).is_ok()
+}
+
+fn selecting(item: &str) -> String {
+    format!("steps:\n  s: |\n    SELECT {item} AS v FROM t")
+}
+
+#[test]
+fn whatever_has_changed_its_answer_pauses_a_run() {
+    for (edition, changed) in (0..).zip(CHANGED) {
+        let missed = Vec::from_iter(changed.lines().filter(|item| goes_on(edition, &selecting(item))));
+        assert!(missed.is_empty(), "since edition {edition}:\n{}", missed.join("\n"));
+    }
+}
+
+#[test]
+fn ordinary_sql_goes_on() {
+    let same = "n * 1.15 / 7; sum(m * 3 - m); m > 100.5; w = 5; id = '7'; coalesce(s, 'none'); coalesce(m, 0); \
+        CASE WHEN id > 1 THEN s ELSE 'none' END; id & 1; d + INTERVAL '1' MONTH; d > '2024-02-01'; \
+        to_char(d, '%Y'); s || id || d; date_part('year', opened); avg(x) FILTER (WHERE ok AND NOT i IN (1, 2)); \
+        1 / (1 + exp(-x)); row_number() OVER (PARTITION BY s ORDER BY d DESC); CAST(x AS BIGINT); e - d > 30";
+    for edition in 0..=EDITION {
+        let paused = Vec::from_iter(same.split("; ").filter(|item| !goes_on(edition, &selecting(item))));
+        assert_eq!(paused, [""; 0], "in edition {edition}");
+    }
+}
+
+#[test]
+fn what_is_not_listed_counts_as_changed() {
+    let step = selecting("find_in_set(p, s)");
+    assert_eq!([EDITION - 1, EDITION].map(|edition| goes_on(edition, &step)), [false, true]);
+}
+
+#[test]
+fn a_run_of_a_later_release_does_not_go_on() {
+    assert!(!goes_on(EDITION + 1, &selecting("id")));
+}
+
+#[test]
+fn every_place_for_sql_counts() {
+    for sections in [
+        "state: {c: {start: SELECT 500 AS cutoff, next: SELECT cutoff * 1.037 FROM c}}",
+        "state: {c: {start: SELECT 2 ^ 3 AS cutoff}}",
+        "carry: {c: {key: [id], start: SELECT id FROM t, update: SELECT id FROM c WHERE id ^ 2 > 1}}",
+    ] {
+        assert_eq!([0, EDITION].map(|edition| goes_on(edition, sections)), [false, true], "{sections}");
+    }
+    let (parser, scope) = (Predicates::default(), Arc::from([ScopeColumn::new(None, "s".into(), DataType::Utf8)]));
+    let rule_goes_on = |text| Edition(0).admit_predicate(&parser, text, &parser.parse(text, &scope).unwrap()).is_ok();
+    assert_eq!(["s LIKE 'A%'", "s SIMILAR TO '[[:alnum:]_]+'"].map(rule_goes_on), [true, false]);
+}

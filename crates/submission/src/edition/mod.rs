@@ -1,0 +1,61 @@
+//! No run mixes the meanings of two releases.
+//!
+//! A run keeps the edition that it was submitted in, and hands it to its forks. This release computes it only if its SQL
+//! ([`Edition`]) and its `inputs` are known to mean what they did then.
+
+mod inputs;
+
+use baton_columns::ipc;
+use baton_plan::Graph;
+use baton_protocol::view::{Diagnostic, EmptyTables};
+use baton_sql::{Edition, Workflow};
+
+use crate::{Definition, NoPlan, Submission};
+
+impl Definition {
+    /// Its `workflow` has compiled to `graph`.
+    pub(crate) fn check_edition(&self, workflow: &Workflow, graph: &Graph) -> Result<(), Vec<Diagnostic>> {
+        let edition = Edition(self.edition);
+        let admit_input = |(input, pinned)| inputs::admit(edition, input, pinned);
+        let admitted = workflow.inputs().iter().zip(&self.inputs).try_for_each(admit_input);
+        admitted.and_then(|()| edition.admit_workflow(workflow, graph)).map_err(|changed| {
+            let hint = "submit it as a new run, once every worker is upgraded or forgotten".into();
+            vec![Diagnostic { line: 1, column: 1, cause: changed.to_string(), hint }]
+        })
+    }
+}
+
+impl Submission {
+    /// What is saved with other types than those that the run was accepted with could never be read.
+    pub fn check_types(&self, graph: &Graph) -> Result<(), NoPlan> {
+        match with_other_types(&self.columns, graph) {
+            Some(table) => Err(NoPlan::OtherRelease(format!("`{table}` would get other types"))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn with_other_types<'a>(accepted: &'a EmptyTables, graph: &Graph) -> Option<&'a str> {
+    let made = graph.state.iter().map(|table| &table.schema).chain(graph.sinks.iter().map(|sink| &sink.schema));
+    let mut tables = accepted.state.iter().chain(&accepted.sinks).zip(made);
+    Some(&tables.find(|(stored, made)| ipc::schema_of(&stored.arrow).ok().as_ref() != Some(made))?.0.name)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::view::NamedTable;
+
+    use super::*;
+
+    #[test]
+    fn a_sink_that_changes_its_type_is_found() {
+        let graph = |item: &str| {
+            let workflow =
+                format!("loop: {{iterations: 1}}\nsteps: {{s: SELECT {item} AS v}}\nsinks: {{out: {{from: s}}}}");
+            Definition { workflow, ..Definition::default() }.compile().unwrap()
+        };
+        let arrow = ipc::encode(&graph("true").sinks[0].schema, &[]).unwrap();
+        let accepted = EmptyTables { state: vec![], sinks: vec![NamedTable { name: "out".into(), arrow }] };
+        assert_eq!(["false", "'A'"].map(|item| with_other_types(&accepted, &graph(item))), [None, Some("out")]);
+    }
+}

@@ -1,0 +1,1 @@
+"""What earlier releases gave for thousands of expressions, and what this one gives."""

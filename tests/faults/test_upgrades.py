@@ -1,0 +1,113 @@
+"""Upgrades from the release before, whose own binary `scripts/build-earlier` makes."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import BATON, baton, wait_for
+
+from .fleet import Fleet, kill, start
+from .test_replicas import checkpoint_files
+
+STREAM = """
+inputs: {today: "days/{iteration}/"}
+loop: {iterations: 4}
+steps: {s: "SELECT %s AS v FROM today"}
+sinks: {out: {from: s}}
+"""
+LISTED, UNLISTED = "strpos('a,b', code)", "find_in_set(code, 'b,c,a')"
+
+
+@pytest.fixture
+def fleet(tmp_path, earlier):
+    fleet = Fleet(tmp_path, 4, members=1)
+    for node in fleet.nodes:
+        node.binary = earlier
+    return fleet
+
+
+def upgrade(fleet, nodes):
+    for node in nodes:
+        node.stop()
+        node.binary = BATON
+        node.start()
+        fleet.wait_for_member(node) if node in fleet.members else fleet.wait_until_ready([node])
+
+
+def feed(fleet, *versions):
+    for version in versions:
+        (batch := fleet.folder / f"data/days/{version}").mkdir(parents=True)
+        pq.write_table(pa.table({"code": ["a", "b"]}), batch / "a.parquet")
+        (batch / "_SUCCESS").touch()
+
+
+def workflow(fleet, item):
+    (path := fleet.folder / "workflow.yaml").write_text(STREAM % item)
+    return path
+
+
+def begin(fleet, item):
+    feed(fleet, 1, 2)
+    run = fleet.submit(workflow(fleet, item), fleet.folder / "data")
+    fleet.wait_for_version(run, 2)
+    return run
+
+
+def values(fleet, run):
+    with fleet.stream("table", run, "sinks/out", "--timeout", 100) as reading:
+        return pa.ipc.open_stream(reading.stdout).read_all()["v"].to_pylist()
+
+
+def test_a_rolling_upgrade_under_load_changes_no_row(load, tmp_path, earlier):
+    fleet = Fleet(tmp_path)
+    for node in fleet.nodes:
+        node.binary = earlier
+    with load(fleet) as trial:
+        for nodes in (fleet.members[:1] + fleet.workers[:2], fleet.members[1:] + fleet.workers[2:]):
+            with trial.fault("upgrade"):
+                upgrade(fleet, nodes)
+                trial.outlast()
+
+
+def test_a_run_whose_meaning_is_known_to_be_the_same_goes_on(fleet):
+    with fleet:
+        run = begin(fleet, LISTED)
+        upgrade(fleet, fleet.workers[:2])
+        feed(fleet, 3)
+        fleet.wait_for_version(run, 3)
+        upgrade(fleet, fleet.workers[2:])
+        feed(fleet, 4)
+        fleet.wait_for_phase(run, "finished")
+        assert values(fleet, run) == [1, 3] * 4
+        fork = fleet.command("fork", run, "--at", 2).stdout.strip()
+        fleet.wait_for_phase(fork, "finished")
+
+
+def test_any_other_pauses_and_cannot_be_forked_but_loses_no_version(fleet):
+    with fleet:
+        run = begin(fleet, UNLISTED)
+        upgrade(fleet, fleet.workers)
+        feed(fleet, 3, 4)
+        assert fleet.wait_for_pause(run, "`find_in_set`, whose meaning may have changed")["saved_version"] == 2
+        for edit in ([], ["--file", workflow(fleet, UNLISTED + " ")]):
+            assert "find_in_set" in fleet.command("fork", run, "--at", 2, *edit, check=False).stderr
+
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            for file in checkpoint_files(worker).values():
+                file.unlink()
+        start(fleet.workers)
+        assert values(fleet, run) == [1, 3] * 2
+        assert fleet.wait_for_pause(run, "find_in_set")["saved_version"] == 2
+
+
+def test_no_run_with_a_new_meaning_is_accepted_while_an_older_worker_could_compute_it(fleet):
+    with fleet:
+        feed(fleet, 1, 2, 3, 4)
+        upgrade(fleet, fleet.workers[:2])
+        words = [workflow(fleet, UNLISTED), "--data", fleet.folder / "data", "--cluster", fleet.workers[0].address]
+        assert "once every worker is upgraded" in baton("submit", *words, check=False).stderr
+        upgrade(fleet, fleet.workers[2:])
+        run = wait_for("the new level", lambda: baton("submit", *words, check=False).stdout.strip())
+        fleet.wait_for_phase(run, "finished")
+        assert values(fleet, run) == [1, 3] * 4
