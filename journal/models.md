@@ -26,7 +26,7 @@ Found by comparing with LightGBM 4.7 and XGBoost 3.2, which `tests/test_models.p
 
 - A model that was trained on a data frame has codes in its trees, and the categories elsewhere in its file. To take a column of regions for
   codes would give wrong numbers in silence. So such a feature takes the categories' values.
-- LightGBM does not say which list of categories is which feature's. If the counts do not match, the model is refused.
+- LightGBM does not say which list of categories is which feature's. If another feature fits a list as well, the workflow must say.
 - XGBoost counts a category's characters and cuts its bytes by that, so `é` is saved as half a character. Those features take only codes.
 
 ## What it costs

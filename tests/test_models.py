@@ -114,7 +114,8 @@ def test_a_model_that_stopped_early_predicts_as_the_class_that_saved_it(per_roun
     model.save_model(tmp_path / "classifier.json")
     wanted = {"booster": model.predict(matrix), "classifier": model.predict(matrix, iteration_range=(0, 5))}
     steps = {f"of_{name}": f"SELECT id, predict({name}, {FEATURES}) AS p FROM t" for name in wanted}
-    cluster.run(workflow(tmp_path, steps, {name: f"{name}.json" for name in wanted}), tmp_path, tmp_path / "out")
+    models = {"booster": "booster.json", "classifier": {"path": "classifier.json", "rounds": "best"}}
+    cluster.run(workflow(tmp_path, steps, models), tmp_path, tmp_path / "out")
     for name, want in wanted.items():
         np.testing.assert_allclose(predictions(tmp_path / "out", f"of_{name}"), want, atol=1e-6)
 
@@ -156,6 +157,7 @@ def test_a_wrong_call_or_file_is_refused(train, rows, tmp_path):
         ("amount", "has 6 features, and is given 1"),
         ("t.items, amount, age, channel, region, is_new", "`items` is feature 2 of `m`, but is given as feature 1"),
         ("'1', 1, age, channel, region, is_new", "a number as feature 1"),
+        ("items::DOUBLE, 1, age, channel, region, is_new", "`items` is feature 2 of `m`, but is given as feature 1"),
     ]:
         assert cause in refusal(tmp_path, f"SELECT id, predict(m, {arguments}) AS p FROM t")
     assert "cannot read the model" in refusal(tmp_path, "SELECT * FROM m")

@@ -1,10 +1,12 @@
 //! Models of boosted trees, for `predict`. See journal/models.md.
 //!
-//! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], and `predict` runs it. The crate knows nothing
-//! of Arrow or of SQL.
+//! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], `choices` settles what a file leaves open, and
+//! `predict` runs it. The crate knows nothing of Arrow or of SQL.
 
 mod builder;
+mod choices;
 mod lightgbm;
+mod lightgbm_categories;
 mod predict;
 mod splits;
 mod xgboost;
@@ -13,6 +15,9 @@ use std::sync::OnceLock;
 
 use baton_digest::Digest;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+pub use crate::choices::{Choices, Rounds, Unsettled};
 
 /// The size of the largest file that is read.
 pub const MAX_MODEL_BYTES: u64 = 64 << 20;
@@ -23,7 +28,7 @@ type Result<T> = std::result::Result<T, String>;
 /// A model with one output. It is stored with a run's submission.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Forest {
-    /// That of its file.
+    /// That of its file, and of any [`Choices`].
     pub digest: u128,
     /// In the order in which it takes them.
     pub features: Vec<Feature>,
@@ -53,19 +58,58 @@ pub struct Feature {
     pub labels: Option<Labels>,
 }
 
+impl Feature {
+    /// LightGBM writes an underscore for a space.
+    pub fn is_called(&self, name: &str) -> bool {
+        self.name.replace(' ', "_").eq_ignore_ascii_case(&name.replace(' ', "_"))
+    }
+}
+
 /// The values that the codes of a feature stand for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Labels {
     Texts(Vec<String>),
     Numbers(Vec<f64>),
+    /// Some are too long for a float to tell them apart.
+    LongIntegers(Vec<i128>),
+    /// The values are not known, or are not what it is given.
+    Codes,
+}
+
+impl Labels {
+    /// Each is read from its own digits. A boolean is 0 or 1.
+    fn of_numbers(list: &[&RawValue]) -> Option<Self> {
+        let integers = list.iter().map(|label| label.get().parse().ok()).collect::<Option<Vec<i128>>>();
+        let is_long = |label: &i128| label.unsigned_abs() >> f64::MANTISSA_DIGITS > 0;
+        let number = |label: &str| label.parse().ok().or(label.parse::<bool>().ok().map(f64::from));
+        match integers.filter(|integers| integers.iter().any(is_long)) {
+            Some(integers) => Some(Self::LongIntegers(integers)),
+            None => list.iter().map(|label| number(label.get())).collect::<Option<_>>().map(Self::Numbers),
+        }
+    }
 }
 
 /// LightGBM takes a tiny value for zero. XGBoost compares and adds in 32-bit floats.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Library {
     LightGbm,
     XgBoost,
+    /// With lists of categories that may be of one feature or of another.
+    LightGbmUnpaired(Vec<Labels>),
+    /// With the marks of `XGBClassifier` or its kin.
+    XgBoostEstimator {
+        /// The number that stands for a missing value, or NaN.
+        missing: f32,
+        /// How many trees the rounds up to the best have, if there are more.
+        best_trees: Option<u32>,
+    },
+}
+
+impl Library {
+    fn is_xgboost(&self) -> bool {
+        matches!(self, Self::XgBoost | Self::XgBoostEstimator { .. })
+    }
 }
 
 /// Which rows go left.
@@ -109,6 +153,12 @@ impl Forest {
             _ => return Err(unknown.into()),
         };
         Ok(Self { digest: Digest::of(file).0, ..forest })
+    }
+
+    /// Whether it is only trees and listed categories, with nothing that a workflow must settle and no number for what is missing.
+    pub fn is_plain(&self) -> bool {
+        let is_listed = |it: &Feature| matches!(it.labels, None | Some(Labels::Texts(_) | Labels::Numbers(_)));
+        matches!(self.library, Library::LightGbm | Library::XgBoost) && self.features.iter().all(is_listed)
     }
 }
 

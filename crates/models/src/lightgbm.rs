@@ -2,11 +2,10 @@
 
 use std::{collections::HashMap, str::FromStr};
 
-use serde_json::Value;
-
 use crate::{
-    Feature, Forest, Labels, Library, Link, Result, Split, Test,
+    Feature, Forest, Link, Result, Split, Test,
     builder::{Builder, MAX_FEATURES, Node, SEVERAL_OUTPUTS, damaged},
+    lightgbm_categories::add_labels,
 };
 
 // The bits of a `decision_type`.
@@ -25,10 +24,10 @@ pub(crate) fn read(text: &str) -> Result<Forest> {
     if header.list::<u32>("num_tree_per_iteration")? != [1] {
         return Err(SEVERAL_OUTPUTS.into());
     }
-    let names = header.text("feature_names").split_whitespace().take(MAX_FEATURES + 1);
+    let names = header.text("feature_names").split(' ').take(MAX_FEATURES + 1);
     let mut features = Vec::from_iter(names.map(|name| Feature { name: name.into(), labels: None }));
-    add_labels(&mut features, rest)?;
-    let (mut builder, mut count) = (Builder::new(Library::LightGbm, features, link(header.text("objective"))?)?, 0);
+    let library = add_labels(&mut features, header.text("feature_infos"), rest)?;
+    let (mut builder, mut count) = (Builder::new(library, features, link(header.text("objective"))?)?, 0);
     for tree in sections {
         add_tree(&mut builder, &tree)?;
         count += 1;
@@ -47,7 +46,7 @@ impl<'a> Section<'a> {
     }
 
     fn text(&self, key: &str) -> &'a str {
-        self.0.get(key).map_or("", |value| value.trim())
+        self.0.get(key).map_or("", |value| value.trim_ascii())
     }
 
     fn list<T: FromStr>(&self, key: &str) -> Result<Vec<T>> {
@@ -106,26 +105,4 @@ fn add_tree(builder: &mut Builder, tree: &Section) -> Result<()> {
         Err(_) => leaves.get(!id as usize).copied().map(Node::Leaf),
     };
     builder.tree(if leaves.len() > 1 { 0 } else { -1 }, node)
-}
-
-/// The library's Python side lists the categories of each such column of a data frame, without saying which that is.
-fn add_labels(features: &mut [Feature], rest: &str) -> Result<()> {
-    let line = |prefix: &str| rest.lines().find_map(|line| line.strip_prefix(prefix));
-    let lists = serde_json::from_str::<Option<Vec<Vec<Value>>>>(line("pandas_categorical:").unwrap_or("null"));
-    let Some(lists) = lists.map_err(damaged)?.filter(|lists| !lists.is_empty()) else { return Ok(()) };
-    let positions = line("[categorical_feature:").unwrap_or_default().split([',', ']', ' ']);
-    let mut positions = Vec::from_iter(positions.filter_map(|position| position.parse::<usize>().ok()));
-    positions.sort_unstable();
-    if positions.len() != lists.len() || positions.last() >= Some(&features.len()) {
-        return Err("does not say which features its categories belong to; train it with every `category` column, \
-                    and no other, as a categorical feature"
-            .into());
-    }
-    for (position, list) in positions.into_iter().zip(lists) {
-        let texts = list.iter().map(|it| it.as_str().map(String::from)).collect::<Option<_>>();
-        let numbers = list.iter().map(|it| it.as_f64().or(it.as_bool().map(f64::from))).collect::<Option<_>>();
-        let labels = texts.map(Labels::Texts).or(numbers.map(Labels::Numbers));
-        features[position].labels = Some(labels.ok_or("has categories that are neither all texts nor all numbers")?);
-    }
-    Ok(())
 }

@@ -5,7 +5,7 @@
 
 use std::array::from_fn;
 
-use crate::{Forest, LEAF, Library, Link, splits::Splits};
+use crate::{Feature, Forest, LEAF, Library, Link, splits::Splits};
 
 const WORDS: usize = 8;
 const BLOCK: usize = 64 * WORDS;
@@ -66,24 +66,30 @@ impl Forest {
         let (mut values, mut sets) = (Vec::new(), Vec::new());
         for first in (0..rows).step_by(BLOCK) {
             let count = BLOCK.min(rows - first);
-            for (splits, column) in by_feature.iter().zip(columns) {
+            for ((splits, column), feature) in by_feature.iter().zip(columns).zip(&self.features) {
                 values.clear();
-                values.extend(column.as_ref()[first..][..count].iter().map(|&given| match self.library {
-                    Library::LightGbm if given.abs() <= TINY => 0.0,
-                    Library::LightGbm => given,
-                    Library::XgBoost => f64::from(given as f32),
-                }));
+                values.extend(column.as_ref()[first..][..count].iter().map(|&given| self.as_compared(given, feature)));
                 splits.find_lefts(&self.splits, &values, &mut sets, &mut lefts);
             }
-            let sums = match self.library {
-                Library::LightGbm => self.sums(trees, &lefts, count, self.base, |sum, leaf| sum + leaf),
-                Library::XgBoost => {
-                    self.sums(trees, &lefts, count, self.base as f32, |sum, leaf| sum + leaf as f32).map(f64::from)
-                }
+            let sums = match self.library.is_xgboost() {
+                false => self.sums(trees, &lefts, count, self.base, |sum, leaf| sum + leaf),
+                true => self.sums(trees, &lefts, count, self.base as f32, |sum, leaf| sum + leaf as f32).map(f64::from),
             };
             predictions.extend(sums[..count].iter().map(|sum| self.output(sum / self.divisor)));
         }
         predictions
+    }
+
+    #[inline(always)]
+    fn as_compared(&self, given: f64, feature: &Feature) -> f64 {
+        match self.library {
+            Library::LightGbm | Library::LightGbmUnpaired(_) if given.abs() <= TINY => 0.0,
+            Library::LightGbm | Library::LightGbmUnpaired(_) => given,
+            Library::XgBoostEstimator { missing, .. } if given as f32 == missing => f64::NAN,
+            // LightGBM cuts -0.5 to the code 0.
+            _ if feature.labels.is_some() && (given as f32) < 0.0 => -1.0,
+            _ => f64::from(given as f32),
+        }
     }
 
     fn sums<T: Copy>(
@@ -134,7 +140,7 @@ impl Forest {
             Link::SignedSquare => sum * sum.abs(),
             Link::Step => f64::from(sum > 0.0),
         };
-        if self.library == Library::XgBoost { f64::from(output as f32) } else { output }
+        if self.library.is_xgboost() { f64::from(output as f32) } else { output }
     }
 }
 

@@ -1,8 +1,14 @@
 //! XGBoost's JSON. The types have its names.
 
-use std::collections::HashMap;
+use std::{
+    borrow::Cow,
+    collections::{HashMap, HashSet},
+    sync::LazyLock,
+};
 
-use serde::Deserialize;
+use regex::Regex;
+use serde::{Deserialize, Deserializer, de::Error};
+use serde_json::value::RawValue;
 
 use crate::{
     Feature, Forest, Labels, Library, Link, Result, Split, Test,
@@ -20,6 +26,8 @@ struct Learner {
     attributes: Attributes,
     #[serde(default)]
     feature_names: Vec<String>,
+    #[serde(default)]
+    feature_types: Vec<String>,
     gradient_booster: Booster,
     learner_model_param: Param,
     objective: Objective,
@@ -28,14 +36,25 @@ struct Learner {
 #[derive(Default, Deserialize)]
 struct Attributes {
     best_iteration: Option<String>,
+    /// Before version 2.
+    best_ntree_limit: Option<String>,
+    /// An [`Estimator`], as JSON. A `Booster` keeps it from any file that it has loaded.
     scikit_learn: Option<String>,
 }
 
-impl Attributes {
-    /// After early stopping, `XGBClassifier` and its kin predict with the rounds up to the best. A `Booster` uses all.
-    fn rounds(&self) -> Result<usize> {
-        let best = self.scikit_learn.as_ref().and(self.best_iteration.as_ref());
-        Ok(best.map_or(Ok(usize::MAX), |best| best.parse()).map_err(damaged)?.saturating_add(1))
+#[derive(Deserialize)]
+struct Estimator {
+    /// From version 2 on it is not saved.
+    missing: Option<Float>,
+}
+
+/// A number, or one of the words that [`as_json`] has quoted.
+#[derive(Clone, Copy)]
+struct Float(f32);
+
+impl<'de> Deserialize<'de> for Float {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> std::result::Result<Self, D::Error> {
+        <&RawValue>::deserialize(json)?.get().trim_matches('"').parse().map(Self).map_err(Error::custom)
     }
 }
 
@@ -65,6 +84,9 @@ struct Booster {
 struct Model {
     trees: Option<Vec<Tree>>,
     cats: Option<Categories>,
+    /// How many trees there are before each round.
+    #[serde(default)]
+    iteration_indptr: Vec<u32>,
     gbtree_model_param: Option<ModelParam>,
 }
 
@@ -82,7 +104,7 @@ struct Categories {
 #[derive(Deserialize)]
 struct Encoding {
     offsets: Option<Vec<usize>>,
-    values: Vec<f64>,
+    values: Box<RawValue>,
 }
 
 #[derive(Default, Deserialize)]
@@ -92,7 +114,7 @@ struct Tree {
     right_children: Vec<i32>,
     split_indices: Vec<u32>,
     /// A leaf has its value here.
-    split_conditions: Vec<Option<f32>>,
+    split_conditions: Vec<Float>,
     default_left: Vec<Flag>,
     categories: Vec<u32>,
     categories_nodes: Vec<usize>,
@@ -107,33 +129,68 @@ enum Flag {
 }
 
 pub(crate) fn read(text: &str) -> Result<Forest> {
-    // Before version 3.1 it writes a bare NaN for a split by categories.
-    let File { learner } =
-        serde_json::from_str(&text.replace(",NaN", ",null").replace("[NaN", "[null")).map_err(damaged)?;
+    let File { learner } = serde_json::from_str(&as_json(text)).map_err(damaged)?;
     let (param, Booster { model, gbtree, weight_drop }) = (learner.learner_model_param, learner.gradient_booster);
     if !["0", "1"].contains(&&*param.num_class) || param.num_target.is_some_and(|targets| targets != "1") {
         return Err(SEVERAL_OUTPUTS.into());
     }
-    let Some(Model { trees: Some(mut trees), cats, gbtree_model_param }) = model.or_else(|| gbtree?.model) else {
+    let Some(Model { trees: Some(trees), cats, iteration_indptr, gbtree_model_param }) =
+        model.or_else(|| gbtree?.model)
+    else {
         return Err("has no trees; only the boosters `gbtree` and `dart` are supported".into());
     };
     let per_round = gbtree_model_param.and_then(|param| param.num_parallel_tree).map_or(Ok(1), |count| count.parse());
-    trees.truncate(learner.attributes.rounds()?.saturating_mul(per_round.map_err(damaged)?));
+    let library = library(&learner.attributes, &iteration_indptr, per_round.map_err(damaged)?, trees.len())?;
     let (mut names, mut encodings) = (learner.feature_names.into_iter(), cats.into_iter().flat_map(|cats| cats.enc));
-    let feature = |_| Feature { name: names.next().unwrap_or_default(), labels: encodings.next().and_then(labels) };
+    let split_by_codes =
+        trees.iter().flat_map(|it| it.categories_nodes.iter().filter_map(|&at| it.split_indices.get(at)));
+    let split_by_codes = HashSet::<&u32>::from_iter(split_by_codes);
+    let feature = |at: usize| {
+        let has_codes =
+            learner.feature_types.get(at).is_some_and(|it| it == "c") || split_by_codes.contains(&(at as u32));
+        let labels = encodings.next().and_then(labels).or(has_codes.then_some(Labels::Codes));
+        Feature { name: names.next().unwrap_or_default(), labels }
+    };
     let count = param.num_feature.parse::<usize>().map_err(damaged)?.min(MAX_FEATURES + 1);
     let link = link(&learner.objective.name)?;
-    let mut builder = Builder::new(Library::XgBoost, (0..count).map(feature).collect(), link)?;
+    let mut builder = Builder::new(library, (0..count).map(feature).collect(), link)?;
     let base: f32 = param.base_score.trim_matches(['[', ']']).parse().map_err(damaged)?;
     builder.forest.base = f64::from(match link {
         Link::Sigmoid(_) => -libm::logf(1.0 / base - 1.0),
         Link::Exp => libm::logf(base),
         _ => base,
     });
+    let (base, is_estimator) = (builder.forest.base as f32, learner.attributes.scikit_learn.is_some());
     for (position, tree) in trees.iter().enumerate() {
-        add_tree(&mut builder, tree, weight_drop.get(position).copied().unwrap_or(1.0))?;
+        add_tree(&mut builder, tree, |leaf| match weight_drop.get(position) {
+            // An estimator predicts with each tree of a `dart` alone, and takes the base score off again.
+            Some(weight) if is_estimator => (base + leaf - base) * weight,
+            Some(weight) => leaf * weight,
+            None => leaf,
+        })?;
     }
     Ok(builder.forest)
+}
+
+/// XGBoost and Python write `NaN` and `Infinity` bare, which JSON does not allow.
+fn as_json(text: &str) -> Cow<'_, str> {
+    static TOKEN: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#""((?:[^"\\]|\\.)*)"|(NaN|-?Infinity)"#).expect("it is a pattern"));
+    TOKEN.replace_all(text, "\"$1$2\"")
+}
+
+/// After early stopping, an estimator predicts with the rounds up to the best. A `Booster` uses all.
+fn library(attributes: &Attributes, trees_before: &[u32], per_round: u32, trees: usize) -> Result<Library> {
+    let Some(estimator) = &attributes.scikit_learn else { return Ok(Library::XgBoost) };
+    let Estimator { missing } = serde_json::from_str(&as_json(estimator)).map_err(damaged)?;
+    let number = |text: &Option<String>| text.as_deref().map(str::parse::<u32>).transpose().map_err(damaged);
+    let rounds = number(&attributes.best_iteration)?.map(|best| best.saturating_add(1));
+    let listed = rounds.and_then(|rounds| trees_before.get(rounds as usize).copied());
+    let best_trees = listed.or(number(&attributes.best_ntree_limit)?).or(rounds.map(|it| it.saturating_mul(per_round)));
+    Ok(match (missing.map_or(f32::NAN, |it| it.0), best_trees.filter(|&best| (best as usize) < trees)) {
+        (missing, None) if missing.is_nan() => Library::XgBoost,
+        (missing, best_trees) => Library::XgBoostEstimator { missing, best_trees },
+    })
 }
 
 fn link(objective: &str) -> Result<Link> {
@@ -149,15 +206,17 @@ fn link(objective: &str) -> Result<Link> {
 
 /// XGBoost 3.2 cuts off texts that are not ASCII. Such a feature has no labels here, and so takes only codes.
 fn labels(Encoding { offsets, values }: Encoding) -> Option<Labels> {
-    let Some(offsets) = offsets else { return Some(Labels::Numbers(values)) };
-    let is_ascii = values.iter().all(|byte| (0.0..128.0).contains(byte));
-    let text =
-        |ends: &[usize]| Some(values.get(ends[0]..ends[1])?.iter().map(|&byte| char::from(byte as u8)).collect());
-    (is_ascii && offsets.len() > 1 && offsets.is_sorted()).then_some(())?;
+    let Some(offsets) = offsets else {
+        let numbers: Vec<&RawValue> = serde_json::from_str(values.get()).ok()?;
+        return Labels::of_numbers(&numbers).filter(|_| !numbers.is_empty());
+    };
+    let texts = String::from_utf8(serde_json::from_str(values.get()).ok()?).ok()?;
+    (texts.is_ascii() && offsets.len() > 1).then_some(())?;
+    let text = |ends: &[usize]| texts.get(ends[0]..ends[1]).map(String::from);
     offsets.windows(2).map(text).collect::<Option<_>>().map(Labels::Texts)
 }
 
-fn add_tree(builder: &mut Builder, tree: &Tree, weight: f32) -> Result<()> {
+fn add_tree(builder: &mut Builder, tree: &Tree, weighted: impl Fn(f32) -> f32) -> Result<()> {
     builder.count_categories(tree.categories.len())?;
     let mut rest = &tree.categories[..];
     let sets = tree.categories_nodes.iter().zip(&tree.categories_sizes);
@@ -165,15 +224,15 @@ fn add_tree(builder: &mut Builder, tree: &Tree, weight: f32) -> Result<()> {
     let sets = sets.ok_or_else(|| damaged("categories"))?;
     let node = |id: i32| {
         let at = usize::try_from(id).ok().filter(|&at| at < tree.left_children.len())?;
-        let (left, right, number) =
+        let (left, right, Float(number)) =
             (tree.left_children[at], *tree.right_children.get(at)?, *tree.split_conditions.get(at)?);
         if left < 0 {
-            return Some(Node::Leaf((number? * weight).into()));
+            return Some(Node::Leaf(weighted(number).into()));
         }
         let takes_missing = matches!(tree.default_left.get(at)?, Flag::Number(1..) | Flag::Boolean(true));
         let (feature, is_zero_missing) = (*tree.split_indices.get(at)?, false);
         let Some(codes) = sets.get(&at) else {
-            let test = Test::AtMost(f64::from(number?.next_down()).to_bits());
+            let test = Test::AtMost(f64::from(number.next_down()).to_bits());
             return Some(Node::Split(Split { feature, test, takes_missing, is_zero_missing }, left, right));
         };
         let mut codes = codes.to_vec();

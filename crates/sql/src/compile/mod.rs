@@ -10,7 +10,7 @@ mod tables;
 use std::{collections::HashMap, rc::Rc, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_models::Forest;
+use baton_models::{Forest, Unsettled};
 use baton_plan::{Expr, Graph, Node, NodeId, Relation};
 use baton_protocol::view::Diagnostic;
 use baton_types::in_plan;
@@ -58,6 +58,8 @@ struct Compiler<'a> {
     varies_with: Vec<Option<String>>,
     /// The tables that have been compiled, with `None` for a broken one.
     tables: HashMap<usize, Option<Rc<Table>>>,
+    /// The models that have been called.
+    models: HashMap<usize, Arc<Forest>>,
     /// The tables that are being compiled, each waiting for the next.
     waiting: Vec<usize>,
     nodes: Vec<Node>,
@@ -97,6 +99,7 @@ impl<'a> Compiler<'a> {
             queries: vec![],
             varies_with: vec![None; sections.tables.len()],
             tables: HashMap::new(),
+            models: HashMap::new(),
             waiting: vec![],
             nodes: vec![],
             diagnostics: sections.diagnostics.clone(),
@@ -301,13 +304,18 @@ impl<'a> Compiler<'a> {
         Ok(self.table(position))
     }
 
-    fn model(&self, name: &str) -> Result<Option<Arc<Forest>>, SqlError> {
+    fn model(&mut self, name: &str) -> Result<Option<Arc<Forest>>, SqlError> {
         let tables = &self.sections.tables;
         let Some(&position) = self.positions.get(name).filter(|&&at| tables[at].kind == Kind::Model) else {
             let known = tables.iter().filter(|table| table.kind == Kind::Model).map(|table| &*table.name.value);
             return Err(SqlError::new(format!("there is no `{name}` under `models`"), suggest(name, "models", known)));
         };
-        Ok(tables[position].source.as_ref().and_then(|_| self.facts[self.ordinal(position)]?.model.clone()))
+        let read = tables[position].source.as_ref().and_then(|_| self.facts[self.ordinal(position)]?.model.as_ref());
+        if let Some(read) = read.filter(|_| !self.models.contains_key(&position)) {
+            let refusal = |Unsettled { cause, hint }| SqlError::new(format!("the model `{name}`: {cause}"), hint);
+            self.models.insert(position, read.settled(&self.sections.choices[name]).map_err(refusal)?.into());
+        }
+        Ok(self.models.get(&position).cloned())
     }
 
     /// A rule set's position in the state, and the type of its weights.

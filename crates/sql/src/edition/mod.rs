@@ -41,6 +41,9 @@ impl Edition {
             return Ok(());
         }
         let sections = &workflow.sections;
+        if sections.choices.values().any(|choices| *choices != Default::default()) {
+            self.admit(2, "a model with options")?;
+        }
         let declared = Vec::from_iter(sections.functions.iter().map(|(function, _)| &*function.name));
         let computed = sections.tables.iter().filter(|table| !table.kind.is_input());
         let queries = computed.flat_map(|table| [&table.source, &table.feedback, &table.delete]);

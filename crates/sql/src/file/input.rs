@@ -94,15 +94,6 @@ impl Sections {
         }
     }
 
-    pub(super) fn read_model(&mut self, name: &Text, path: &Yaml) {
-        let mut source = self.scalar(path, "a path");
-        if let Some(path) = source.take_if(|path| path.value.contains("{iteration}")) {
-            self.diagnostics.push(path.diagnostic("a model is fixed at submission", "name one file"));
-        }
-        let path = source.as_ref().map_or("", |path| path.value.trim());
-        self.define_input(name, InputSpec { is_model: true, ..path.into() }, source);
-    }
-
     pub(super) fn define_input(&mut self, name: &Text, spec: InputSpec, source: Option<Text>) {
         let is_stream = spec.path.contains("{iteration}") || spec.topic().is_some();
         let kind = match spec.is_model {

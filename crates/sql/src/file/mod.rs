@@ -4,6 +4,7 @@ mod assembled;
 mod destination;
 mod functions;
 mod input;
+mod model;
 mod params;
 mod queries;
 mod sections;

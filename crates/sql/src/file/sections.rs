@@ -1,6 +1,6 @@
 //! The sections of a workflow file. Reading goes on after an error, to find the others.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use baton_plan::Graph;
 use baton_protocol::{ENDLESS, params::Params, text::Name, view::Diagnostic};
@@ -42,6 +42,8 @@ pub struct Sections {
     pub tables: Vec<Definition>,
     /// The inputs among those that have a `source`.
     pub inputs: Vec<InputPath>,
+    /// For each model, by its name.
+    pub choices: BTreeMap<String, baton_models::Choices>,
     pub sinks: Vec<SinkSection>,
     pub diagnostics: Vec<Diagnostic>,
 }
@@ -311,7 +313,7 @@ impl Sections {
         None
     }
 
-    fn column_names(&mut self, columns: &Yaml) -> Vec<Text> {
+    pub(super) fn column_names(&mut self, columns: &Yaml) -> Vec<Text> {
         let columns = match &columns.shape {
             Shape::List(columns) => columns,
             _ => std::slice::from_ref(columns),

@@ -4,7 +4,7 @@ use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, Float64Array},
-    datatypes::{DataType, Float64Type},
+    datatypes::{DataType, Decimal128Type, Float64Type},
 };
 use baton_models::{Feature, Forest, Labels};
 use baton_types::in_plan;
@@ -16,6 +16,7 @@ use super::{bare, folded, folded_path, parts::name_as_written, path_of, quoted};
 use crate::{sql_error::SqlError, types::type_name};
 
 pub const PREDICT: &str = "predict";
+const ANY_INTEGER: DataType = DataType::Decimal128(38, 0);
 
 type Models = HashMap<String, Arc<Forest>>;
 
@@ -77,9 +78,8 @@ fn check_features(model: &str, features: &[Feature], given: &[ast::FunctionArg])
         let Unnamed(FunctionArgExpr::Expr(value)) = argument else {
             return refuse("`predict` takes its features by position".into());
         };
-        let Some([.., column]) = path_of(bare(value)) else { continue };
-        // LightGBM writes an underscore for a space.
-        let is_named = |it: &Feature| it.name.replace(' ', "_").eq_ignore_ascii_case(&column.value.replace(' ', "_"));
+        let Some([.., column]) = path_of(uncast(value)) else { continue };
+        let is_named = |feature: &Feature| feature.is_called(&column.value);
         if let Some(right) = features.iter().position(is_named).filter(|_| !is_named(own)) {
             return refuse(format!(
                 "`{}` is feature {} of `{model}`, but is given as feature {position}",
@@ -89,6 +89,10 @@ fn check_features(model: &str, features: &[Feature], given: &[ast::FunctionArg])
         }
     }
     Ok(())
+}
+
+fn uncast(value: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Cast { expr, .. } = bare(value) { uncast(expr) } else { bare(value) }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -108,20 +112,30 @@ impl ScalarUDFImpl for Predict {
     }
 
     fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {
-        let is_number = |given: &DataType| given.is_numeric() || matches!(given, DataType::Boolean | DataType::Null);
-        Ok(arguments
-            .iter()
-            .map(in_plan)
-            .map(|given| if is_number(&given) { DataType::Float64 } else { given })
-            .collect())
+        let coerced = |(given, feature): (DataType, &Feature)| match (&feature.labels, given) {
+            (labels, DataType::Null) => type_for(labels),
+            (Some(Labels::LongIntegers(_)), DataType::Decimal128(_, 0)) => ANY_INTEGER,
+            (Some(Labels::LongIntegers(_)), given) if given.is_integer() => ANY_INTEGER,
+            (Some(Labels::LongIntegers(_) | Labels::Texts(_)), given) => given,
+            (_, given) if given.is_numeric() || given == DataType::Boolean => DataType::Float64,
+            (_, given) => given,
+        };
+        Ok(arguments.iter().map(in_plan).zip(&self.forest.features).map(coerced).collect())
     }
 
     /// DataFusion would hide the cause of an error in the coercion.
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
         for (position, (given, feature)) in (1..).zip(arguments.iter().zip(&self.forest.features)) {
-            if !matches!((given, &feature.labels), (DataType::Float64, _) | (DataType::Utf8, Some(Labels::Texts(_)))) {
-                return plan_err!("`predict` takes a number as feature {position}, and not a {}", type_name(given));
-            }
+            let (wanted, hint) = match type_for(&feature.labels) {
+                wanted if wanted == *given => continue,
+                DataType::Utf8 => (
+                    "a text",
+                    "; declare a CSV file's column as VARCHAR under `columns`, or list the feature under the model's `codes`",
+                ),
+                ANY_INTEGER => ("an integer", ""),
+                _ => ("a number", ""),
+            };
+            return plan_err!("`predict` takes {wanted} as feature {position}, and not a {}{hint}", type_name(given));
         }
         Ok(DataType::Float64)
     }
@@ -130,6 +144,14 @@ impl ScalarUDFImpl for Predict {
         let column = |(given, feature): (&ColumnarValue, _)| Ok(numbers(&given.to_array(call.number_rows)?, feature));
         let columns = call.args.iter().zip(&self.forest.features).map(column).collect::<Result<Vec<_>>>()?;
         Ok(ColumnarValue::Array(Arc::new(Float64Array::from(self.forest.predict(&columns)))))
+    }
+}
+
+fn type_for(labels: &Option<Labels>) -> DataType {
+    match labels {
+        Some(Labels::Texts(_)) => DataType::Utf8,
+        Some(Labels::LongIntegers(_)) => ANY_INTEGER,
+        Some(Labels::Numbers(_) | Labels::Codes) | None => DataType::Float64,
     }
 }
 
@@ -144,12 +166,13 @@ fn numbers(given: &ArrayRef, feature: &Feature) -> Vec<f64> {
             .map(|label| label.and_then(|label| known.get(&label)).map_or(f64::NAN, |&code: &u32| code.into()))
             .collect()
     }
-    if let (Some(Labels::Texts(labels)), Some(texts)) = (&feature.labels, given.as_string_opt::<i32>()) {
-        return codes(labels.iter().map(String::as_str), texts.iter());
-    }
-    let (given, bits) = (given.as_primitive::<Float64Type>().iter(), |number: f64| (number + 0.0).to_bits());
+    let (floats, bits) = (|| given.as_primitive::<Float64Type>().iter(), |number: f64| (number + 0.0).to_bits());
     match &feature.labels {
-        Some(Labels::Numbers(labels)) => codes(labels.iter().copied().map(bits), given.map(|it| it.map(bits))),
-        _ => given.map(|number| number.unwrap_or(f64::NAN)).collect(),
+        Some(Labels::Texts(labels)) => codes(labels.iter().map(String::as_str), given.as_string::<i32>().iter()),
+        Some(Labels::LongIntegers(labels)) => {
+            codes(labels.iter().copied(), given.as_primitive::<Decimal128Type>().iter())
+        }
+        Some(Labels::Numbers(labels)) => codes(labels.iter().copied().map(bits), floats().map(|it| it.map(bits))),
+        Some(Labels::Codes) | None => floats().map(|number| number.unwrap_or(f64::NAN)).collect(),
     }
 }

@@ -14,7 +14,7 @@ pub(super) fn admit(edition: Edition, input: &InputPath, pinned: &Snapshot) -> R
         Some(Service::Run { .. }) => (1, "the run's table"),
         Some(Service::Iceberg(_)) => (1, "the lake table"),
         None if pinned.table.is_some() => (1, "the lake table"),
-        None if input.spec.is_model => (1, "the model"),
+        None if let Some(model) = &pinned.model => (if model.is_plain() { 1 } else { 2 }, "the model"),
         None => (0, "the input"),
     };
     edition.admit(since, format_args!("{kind} `{}`", input.name))

@@ -1,0 +1,91 @@
+//! Which of a LightGBM model's features were a data frame's categories.
+//!
+//! The library's Python side ends the file with the categories of each such column, without saying which that is. Usually
+//! they are the categorical features. But an ordered category counts as a number, and plain integers can be categorical.
+
+use serde_json::value::RawValue;
+
+use crate::{Feature, Labels, Library, Result, builder::damaged};
+
+/// What training saw of a feature, as `feature_infos` has it.
+#[derive(Clone, Copy)]
+enum Seen {
+    /// It was of no use, and no tree has it.
+    Nothing,
+    Numbers {
+        least: f64,
+        most: f64,
+    },
+    Codes {
+        most: f64,
+    },
+}
+
+impl Seen {
+    fn read(info: &str) -> Result<Self> {
+        let numbers =
+            info.trim_matches(['[', ']']).split(':').map(str::parse).collect::<std::result::Result<Vec<f64>, _>>();
+        match (numbers.as_deref(), info.starts_with('[')) {
+            (Ok(&[least, most]), true) => Ok(Self::Numbers { least, most }),
+            (Ok(codes), false) => Ok(Self::Codes { most: codes.iter().copied().fold(0.0, f64::max) }),
+            _ if info == "none" => Ok(Self::Nothing),
+            _ => Err(damaged("feature_infos")),
+        }
+    }
+
+    /// The greatest of its values, if they may be the codes of so many categories.
+    fn last_code_among(self, categories: usize) -> Option<f64> {
+        let (least, most) = match self {
+            Self::Nothing => return Some(-1.0),
+            Self::Numbers { least, most } => (least, most),
+            Self::Codes { most } => (0.0, most),
+        };
+        (least >= 0.0 && least.fract() == 0.0 && most.fract() == 0.0 && most < categories as f64).then_some(most)
+    }
+}
+
+/// Gives the `features` their labels. `rest` is what follows the trees.
+pub(crate) fn add_labels(features: &mut [Feature], infos: &str, rest: &str) -> Result<Library> {
+    let seen = infos.split(' ').take(features.len()).map(Seen::read).collect::<Result<Vec<_>>>()?;
+    let line = |prefix: &str| rest.lines().find_map(|line| line.strip_prefix(prefix));
+    let declared = line("[categorical_feature:").unwrap_or_default().split([',', ']', ' ']);
+    let mut declared = Vec::from_iter(declared.filter_map(|at| at.parse().ok().filter(|at| *at < seen.len())));
+    declared.sort_unstable();
+    declared.dedup();
+
+    let listed = line("pandas_categorical:");
+    if listed.is_none() && !rest.trim_end().ends_with("end of parameters") {
+        return Err(damaged("it lacks its end"));
+    }
+    let Some(lists) = serde_json::from_str::<Option<Vec<Vec<&RawValue>>>>(listed.unwrap_or("null")).map_err(damaged)?
+    else {
+        // Only an array's are known to be plain numbers. A `Dataset` from a binary file has forgotten its data frame.
+        for (at, feature) in
+            features.iter_mut().enumerate().filter(|(at, _)| listed.is_none() || !declared.contains(at))
+        {
+            feature.labels = matches!(seen.get(at), Some(Seen::Codes { .. })).then_some(Labels::Codes);
+        }
+        return Ok(Library::LightGbm);
+    };
+    let labels = lists.iter().map(|list| read_labels(list)).collect::<Result<Vec<_>>>()?;
+    // A number is never taken for a text, so a wrong pair with texts could not be called.
+    let rivals = |list: usize| if let Labels::Texts(_) = labels[list] { &[][..] } else { &seen[..] };
+    let is_its_own = |(list, &at): (usize, &usize)| {
+        let fit = |seen: &Seen| seen.last_code_among(lists[list].len());
+        let fits_as_well = |other: &Seen| matches!(other, Seen::Numbers { .. }) && fit(other) >= fit(&seen[at]);
+        fit(&seen[at]).is_some() && !rivals(list).iter().any(fits_as_well)
+    };
+    if !labels.is_empty() && (declared.len() != labels.len() || !declared.iter().enumerate().all(is_its_own)) {
+        return Ok(Library::LightGbmUnpaired(labels));
+    }
+    declared.into_iter().zip(labels).for_each(|(at, labels)| features[at].labels = Some(labels));
+    Ok(Library::LightGbm)
+}
+
+fn read_labels(list: &[&RawValue]) -> Result<Labels> {
+    let texts = list.iter().map(|label| serde_json::from_str(label.get()).ok()).collect::<Option<_>>();
+    texts
+        .map(Labels::Texts)
+        .or_else(|| Labels::of_numbers(list))
+        .ok_or_else(|| "has categories that are neither all texts nor all numbers".into())
+}
