@@ -331,6 +331,10 @@ paths:
     post:
       operationId: sweep
       summary: Submits a run for each combination of some parameters' values. The same request again starts none twice.
+      description: "`orders` counts those of all earlier runs that had these runs' ids, and is 0 if the ids are new."
+      parameters:
+        - $ref: "#/components/parameters/orders"
+        - $ref: "#/components/parameters/command"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Sweep"}}}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {type: object, required: [id, params]}}}}}

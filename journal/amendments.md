@@ -31,7 +31,7 @@ The coordinator keeps its fence. Taking that away, as a pause does, would be one
 
 - **A rule set without a `next` was taken to be constant.** With several versions in flight, a `next` that applies rules must use the newest, which
   only the coordinator has. For a set that never changes, the compiler let any worker use those of the version at hand. After an amendment that is wrong for `L - 1` versions. Always
-  using the newest would send such workflows' rows to one worker. So an epoch's definition says whether a rule set has been amended, and a fork inherits that.
+  using the newest would send such workflows' rows to one worker. So at first an epoch's definition said whether a rule set had been amended. [Forks broke that too](bugs/R2-F3-frozen-rules-were-applied-at-the-wrong-version.md), and the newest are always used.
   It was found by reading every use of `start` and `next` in the compiler and the optimizer. The others are estimates, or are checked as the run goes.
 - **The record is written at every checkpoint**, so it cannot hold a year of daily amendments. It has the newest eight, and the name of a file with those before.
 - **Rows are sorted as `next` sorts them**, or two equal states would have different digests.

@@ -11,6 +11,12 @@ and delivery are unchanged, and the prepared tables are found by their fingerpri
 The fork gets copies of its first carried rows, and of the inputs that its parent has copied. Sharing the parent's files would need counts of references in repair, drains and deletes.
 The copies pass through one worker, which will not do for carried tables of terabytes.
 
+## One way to inherit
+
+Forks, previews, sweeps and refreshes each copied what they needed by hand, and each forgot something else ([F1](bugs/R2-F1-a-sweeps-runs-had-different-inputs.md) to F10).
+All four derive their submission by `Worker::derive`. The three that are new runs get the rest from `Worker::inherit`. Between them they take the parent's record and
+submission apart without `..`, so a new field does not compile until someone has decided whether it is inherited.
+
 ## Carried tables at an old version
 
 | option | cost |
@@ -21,7 +27,7 @@ The copies pass through one worker, which will not do for carried tables of tera
 
 What is there anyway is used first: a checkpoint has a snapshot and all changes since, each with its version. A run that fails or is cancelled now keeps that, and every run keeps
 its back edge. A run with a stream also keeps the snapshot before, which doubles its carried tables on disk. So neither mending a failed stream nor a question about
-its newest version needs old batches. Each saved version also has the digest of its batches now, and the scratch run's must match.
+its newest version needs old batches. Each saved version also has the digests of its batches, and those of a fork or a scratch run must match.
 
 A scratch run cannot simply have `iterations: V`, as a last iteration evaluates no `next` or `update`, and sees `$last`. So Loop End ends the run after `V` and does not tell the workers.
 

@@ -44,6 +44,10 @@ def an_amendment_is_recorded_once_and_for_good(record):
     for event in record.answered("amend"):
         if versions[event["run"]].setdefault(event["id"], _version(event)) != _version(event):
             yield "the same id has amended another version", event
+    for fork in record.answered("fork"):
+        for it in [] if fork["chain"] else record.answered("amend"):
+            if it["run"] == fork["parent"] and it["end"] < fork["end"] and 0 < _version(it) - fork["at"] <= IN_FLIGHT:
+                versions[fork["run"]][f"{it['run']}/{it['id']}"] = _version(it)
     for event in record.answered("show"):
         listed = sorted(amendment["version"] for amendment in json.loads(event["value"])["amendments"])
         if listed != (acknowledged := sorted(versions[event["run"]].values())):

@@ -13,7 +13,6 @@ use baton_protocol::{
 
 use crate::{
     answer::Answer,
-    guard::Caller,
     routes::{Order, own_run},
 };
 
@@ -48,10 +47,10 @@ async fn amend(
 
 async fn sweep(
     Extension(worker): Extension<Worker>,
-    Extension(caller): Extension<Caller>,
+    Order(caller, terms): Order,
     body: Result<Json<Sweep>, JsonRejection>,
 ) -> Answer<Json<Vec<SweptRun>>> {
     let sweep = body?.0;
     let sweep = Sweep { owner: caller.name_or(sweep.owner), ..sweep };
-    Ok(Json(worker.sweep(sweep, caller.name()).await?))
+    Ok(Json(worker.sweep(sweep, terms.quote, caller.name()).await?))
 }

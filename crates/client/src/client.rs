@@ -86,12 +86,23 @@ impl Client {
         // The worker that takes a submission checks it and serves its output, so not all may go to the first on the
         // list.
         self.nodes.lock().shuffle();
+        let send = |request: Request| async move {
+            self.persist(|failures| self.attempt_submit(id, &request, failures)).await
+        };
+        Self::at_most_once(request, send).await
+    }
+
+    /// Makes a `request` that begins runs an [order](baton_protocol::orders).
+    pub(crate) async fn at_most_once<T, F: Future<Output = Result<T, Error>>>(
+        request: Request,
+        send: impl Fn(Request) -> F,
+    ) -> Result<T, Error> {
         // Most ids are new.
         let (command, mut orders) = (rand::random(), 0);
         loop {
             let mut request = request.clone();
             request.query.extend(quote(command, orders));
-            match self.persist(|failures| self.attempt_submit(id, &request, failures)).await {
+            match send(request).await {
                 Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
                 outcome => return outcome,
             }

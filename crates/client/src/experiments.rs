@@ -6,7 +6,7 @@ use baton_protocol::{
     Version,
     experiments::{Amend, Amended, Fork, Sweep, SweptRun},
     review::{Preview, WhyNot},
-    view::RunStatus,
+    view::{Refusal, RunStatus},
 };
 use reqwest::Method;
 use serde_json::json;
@@ -27,7 +27,12 @@ pub struct Past<'a> {
 impl Client {
     /// Forks the run with this id, and with this `uid` if one is given. Returns once the fork is durable.
     pub async fn fork(&self, id: &str, uid: Option<&str>, fork: &Fork) -> Result<RunStatus, Error> {
-        let query = Vec::from_iter(uid.map(|uid| ("uid", uid.to_owned())));
+        let uid = match self.meant(id, uid).await {
+            // The fork may have been made before its parent was deleted.
+            Err(Error::Refused(Refusal::NotFound(_))) => uid.map(str::to_owned),
+            parent => Some(parent?.uid),
+        };
+        let query = Vec::from_iter(uid.map(|uid| ("uid", uid)));
         let request = Request::new(Method::POST, &["v1", "runs", id, "fork"]);
         self.create(&fork.id, Request { json: Some(json!(fork)), query, limit: LONG_LIMIT, ..request }).await
     }
@@ -41,10 +46,9 @@ impl Client {
 
     /// Returns once every run of the sweep is durable.
     pub async fn sweep(&self, sweep: &Sweep) -> Result<Vec<SweptRun>, Error> {
-        self.call(Request {
-            json: Some(json!(sweep)),
-            limit: LONG_LIMIT,
-            ..Request::new(Method::POST, &["v1", "sweeps"])
+        let request = Request::new(Method::POST, &["v1", "sweeps"]);
+        Self::at_most_once(Request { json: Some(json!(sweep)), limit: LONG_LIMIT, ..request }, |request| {
+            self.call(request)
         })
         .await
     }

@@ -224,6 +224,18 @@ pub fn identity(files: &[File]) -> u128 {
     digester.digest().0
 }
 
+/// Like [`identity`], but the same whichever columns are pinned, and only for as long as no file is written again.
+pub fn identity_of_writes(files: &[File]) -> u128 {
+    let of_file = |file: &File| match file.by_column().and_then(|it| it.stamp) {
+        Some(Stamp { inode, bytes, modified, changed }) => {
+            let numbers = [inode as i64, bytes as i64, modified.0, modified.1, changed.0, changed.1];
+            Digest::of_parts([file.path.as_bytes(), numbers.map(i64::to_le_bytes).as_flattened()]).0
+        }
+        None => identity(std::slice::from_ref(file)),
+    };
+    Digest::of_parts(files.iter().map(|file| of_file(file).to_le_bytes())).0
+}
+
 /// What tells one write of a file from another.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Revision {

@@ -47,7 +47,7 @@ mod store;
 pub use baton_types::InputSpec;
 pub use confine::{AllowedRoots, is_allowed};
 pub use error::InputError;
-pub use file::{File, identity};
+pub use file::{File, identity, identity_of_writes};
 pub use format::{DECODE_TASK, csv_cells};
 pub use listing::{ListedBytes, limit_listings};
 pub use mapping::ColumnMapping;
@@ -63,7 +63,7 @@ pub use source::{
     captured::Capture,
     delta::DELTA_LOG_TASK,
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, use_iceberg_catalogs},
-    kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, use_kafka_clusters},
+    kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, rest_of_cut, use_kafka_clusters},
 };
 pub use split::{Cut, Split, split, split_like};
 pub use store::{

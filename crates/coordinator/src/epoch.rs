@@ -51,7 +51,6 @@ struct Beginning {
     head: Head,
     replay: Option<Replay>,
     replacements: Replacements,
-    has_amended_rules: bool,
     /// In a replay, it may be an earlier one than the run's newest.
     submission: Arc<Submission>,
 }
@@ -116,8 +115,7 @@ pub(crate) async fn run(
 impl Coordinating<'_> {
     async fn work(&self, gathered: &Gathered, blocklist: &Blocklist, timings: &Timings) -> Result<Infallible, Outcome> {
         let (service, record) = (&self.lease.service, self.lease.record());
-        let Beginning { head, replay, replacements, has_amended_rules, submission } =
-            self.await_beginning(&record).await;
+        let Beginning { head, replay, replacements, submission } = self.await_beginning(&record).await;
         let (submission, is_newest) = (&*submission, submission.refreshed_for == self.submission.refreshed_for);
         let lost = replay.as_ref().map(|replay| replay.missing.file);
         if lost != record.missing {
@@ -142,7 +140,7 @@ impl Coordinating<'_> {
             fence: self.lease.fence,
             worker_group: self.worker_group.to_vec(),
             coordinator: self.rank,
-            definition: Definition { has_amended_rules, edition, ..submission.definition.clone() },
+            definition: Definition { edition, ..submission.definition.clone() },
             copies: submission.inputs.iter().map(|input| input.copy()).collect(),
             copies_of: submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
             demand: submission.demand.clone(),
@@ -248,13 +246,7 @@ impl Coordinating<'_> {
         let amendments = amendments_of(store, record).await.map_err(explain)?;
         let replacements = Replacements::load(store, record, &amendments, head.version).await.map_err(explain)?;
         let submission = service.submission_at(record, head.version + 1).await?;
-        Ok(Beginning {
-            head,
-            replay,
-            replacements,
-            has_amended_rules: submission.has_amended_rules(&amendments),
-            submission,
-        })
+        Ok(Beginning { head, replay, replacements, submission })
     }
 
     /// No frame may be sent until every worker is ready to receive it.

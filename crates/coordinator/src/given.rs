@@ -62,6 +62,7 @@ pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submiss
         files.extend(store.files_of(&record.run, head).await?);
     }
     files.extend(submission.inheritance.cuts.iter().map(|(_, file)| FileName::irreplaceable(*file)));
+    files.extend(submission.inheritance.batches.iter().map(|batches| FileName::irreplaceable(batches.file)));
     for copy in Vec::from_iter(submission.inputs.iter().filter_map(|input| input.copy())) {
         files.extend(baton_inputs::files_of_copy(store, &record.run, copy).await?);
     }

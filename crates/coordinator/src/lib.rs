@@ -10,7 +10,7 @@
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
 //! | `preparation`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
 //! | `replicas`, `timings` | copying a replicated table to the workers that lack it; what it costs to read rows again |
-//! | `loop_end`, `batch_log`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
+//! | `loop_end`, `batch_log`, `inherited_batches`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `given` | the checkpoint that a fork begins with, and amendments |
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
@@ -31,6 +31,7 @@ mod fallback;
 mod forecast;
 mod given;
 mod hindrances;
+mod inherited_batches;
 mod lease;
 mod loop_end;
 mod obstacles;

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use baton_connectors::File;
 use baton_host::Shared;
 use baton_inputs::{Doubt, Verdict, inquire};
-use baton_plan::StageId;
+use baton_plan::{Scope, Source, Stage, StageId};
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
     checkpoint::Head,
@@ -29,6 +29,7 @@ use tokio::time::sleep;
 use crate::{
     given::Replacements,
     hindrances::Hindrances,
+    inherited_batches::ParentsDigests,
     lease::Lease,
     old_batches,
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
@@ -46,8 +47,9 @@ pub(crate) struct LoopEnd {
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(crate) tracks_errors: bool,
     pub batches: Batches,
-    /// Only the opening of versions uses it.
+    /// Only the opening of versions uses these.
     topics: Mutex<Topics>,
+    parents_digests: Mutex<ParentsDigests>,
     workers: usize,
     has_begun: Mutex<bool>,
     /// The first `in_flight` versions of the state, for as long as a `start` has yet to add to them.
@@ -89,6 +91,7 @@ impl LoopEnd {
             tracks_errors,
             batches: Batches::default(),
             topics: Mutex::default(),
+            parents_digests: Mutex::default(),
             doubts: Shared::default(),
             workers,
             has_begun,
@@ -287,16 +290,26 @@ impl LoopEnd {
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
         let (known, reason) = (&self.batches, &self.awaited);
-        let mut batches = await_batches(executor, lease, submission, known, version, reason).await?;
-        let mut topics = std::mem::take(&mut *self.topics.lock());
-        let cuts = topics.cut(&Opening { graph, lease, submission, known, reason, version }, &mut batches).await?;
-        *self.topics.lock() = topics;
+        // A scratch run needs no batches that it does not read, and they may be long gone.
+        let scans = |stage: &Stage| stage.scope == Scope::EachVersion && matches!(stage.source, Source::Inputs { .. });
+        let needs_batches = lease.stops_after.is_none() || executor.plan.stages.iter().any(scans);
+        let (mut batches, mut cuts) = (vec![Vec::new(); graph.inputs.len()], Vec::new());
+        if needs_batches {
+            let opening = Opening { graph, lease, submission, known, reason, version };
+            batches = await_batches(executor, lease, submission, known, version, reason).await?;
+            let mut topics = std::mem::take(&mut *self.topics.lock());
+            cuts = topics.cut(&opening, &mut batches).await?;
+            *self.topics.lock() = topics;
+            let mut digests = std::mem::take(&mut *self.parents_digests.lock());
+            digests.check(&opening, &batches).await?;
+            *self.parents_digests.lock() = digests;
+        }
         // Only now, so that the input is no older than the batch.
         if submission.is_outdated_in(version) {
             self.due_refresh.update(|due| *due = Some(version));
             return std::future::pending().await;
         }
-        known.note_read(version, &batches, cuts);
+        known.note_read(graph, version, &batches, cuts);
         lease.real_places.lock().add(batches.iter().flatten().filter_map(File::real_place));
         // A scratch run ends here, but for its workers the iteration is what it was in its parent.
         let ends_run = last || lease.stops_after == Some(version);
@@ -308,7 +321,7 @@ impl LoopEnd {
         let sole_reader =
             old_batches::are_read_alone(lease, &executor.start.worker_group).then_some(executor.start.coordinator);
         executor.open_version(open, share_out_batches(executor, version, &batches, sole_reader)).await?;
-        if !ends_run {
+        if needs_batches && !ends_run {
             pin_ahead(executor, lease, submission, &self.batches, version);
         }
         Ok(())
@@ -336,7 +349,7 @@ impl Feedback for LoopEnd {
     }
 
     fn take_input_digest(&self, version: Version) -> Digest {
-        self.batches.take_digest(version)
+        self.batches.digest(version).expect("a version has its batches before it opens")
     }
 
     fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece> {

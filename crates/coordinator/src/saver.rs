@@ -144,6 +144,9 @@ impl<'a> Saver<'a> {
             ),
             _ => None,
         };
+        let next = self.head.version + 1;
+        let failed_batches =
+            Some(next).zip(self.loop_end.batches.digest(next)).filter(|_| self.has_stream && error_file.is_some());
         let (output_bytes, loop_end) = (self.output_bytes, self.loop_end);
         let change = |record: &mut RunRecord| {
             if !record.is_stopped() {
@@ -153,6 +156,7 @@ impl<'a> Saver<'a> {
             record.usage.output_bytes = output_bytes;
             loop_end.report(record);
             ending.into_iter().for_each(|ending| record.end(ending.clone()));
+            record.batches.extend(failed_batches);
         };
         let is_committed = self.record(saved, change).await?;
         if is_committed {
@@ -191,7 +195,7 @@ impl<'a> Saver<'a> {
         let (mut outputs, mut inline, mut earlier_inline) = (Vec::new(), Vec::new(), Vec::new());
         for complete in cut.versions {
             let (mut output, digest) = complete.output;
-            output.cuts = self.loop_end.batches.take_cuts(complete.version);
+            (output.streams, output.cuts) = self.loop_end.batches.take_by_input(complete.version);
             self.head.cuts.clone_from(&output.cuts);
             self.history = self.history.then(digest);
             self.output_bytes += output.stored_bytes();

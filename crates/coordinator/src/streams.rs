@@ -14,6 +14,7 @@ use baton_plan::{Graph, Scope, Source};
 use baton_protocol::{
     Digest, Rank, Version,
     balance::{Job, Slack, balance},
+    batch_digests::BatchDigest,
     cuts::TopicCut,
     pause::Condition,
     record::RunRecord,
@@ -59,12 +60,14 @@ pub(crate) struct Batches {
     /// When the latest versions opened.
     openings: Mutex<VecDeque<Instant>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
-    cuts: Mutex<BTreeMap<Version, Vec<TopicCut>>>,
+    by_input: Mutex<BTreeMap<Version, ByInput>>,
     pub log: Arc<BatchLog>,
     /// The batch that the next version waits for, if other machines have been asked and do not confirm it.
     pub absent: Mutex<Option<AbsentBatch>>,
 }
 
+/// What a version has read of each stream of files, and of each topic.
+type ByInput = (Vec<BatchDigest>, Vec<TopicCut>);
 type EarlyPin = oneshot::Receiver<Vec<Vec<File>>>;
 
 #[derive(Clone)]
@@ -102,27 +105,29 @@ impl Batches {
     }
 
     /// Notes what a version reads, just before it opens.
-    pub fn note_read(&self, version: Version, batches: &[Vec<File>], cuts: Vec<TopicCut>) {
+    pub fn note_read(&self, graph: &Graph, version: Version, batches: &[Vec<File>], cuts: Vec<TopicCut>) {
         self.digests.lock().insert(version, digest_of(batches));
-        self.cuts.lock().insert(version, cuts);
+        let streams = streams_of_files(graph).into_iter().map(|stream| digest_of_stream(&batches[stream]));
+        self.by_input.lock().insert(version, (streams.collect(), cuts));
     }
 
-    /// The cuts of a version that is being saved.
-    pub fn take_cuts(&self, version: Version) -> Vec<TopicCut> {
-        self.cuts.lock().remove(&version).expect("a version has its batches before it opens")
+    /// That of a version that is being saved.
+    pub fn take_by_input(&self, version: Version) -> ByInput {
+        self.digests.lock().remove(&version);
+        self.by_input.lock().remove(&version).expect("a version has its batches before it opens")
     }
 
     /// The digest of what an open version reads. It is saved with the digest of the version's rows, so a version that
     /// is computed again from another batch is found out, even if the difference has only reached a carried table.
-    pub fn take_digest(&self, version: Version) -> Digest {
-        self.digests.lock().remove(&version).expect("a version has its batches before it opens")
+    pub fn digest(&self, version: Version) -> Option<Digest> {
+        self.digests.lock().get(&version).copied()
     }
 }
 
 /// The positions of the inputs whose batches arrive as files.
 fn streams_of_files(graph: &Graph) -> Vec<usize> {
     let inputs = graph.inputs.iter().enumerate();
-    inputs.filter(|(_, input)| input.is_stream && input.spec.topic().is_none()).map(|(position, _)| position).collect()
+    inputs.filter(|(_, input)| input.is_stream_of_files()).map(|(position, _)| position).collect()
 }
 
 /// For each input, the files that this version reads. Only the coordinator pins them, so all workers agree.
@@ -270,7 +275,12 @@ pub(crate) fn root_of<'a>(
     DataRoot { inputs: &service.inputs, name: &submission.definition.data, turn }
 }
 
-fn digest_of(batches: &[Vec<File>]) -> Digest {
+pub(crate) fn digest_of_stream(batch: &[File]) -> BatchDigest {
+    let writes = Some(Digest(baton_connectors::identity_of_writes(batch)));
+    BatchDigest { contents: Digest(baton_connectors::identity(batch)), writes }
+}
+
+pub(crate) fn digest_of(batches: &[Vec<File>]) -> Digest {
     Digest::of_parts(batches.iter().map(|files| baton_connectors::identity(files).to_le_bytes()))
 }
 

@@ -1,9 +1,12 @@
 //! The cuts of a run's Kafka topics: for a client, and for a fork.
 
 use baton_coordinator::{first_checkpoint, inherited_cuts, saved_cuts};
+use baton_inputs::DataRoot;
+use baton_plan::Graph;
 use baton_protocol::{
     Digest, Version, checkpoint::RunKey, cuts::TopicCut, provenance::CutList, record::RunRecord, stored, view::Refusal,
 };
+use baton_submission::Definition;
 use tokio::time::Instant;
 
 use crate::{
@@ -42,8 +45,33 @@ impl Worker {
         Ok(cuts)
     }
 
-    /// Those of a saved version, or of the one that the run began after.
-    pub(crate) async fn cuts_at(&self, run: &LoadedRun, version: Version) -> Result<Vec<TopicCut>, Refusal> {
+    /// Those from which a child with this `graph` and `definition` goes on, after a version that the `run` has saved or began
+    /// after. It has pinned the inputs that it is to `refresh` anew.
+    pub(crate) async fn first_cuts(
+        &self,
+        (run, version): (&LoadedRun, Version),
+        (graph, definition): (&Graph, &Definition),
+        refresh: &[String],
+    ) -> Result<Vec<TopicCut>, Refusal> {
+        let (root, mut cuts) =
+            (DataRoot { inputs: &self.parts.inputs, name: &definition.data, turn: self.turn() }, Vec::new());
+        for cut in self.cuts_at(run, version).await? {
+            let input = graph.inputs.iter().zip(&definition.inputs).find(|(input, _)| input.name == cut.input);
+            let topic = input.and_then(|(input, pinned)| input.spec.topic().cloned().zip(pinned.topic.clone()));
+            if !refresh.contains(&cut.input) {
+                cuts.push(cut);
+            } else if let Some((topic, pinned)) = topic {
+                let rest = root.with(move |_| baton_connectors::rest_of_cut(&topic, &pinned, cut)).await;
+                cuts.extend(rest.map_err(|error| Refusal::Unavailable(error.to_string()))?);
+            }
+        }
+        Ok(cuts)
+    }
+
+    async fn cuts_at(&self, run: &LoadedRun, version: Version) -> Result<Vec<TopicCut>, Refusal> {
+        if !run.submission.has_topic() {
+            return Ok(Vec::new());
+        }
         let mut cuts = match version == run.record.base_version() {
             true => first_checkpoint(&self.parts.store, &run.record, &run.submission).await.map_err(out_of_reach)?.cuts,
             false => self.cuts_from(run, version).await?,
@@ -64,7 +92,7 @@ impl Worker {
         let known = parent.submission.inheritance.cuts.last().map_or(0, |(last, _)| *last);
         let last = last.min(known.max(parent.record.saved_version()));
         let (mut files, mut gathered, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while from <= last {
+        while from <= last && parent.submission.has_topic() {
             let cuts = self.cuts_from(parent, from).await?;
             from = cuts.last().map_or(last, |cut| cut.version) + 1;
             bytes += cuts.iter().map(TopicCut::bytes).sum::<usize>();

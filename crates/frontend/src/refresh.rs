@@ -5,22 +5,22 @@ use baton_coordinator::{RefreshRequest, Refreshed, inherited_refreshes};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest, Version,
+    access::Sources,
     checkpoint::{FileName, RunKey},
     delivery::ADDED_COLUMNS,
     provenance::RefreshedInput,
-    real_places::RealPlaces,
     record::RunRecord,
     refreshes::{Refresh, Refreshes},
     stored,
     view::{Diagnostic, Refusal, Submit},
 };
-use baton_submission::{Basis, Submission};
+use baton_submission::Submission;
 use baton_types::Service;
 use bytes::Bytes;
 
 use crate::{
     Worker, deliveries,
-    forks::{check_fit, out_of_reach},
+    forks::{Descent, Kinship, check_fit, out_of_reach},
     provenance::fixed_input,
     unavailable,
 };
@@ -53,13 +53,7 @@ impl Worker {
         {
             let input = &graph.inputs[position];
             if let Some(old) = inherited.iter().find(|it| it.shown.version == version && it.shown.input == input.name) {
-                let theirs = parts
-                    .coordinator
-                    .refreshed_submission(holder, old.submission)
-                    .await
-                    .map_err(Refusal::Unavailable)?;
-                basis.inputs[position] = theirs.inputs[old.position].clone();
-                basis.definition.inputs[position] = theirs.definition.inputs[old.position].clone();
+                self.take_over_refresh((&mut basis, position), holder, old).await?;
                 due.push((position, old.shown.at_ms));
                 continue;
             } else if let Some(Service::Postgres(table)) = &input.spec.service
@@ -73,22 +67,37 @@ impl Worker {
             anew.push(input.name.clone());
         }
 
-        let mut submission = self.derive_refreshed(record, (&basis, &graph), &anew, version).await?;
+        let (mut submission, sources) = self.derive_refreshed(record, (&basis, &graph), &anew, version).await?;
         // A scratch run copies only what it cannot read otherwise.
         let most_bytes = if holder == run { parts.coordinator.tuning.copied_input_bytes } else { 0 };
         self.copy_inputs_up_to(&mut submission, holder, most_bytes).await?;
-        let mut real_places = RealPlaces::default();
+        // A run whose table it reads may have come to read more since.
+        let mut real_places = sources.inherited().clone();
         real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
         Ok(Refreshed { refreshes: self.list_refresh(record, (&submission, &graph), &due, version).await?, real_places })
     }
 
-    async fn derive_refreshed(
+    /// Gives the `basis` the input at this position as an `old` refresh has fixed it, whose files the `holder` has.
+    pub(crate) async fn take_over_refresh(
+        &self,
+        (basis, position): (&mut Submission, usize),
+        holder: &RunKey,
+        old: &Refresh,
+    ) -> Result<(), Refusal> {
+        let theirs = self.parts.coordinator.refreshed_submission(holder, old.submission).await;
+        let theirs = theirs.map_err(Refusal::Unavailable)?;
+        basis.inputs[position] = theirs.inputs[old.position].clone();
+        basis.definition.inputs[position] = theirs.definition.inputs[old.position].clone();
+        Ok(())
+    }
+
+    pub(crate) async fn derive_refreshed(
         &self,
         record: &RunRecord,
         (previous, graph): (&Submission, &Graph),
         refresh: &[String],
         version: Version,
-    ) -> Result<Submission, Refusal> {
+    ) -> Result<(Submission, Sources), Refusal> {
         let definition = &previous.definition;
         let request = Submit {
             id: record.run.id.clone(),
@@ -98,15 +107,8 @@ impl Worker {
             owner: record.facts.owner.to_string(),
             workers: None,
         };
-        let basis = Basis {
-            parent: previous,
-            sources: &record.facts.sources,
-            refresh,
-            reads_first_batch: false,
-            has_amended_rules: definition.has_amended_rules,
-            queries: definition.queries.clone(),
-        };
-        let (mut submission, ..) = self.check(&request, Some(basis)).await?;
+        let descent = Descent { kinship: Kinship::Refresh, base: version - 1, refresh: refresh.into() };
+        let (mut submission, _, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
         pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
         if submission.columns != previous.columns || check_fit(graph, &*self.graph_of(&submission).await?, 0).is_err() {
@@ -116,7 +118,7 @@ impl Worker {
         }
         (submission.inheritance, submission.demand.workers) = (previous.inheritance.clone(), previous.demand.workers);
         submission.refreshed_for = Some(version);
-        Ok(submission)
+        Ok((submission, sources))
     }
 
     /// Stores the submission, and gives the list that ends with its `due` inputs. Each is a position, and when it was fixed.

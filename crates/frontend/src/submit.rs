@@ -52,7 +52,7 @@ impl Worker {
                 &parts.plans,
                 &parts.inputs,
                 (tuning, table_bytes),
-                &request,
+                (&request, &[]),
                 None,
                 self.capturing(),
                 may_compile,

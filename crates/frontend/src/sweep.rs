@@ -1,68 +1,177 @@
-//! Accepting one run for each combination of some parameters' values. The inputs are fixed once, for all of them.
+//! Accepting one run for each combination of some parameters' values.
+//!
+//! A sweep is one [order](baton_protocol::orders). Its inputs are pinned for all its runs, and stored with the first before that
+//! starts. Every other run, of whichever copy of the request, takes them from a run that exists.
 
+use std::sync::Arc;
+
+use baton_cluster::Entry;
 use baton_protocol::{
     Digest,
     experiments::{Sweep, SweptRun},
     orders::Quote,
+    params::Params,
+    record::RunRecord,
     view::{Refusal, Submit},
 };
-use baton_submission::Basis;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Worker, forks::Checked, runs::check_owner, unavailable};
+use crate::{
+    Worker,
+    forks::{Descent, Kinship, LoadedRun},
+    runs::check_owner,
+    unavailable,
+};
 
 const RUNS_AT_ONCE: usize = 4;
 
+/// One copy of the request.
+struct Sweeping<'a> {
+    worker: &'a Worker,
+    sweep: &'a Sweep,
+    quote: Quote,
+    confined_to: Option<&'a str>,
+}
+
+/// One of its runs, as the catalog had it when the request came.
+struct Member {
+    /// With every parameter, so that none is inherited.
+    request: Submit,
+    digest: Digest,
+    entry: Entry,
+}
+
 impl Worker {
     /// Returns once every run is durable. None begins unless all pass their checks, and a repeated request adds those that
-    /// are lacking. `confined_to` is as in [`crate::Terms::owner`].
-    pub async fn sweep(&self, sweep: Sweep, confined_to: Option<&str>) -> Result<Vec<SweptRun>, Refusal> {
-        let (parts, mut runs, mut lacking) = (&self.parts, Vec::new(), Vec::new());
-        // A run that delivers is not the same as one that does not.
-        let digest = |request: &Submit| if sweep.deliver { request.digest() } else { request.digest().then(Digest(0)) };
-        for request in sweep.submissions()? {
-            let request = self.while_it_fits(parts.plans.with_plain_settings(request)).await??;
-            runs.push(SweptRun { id: request.id.clone(), params: parts.plans.params_of(&request).await? });
-            let entry = parts.registry.get(&request.id).await.map_err(unavailable)?;
-            match entry.live() {
-                Some(record) => {
-                    self.show_as_asked(record, digest(&request)).await.and(check_owner(record, confined_to))?
-                }
-                None => lacking.push((entry, request)),
+    /// are lacking. The `quote` counts the orders of all the runs that had their ids before. `confined_to` is as in
+    /// [`crate::Terms::owner`].
+    pub async fn sweep(&self, sweep: Sweep, quote: Quote, confined_to: Option<&str>) -> Result<Vec<SweptRun>, Refusal> {
+        let sweeping = Sweeping { worker: self, sweep: &sweep, quote, confined_to };
+        loop {
+            let members = sweeping.members().await?;
+            if sweeping.complete(&members).await? {
+                return Ok(members
+                    .into_iter()
+                    .map(|it| SweptRun { id: it.request.id, params: it.request.params })
+                    .collect());
             }
         }
-        let checked = self.check_all(Vec::from_iter(lacking.iter().map(|(_, request)| request))).await?;
-        for ((entry, request), (mut submission, mut summary, sources)) in lacking.into_iter().zip(checked) {
-            if request.workers.is_none() {
-                submission.share_fleet(runs.len(), parts.fleet.size(), parts.fleet.me.table_bytes);
-            }
-            summary.destinations.retain(|_| sweep.deliver);
-            let mut record = self.draft(&entry, &request, Quote::default(), (&submission, summary, sources)).await?;
-            record.facts.request = digest(&request);
-            self.copy_small_inputs(&mut submission, &record).await?;
-            let record = self.enter(entry, record, submission, Quote::default()).await?;
-            self.show_as_asked(&record, digest(&request)).await.and(check_owner(&record, confined_to))?;
+    }
+}
+
+impl Sweeping<'_> {
+    async fn members(&self) -> Result<Vec<Member>, Refusal> {
+        let (parts, mut members) = (&self.worker.parts, Vec::new());
+        for request in self.sweep.submissions()? {
+            let plain = self.worker.while_it_fits(parts.plans.with_plain_settings(request)).await??;
+            // A run that delivers is not the same as one that does not.
+            let digest = if self.sweep.deliver { plain.digest() } else { plain.digest().then(Digest(0)) };
+            let entry = parts.registry.get(&plain.id).await.map_err(unavailable)?;
+            members.push(Member {
+                request: Submit { params: parts.plans.params_of(&plain).await?, ..plain },
+                digest,
+                entry,
+            });
         }
-        Ok(runs)
+        Ok(members)
     }
 
-    async fn check_all(&self, requests: Vec<&Submit>) -> Result<Vec<Checked>, Refusal> {
-        let Some((first, others)) = requests.split_first() else { return Ok(Vec::new()) };
-        let first = self.check(first, None).await?;
-        let derive = async |request: &&Submit| {
-            let request = Submit { params: self.parts.plans.params_of(request).await?, ..Submit::clone(request) };
-            let basis = Basis {
-                parent: &first.0,
-                sources: &first.2,
-                refresh: &[],
-                reads_first_batch: true,
-                has_amended_rules: false,
-                queries: None,
-            };
-            self.check(&request, Some(basis)).await
+    /// Enters the runs that are lacking. Gives false, and has entered none, if another copy of the request has stored its pins first.
+    async fn complete(&self, members: &[Member]) -> Result<bool, Refusal> {
+        let &Self { worker, sweep, quote, .. } = self;
+        let (mut first, mut lacking, mut deleted, mut orders) = (None::<LoadedRun>, Vec::new(), None, 0);
+        for member in members {
+            let entry = &member.entry;
+            orders += entry.live().map_or(entry.orders(), |record| record.first_order.saturating_sub(1));
+            if let Some(record) = entry.live() {
+                self.check_member(member, record, first.as_ref()).await?;
+                if first.is_none() {
+                    first = Some(worker.load_run(&record.run.id, &mut Some(record.status().uid)).await?);
+                }
+            } else if entry.record.as_ref().is_some_and(|tombstone| quote.is_carried_out(tombstone)) {
+                deleted = Some(member);
+            } else {
+                lacking.push(member);
+            }
+        }
+        // If all the runs that this order has begun are deleted, so are its pins.
+        if !lacking.is_empty() && (first.is_some() || deleted.is_none()) {
+            quote.check(&sweep.id, orders)?;
+            if !self.enter(first, &lacking).await? {
+                return Ok(false);
+            }
+        }
+        match deleted {
+            Some(member) => worker.check_free(&member.entry, &member.request.id, quote).await.map(|()| true),
+            None => Ok(true),
+        }
+    }
+
+    /// Enters the `lacking` runs, with the pins of one that `exists`, if any does.
+    async fn enter(&self, exists: Option<LoadedRun>, lacking: &[&Member]) -> Result<bool, Refusal> {
+        let (&Self { worker, sweep, quote, .. }, is_new) = (self, exists.is_none());
+        let (first, others) = match exists {
+            Some(first) => (first, lacking),
+            None => (self.pin(lacking).await?, &lacking[1..]),
         };
-        let others = stream::iter(Vec::from_iter(others.iter().map(derive))).buffered(RUNS_AT_ONCE);
-        let others: Vec<_> = others.try_collect().await?;
-        Ok([first].into_iter().chain(others).collect())
+        let descent = Descent { kinship: Kinship::Sibling, base: 0, refresh: Vec::new() };
+        let checks =
+            Vec::from_iter(others.iter().map(|it| worker.conceive(&first, it.request.clone(), descent.clone())));
+        let checked: Vec<_> = stream::iter(checks).buffered(RUNS_AT_ONCE).try_collect().await?;
+        if is_new {
+            let (record, submission) = (first.record.clone(), (*first.submission).clone());
+            let record = worker.enter(lacking[0].entry.clone(), record, submission, quote).await?;
+            self.check_member(lacking[0], &record, None).await?;
+            if !self.has_pins_of(&record, &first).await? {
+                return Ok(false);
+            }
+        }
+        for (member, mut child) in others.iter().zip(checked) {
+            child.checked.1.destinations.retain(|_| sweep.deliver);
+            let (mut record, submission) = worker.inherit(&first, child, (&member.entry, quote)).await?;
+            record.facts.request = member.digest;
+            let record = worker.enter(member.entry.clone(), record, submission, quote).await?;
+            self.check_member(member, &record, Some(&first)).await?;
+        }
+        Ok(true)
+    }
+
+    /// The first of `all` the runs, which has yet to be entered. Its pins cover what any of them reads.
+    async fn pin(&self, all: &[&Member]) -> Result<LoadedRun, Refusal> {
+        let (worker, fleet, Member { request, digest, entry }) = (self.worker, &self.worker.parts.fleet, all[0]);
+        let others: Vec<Params> = all[1..].iter().map(|member| member.request.params.clone()).collect();
+        let (mut submission, mut summary, sources) = worker.check((request, &others), None).await?;
+        if request.workers.is_none() {
+            submission.share_fleet(all.len(), fleet.size(), fleet.me.table_bytes);
+        }
+        submission.inheritance.sweep = Some(fleet.host.runtime.random());
+        summary.destinations.retain(|_| self.sweep.deliver);
+        let mut record = worker.draft(entry, request, self.quote, (&submission, summary, sources)).await?;
+        record.facts.request = *digest;
+        worker.copy_small_inputs(&mut submission, &record).await?;
+        Ok(LoadedRun { graph: worker.graph_of(&submission).await?, record, submission: Arc::new(submission) })
+    }
+
+    /// Returns once the run that has the `member`'s id is durable, unless it is another, or has other pins than the `first`.
+    async fn check_member(
+        &self,
+        member: &Member,
+        record: &RunRecord,
+        first: Option<&LoadedRun>,
+    ) -> Result<(), Refusal> {
+        self.worker.show_as_asked(record, member.digest).await.and(check_owner(record, self.confined_to))?;
+        match first {
+            Some(first) if !self.has_pins_of(record, first).await? => Err(Refusal::Invalid(format!(
+                "the id {} is taken by a run whose inputs were not pinned together with those of {}; \
+                 choose another id, or delete that run",
+                record.run.id, first.record.run.id
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    async fn has_pins_of(&self, record: &RunRecord, first: &LoadedRun) -> Result<bool, Refusal> {
+        let submission = self.worker.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        Ok(submission.inheritance.sweep == first.submission.inheritance.sweep)
     }
 }

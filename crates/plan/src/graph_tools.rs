@@ -19,6 +19,18 @@ pub fn fields_of(schema: &Schema) -> Vec<(String, DataType)> {
     schema.fields().iter().map(|field| (field.name().clone(), field.data_type().clone())).collect()
 }
 
+impl crate::Input {
+    /// Whether it is a stream, and not just the rejects of one.
+    pub fn has_own_batches(&self) -> bool {
+        self.is_stream && self.spec.topic().is_none_or(|topic| topic.rejects_of.is_none())
+    }
+
+    /// Whether its batches arrive as files.
+    pub fn is_stream_of_files(&self) -> bool {
+        self.is_stream && self.spec.topic().is_none()
+    }
+}
+
 impl Graph {
     /// Adds a node after all others.
     pub fn add(&mut self, node: Node) -> NodeId {
@@ -73,6 +85,20 @@ impl Graph {
             .iter_mut()
             .flat_map(|table| [&mut table.start].into_iter().chain(&mut table.update).chain(&mut table.delete));
         state.chain(carried).chain(self.sinks.iter_mut().map(|sink| &mut sink.from)).chain(&mut self.until).collect()
+    }
+
+    /// For each input, whether any result is made from its rows.
+    pub fn inputs_read(&self) -> Vec<bool> {
+        let (mut is_reached, mut is_read) = (vec![false; self.nodes.len()], vec![false; self.inputs.len()]);
+        let mut open = self.roots();
+        while let Some(node) = open.pop() {
+            match &self.nodes[node].relation {
+                _ if std::mem::replace(&mut is_reached[node], true) => {}
+                Relation::Input(input) => is_read[*input] = true,
+                relation => open.extend(relation.inputs()),
+            }
+        }
+        is_read
     }
 
     /// For each node, how many times it is read, by other nodes or as a root.

@@ -6,12 +6,13 @@
 use crate::{Expr, ExprKind, Node, Operator, Relation, RuleCall, Stage};
 
 impl Node {
-    /// Makes its calls of the rule sets that `changes` apply the newest rules.
-    pub fn apply_newest_rules(&mut self, changes: impl Fn(usize) -> bool) {
+    /// Makes its calls of rule sets apply the newest rules. Even one without a `next` may differ between versions, by an
+    /// amendment or in a fork.
+    pub fn apply_newest_rules(&mut self) {
         for expr in self.relation.exprs_mut() {
             expr.visit_mut(&mut |part| {
                 if let ExprKind::Rules(call) = &mut part.kind {
-                    call.is_newest = changes(call.state);
+                    call.is_newest = true;
                 }
             });
         }

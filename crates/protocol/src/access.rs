@@ -133,10 +133,14 @@ impl Clearance {
 
 impl Sources {
     /// Adds those of a run with the same root.
-    pub fn add(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) -> Result<(), Refusal> {
         self.paths = Self::new(&self.root, &[&self.paths[..], &other.paths].concat()).paths;
-        self.restricted_by.retain(|name| !other.restricted_by.contains(name));
-        self.restricted_by.extend_from_slice(&other.restricted_by);
+        self.take_in(&Self { paths: Vec::new(), ..other.clone() }, &RealPlaces::default())
+    }
+
+    /// What the runs whose tables it reads have read.
+    pub fn inherited(&self) -> &RealPlaces {
+        &self.inherited
     }
 
     fn new(root: &str, paths: &[String]) -> Self {

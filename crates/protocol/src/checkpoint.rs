@@ -174,6 +174,9 @@ pub struct VersionOutput {
     /// The digest of the streams' batches that it read. Disk format 8 lacks it.
     #[serde(default)]
     pub batches: Option<Digest>,
+    /// That of each stream of files, in the order of the inputs. Disk formats 8 and 9 lack them.
+    #[serde(default)]
+    pub streams: Vec<crate::batch_digests::BatchDigest>,
     /// Those of the batches that it read of Kafka topics.
     #[serde(default)]
     pub cuts: Vec<TopicCut>,
@@ -309,7 +312,7 @@ impl VersionOutput {
     /// How much it takes in a segment, in a page or in memory.
     pub fn bytes(&self) -> usize {
         let tables = self.state.iter().map(Bytes::len).chain(self.sinks.iter().flatten().map(SinkBatch::bytes));
-        tables.chain(self.cuts.iter().map(TopicCut::bytes)).sum()
+        tables.chain(self.cuts.iter().map(TopicCut::bytes)).sum::<usize>() + size_of_val(&self.streams[..])
     }
 }
 

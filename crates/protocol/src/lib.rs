@@ -15,6 +15,7 @@ pub mod amendments;
 pub mod backoff;
 pub mod backup;
 pub mod balance;
+pub mod batch_digests;
 pub mod bounds;
 pub mod checkpoint;
 pub mod codec;

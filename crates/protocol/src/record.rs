@@ -81,6 +81,7 @@ pub struct RunRecord {
     #[serde(default)]
     pub oldest: Option<Saved>,
     /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
+    /// A failed run keeps that of the iteration that failed, which then covers its Kafka topics too.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
     /// The rows that users have given its state.

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::Sections;
 pub use crate::{
     edition::{Changed, EDITION, Edition},
-    file::{Assembled, MAX_FILE_BYTES},
+    file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS},
     params::with_settings,
     predicate::Predicates,
     query::{FunctionText, scalar_function},
@@ -113,14 +113,14 @@ impl Workflow {
         self
     }
 
-    /// Says whether its rule sets may change although they have no `next`.
-    pub fn with_amended_rules(mut self, has_amended_rules: bool) -> Self {
-        self.sections.has_amended_rules = has_amended_rules;
+    /// The same, where the fractions in these state and carried tables have the given types, and not those of their `start`.
+    pub fn with_kept_types(mut self, tables: impl Iterator<Item = (String, arrow::datatypes::SchemaRef)>) -> Self {
+        self.sections.kept_types = tables.collect();
         self
     }
 
     /// The same with these queries as its only sinks. Each may read what a step may. They are about one iteration, so if
-    /// there are any, no `next` or `update` is evaluated.
+    /// there are any, no `next` or `update` is evaluated. See also [`ONLY_STARTS`].
     pub fn asking(mut self, queries: &[String]) -> Self {
         self.sections.ask(queries);
         self.bytes += queries.iter().map(String::len).sum::<usize>();

@@ -61,7 +61,7 @@ impl Submission {
                         input.captured.take(),
                     )
                     .await;
-                    input.copy = Some(copy.map_err(|error| refusal(&input.scope.path, &error))?);
+                    input.copy = Some(copy.map_err(|error| refusal(input, &error))?);
                 }
             }
             Ok(())
@@ -71,10 +71,14 @@ impl Submission {
     }
 }
 
-fn refusal(path: &str, error: &InputError) -> Refusal {
+fn refusal(input: &PinnedInput, error: &InputError) -> Refusal {
+    let path = &input.scope.path;
     let say = |cause: &dyn std::fmt::Display| format!("the run's own copy of `{path}` cannot be made: {cause}");
     match error {
         InputError::Io { cause, transient: true, .. } => Refusal::Unavailable(say(cause)),
+        InputError::Changed { .. } | InputError::Missing { .. } if input.is_inherited => {
+            Refusal::Invalid(say(&format!("{error}; a fork with `--refresh` reads that input as it is now")))
+        }
         // The client's next attempt pins what is there by then.
         InputError::Changed { .. } | InputError::Missing { .. } => Refusal::Unavailable(say(error)),
         _ => Refusal::Invalid(say(error)),

@@ -1,32 +1,39 @@
-//! A submission that has its inputs from another, as they were fixed there: that of a fork, a scratch run or a sweep.
+//! A submission that has its inputs from another, as they were fixed there: that of a fork, a scratch run, a sweep or a refresh.
 
 use std::collections::BTreeSet;
 
-use baton_inputs::{Origin, Surveyed};
-use baton_protocol::{params::Params, view::Refusal};
+use baton_inputs::{DataRoot, Origin, Surveyed, survey_input};
+use baton_protocol::{Version, access::Sources, params::Params, view::Refusal};
 use baton_sql::InputPath;
 
-use crate::{Definition, Submission};
+use crate::{Definition, KeptTypes, PinnedInput, Submission, Summary, reach::Reach};
 
 /// What a submission is derived from.
 pub struct Basis<'a> {
     /// The submission whose inputs it takes over.
     pub parent: &'a Submission,
     /// What that one has read.
-    pub sources: &'a baton_protocol::access::Sources,
+    pub sources: &'a Sources,
     /// The inputs that are fixed anew instead.
     pub refresh: &'a [String],
-    /// Whether it runs iteration 1, and so reads the batches that were fixed at submission.
-    pub reads_first_batch: bool,
-    /// See [`Definition::has_amended_rules`].
-    pub has_amended_rules: bool,
-    /// See [`Definition::queries`].
+    /// The version that it goes on from. With 0 it reads the batches that were fixed at submission.
+    pub base: Version,
+    /// Whether it keeps the pins of what it does not read too, as the runs of a sweep do.
+    pub keeps_all_pins: bool,
+    /// See [`Definition::kept_types`]. Left out, they are the parent's.
+    pub kept_types: Option<KeptTypes>,
+    /// See [`Definition::queries`]. Likewise.
     pub queries: Option<Vec<String>>,
 }
 
 impl Basis<'_> {
     /// For each of `paths`, the position of the input of the parent that it takes over, if any. The parent has these `old` paths.
-    pub(crate) fn inherited(&self, old: &[InputPath], paths: &[InputPath]) -> Result<Vec<Option<usize>>, Refusal> {
+    pub(crate) async fn inherited(
+        &self,
+        root: DataRoot<'_>,
+        old: &[InputPath],
+        paths: &[InputPath],
+    ) -> Result<Vec<Option<usize>>, Refusal> {
         if let Some(name) = self.refresh.iter().find(|name| paths.iter().all(|input| input.name != **name)) {
             let names = Vec::from_iter(paths.iter().map(|input| input.name.as_str())).join(", ");
             return Err(Refusal::Invalid(format!("there is no input `{name:.128}` to refresh; there are: {names}")));
@@ -40,9 +47,20 @@ impl Basis<'_> {
                 "a fork keeps its parent's input `{name}` as it was written; to change it, add `--refresh {name}`"
             )));
         }
-        let position =
-            |new: &InputPath| old.iter().position(|old| old.name == new.name && !self.refresh.contains(&old.name));
-        Ok(paths.iter().map(position).collect())
+        let mut positions = Vec::new();
+        for new in paths {
+            let mut position = old.iter().position(|old| old.name == new.name);
+            if self.refresh.contains(&new.name) {
+                // A stream's later batches can be read anew although the first, which only gives the columns, is gone.
+                let is_gone = self.base > 0
+                    && new.spec.path.contains("{iteration}")
+                    && position.is_some_and(|position| is_kept(&&old[position]))
+                    && survey_input(root, &new.spec).await.is_err_and(|error| !error.is_transient());
+                position = position.filter(|_| is_gone);
+            }
+            positions.push(position);
+        }
+        Ok(positions)
     }
 
     /// The parent's values of those parameters that have `defaults` in the new workflow.
@@ -57,29 +75,65 @@ impl Basis<'_> {
         snapshot.captured = input.captured.clone();
         let mut scope = input.scope.clone();
         // A first batch that only gives the columns may be long gone.
-        scope.omitted.retain(|_| self.reads_first_batch || !input.is_stream());
+        scope.omitted.retain(|_| self.base == 0 || !input.is_stream());
         (snapshot, scope, Origin::Inherited)
     }
 
-    pub(crate) fn shape(&self, definition: &mut Definition) {
-        (definition.has_amended_rules, definition.queries) = (self.has_amended_rules, self.queries.clone());
-        definition.edition = self.parent.definition.edition;
+    /// Widens the `reaches` of the workflow with this `summary` to the parent's, where pruning anew could only fail: it looks at
+    /// files that may have changed or gone.
+    pub(crate) fn keep_pins(&self, reaches: &mut [Reach], summary: &Summary, inherited: &[Option<usize>]) {
+        for ((reach, is_read), old) in reaches.iter_mut().zip(&summary.inputs_read).zip(inherited) {
+            let Some(old) = old.map(|old| &self.parent.inputs[old]) else { continue };
+            if !is_read {
+                *reach = Reach::of(&old.scope);
+            } else if self.keeps_all_pins || old.copy.is_some() {
+                reach.widen(Reach::of(&old.scope));
+            }
+        }
+    }
+
+    /// Like [`Self::finish`], it names every field, so that a new one is not forgotten.
+    pub(crate) fn shape(&self, derived: &mut Definition) {
+        // See `settings` and `surveyed`. The request has the workflow and the data root.
+        let Definition { edition, kept_types, queries, params: _, inputs: _, workflow: _, data: _ } =
+            &self.parent.definition;
+        derived.kept_types = self.kept_types.as_ref().unwrap_or(kept_types).clone();
+        derived.queries = self.queries.as_ref().or(queries.as_ref()).cloned();
+        derived.edition = *edition;
     }
 
     /// The last step, for a submission whose inputs are [`Self::inherited`] so.
     pub(crate) fn finish(&self, derived: &mut Submission, inherited: &[Option<usize>]) {
+        let Submission {
+            inputs,
+            rows,
+            demand,
+            // See `shape`.
+            definition: _,
+            // These name files of a run, and are handed over with them.
+            inheritance: _,
+            refreshed_for: _,
+            // These are worked out anew.
+            footprint_bytes: _,
+            columns: _,
+            tables: _,
+            nonce: _,
+        } = self.parent;
         for (input, old) in derived.inputs.iter_mut().zip(inherited) {
-            let Some(old) = old.map(|old| &self.parent.inputs[old]) else { continue };
-            let is_covered = || BTreeSet::from_iter(&input.files).is_subset(&old.files.iter().collect());
-            (input.copy, input.copy_until) = (old.copy.filter(|_| is_covered()), old.copy_until);
+            let Some(old) = old.map(|old| &inputs[old]) else { continue };
+            // See `surveyed`. The workflow has the period of refreshes.
+            let PinnedInput { scope, files, copy, copy_until, pruned: _, captured: _, refresh: _, is_inherited: _ } =
+                old;
+            let is_covered = || BTreeSet::from_iter(&input.files).is_subset(&files.iter().collect());
+            (input.copy, input.copy_until, input.is_inherited) = (copy.filter(|_| is_covered()), *copy_until, true);
             if input.is_stream() {
                 // A batch's digest depends on the columns that are pinned, and is to be compared with the parent's.
-                input.scope.omitted.retain(|column| old.scope.omitted.contains(column));
+                input.scope.omitted.retain(|column| scope.omitted.contains(column));
             }
         }
-        if derived.rows == self.parent.rows {
+        if derived.rows == *rows {
             // Only as many workers find all that their parent's have prepared.
-            derived.demand.workers = self.parent.demand.workers;
+            derived.demand.workers = demand.workers;
         }
     }
 }

@@ -6,11 +6,11 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `submission` | a checked workflow with its pinned inputs |
-//! | `derive`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
+//! | `derive`, `kept_types`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
 //! | `cache` | the submissions that this worker has used lately |
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
-//! | `pinning`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
+//! | `pinning`, `reach`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
 //! | `edition/` | whether a run of an earlier release means the same in this one |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand`, `sweep_width` | how many workers and how much memory a run is taken to need |
@@ -24,9 +24,11 @@ mod dry_run;
 mod edition;
 mod filters;
 mod given_state;
+mod kept_types;
 mod outline;
 mod pinning;
 mod plans;
+mod reach;
 mod recent;
 mod refresh;
 mod slots;
@@ -35,12 +37,13 @@ mod submission;
 mod sweep_width;
 mod tuning;
 
-pub use baton_sql::EDITION;
+pub use baton_sql::{EDITION, ONLY_STARTS};
 
 pub use crate::{
     cache::Submissions,
     derive::Basis,
     dry_run::{DRY_RUN_TASK, Summary},
+    kept_types::KeptTypes,
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::Captor,
     submission::{Definition, Inheritance, PinnedInput, Submission, check},

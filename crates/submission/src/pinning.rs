@@ -15,7 +15,7 @@ use baton_protocol::{
 use baton_sql::InputPath;
 use futures::{FutureExt, StreamExt, stream};
 
-use crate::{Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled};
+use crate::{Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach};
 
 const INPUTS_AT_ONCE: usize = 8;
 
@@ -64,11 +64,12 @@ pub(crate) struct Pinning<'a> {
     pub plans: &'a Plans,
     pub root: DataRoot<'a>,
     pub paths: &'a [InputPath],
+    pub reaches: &'a [Reach],
     pub table_bytes: u64,
 }
 
 impl Pinning<'_> {
-    /// Prunes and pins the `inputs` as the `summary` of the definition's dry run says. Their `scopes` say how far they
+    /// Prunes and pins the `inputs` of the definition whose dry run has this `summary`. Their `scopes` say how far they
     /// are pinned already. Gives the summary for what is left of them.
     pub async fn pin(
         &self,
@@ -83,8 +84,9 @@ impl Pinning<'_> {
             snapshot.files = take(&mut input.files);
             snapshot.files.append(&mut input.pruned);
             snapshot.files.sort_by(|one, other| one.path.cmp(&other.path));
-            let (path, unread) = (&self.paths[position], &summary.unread_columns[position]);
-            let pin = pin_input(self.root, filtered(self.paths, position, &summary), unread, (snapshot, scope, origin));
+            let (path, Reach { filter, unread }) = (&self.paths[position], &self.reaches[position]);
+            let spec = InputSpec { filter: filter.clone(), ..path.spec.clone() };
+            let pin = pin_input(self.root, spec, unread, (snapshot, scope, origin));
             pins.push(async move { pin.await.map_err(|error| refusal(path, &error, origin, self.root.name)) });
         }
         let (mut pins, mut room) =

@@ -10,7 +10,7 @@ use baton_protocol::{
     Digest, Version,
     access::Sources,
     admission::Demand,
-    amendments::Amendment,
+    batch_digests::InheritedBatches,
     checkpoint::RunKey,
     codec,
     params::Params,
@@ -24,10 +24,11 @@ use baton_types::Service;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Captor, Plans, Summary, Tuning, demand,
+    Basis, Captor, KeptTypes, Plans, Summary, Tuning, demand,
     dry_run::{self, VettedPredicates},
     filters,
     pinning::{self, Pinning},
+    reach::Reach,
 };
 
 /// Checks a workflow against the inputs under the data root, as a submission would. `look_at` surveys one.
@@ -61,9 +62,9 @@ pub struct Definition {
     pub edition: u32,
     /// Without their files, which go only to the workers that read them.
     pub inputs: Vec<Snapshot>,
-    /// Whether a user has replaced one of its rule sets, which can then change without a `next`.
+    /// For a fork: the types of its parent's tables, where its parameters would change them.
     #[serde(default)]
-    pub has_amended_rules: bool,
+    pub kept_types: KeptTypes,
     /// For a scratch run: the queries whose rows take the place of the sinks. See [`Workflow::asking`].
     #[serde(default)]
     pub queries: Option<Vec<String>>,
@@ -92,6 +93,9 @@ pub struct PinnedInput {
     /// See [`Snapshot::captured`]. They are kept until the copy is made.
     #[serde(skip)]
     pub(crate) captured: Option<bytes::Bytes>,
+    /// Whether its pins are another submission's. This too matters only until the copy is made.
+    #[serde(skip)]
+    pub(crate) is_inherited: bool,
 }
 
 /// A workflow that has passed its checks, with its inputs pinned. It is stored for as long as its run exists.
@@ -136,6 +140,15 @@ pub struct Inheritance {
     /// Irreplaceable files with the parent's cuts of Kafka topics, each with its last version, in order.
     #[serde(default)]
     pub cuts: Vec<(Version, Digest)>,
+    /// The digests of the batches that its ancestors have read in its versions.
+    #[serde(default)]
+    pub batches: Vec<InheritedBatches>,
+    /// The parent's [uid](baton_protocol::record::Facts::submission).
+    #[serde(default)]
+    pub parent: Option<Digest>,
+    /// For a run of a sweep: a random number, which all runs with the same pins have.
+    #[serde(default)]
+    pub sweep: Option<u64>,
 }
 
 impl Stored for Submission {
@@ -174,6 +187,7 @@ impl Definition {
             copy_until: None,
             refresh: input.refresh,
             captured: snapshot.captured.take(),
+            is_inherited: false,
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
         Ok((
@@ -229,7 +243,7 @@ impl Definition {
 
     pub(crate) fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
         let workflow = Workflow::parse(&self.workflow)?.with_params(&self.params);
-        let workflow = workflow.with_amended_rules(self.has_amended_rules);
+        let workflow = workflow.with_kept_types(self.kept_types.schemas());
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
     }
 
@@ -266,18 +280,14 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
 }
 
 impl Submission {
-    /// See [`Definition::has_amended_rules`]. These are the run's `amendments`.
-    pub fn has_amended_rules(&self, amendments: &[Amendment]) -> bool {
-        self.definition.has_amended_rules || amendments.iter().any(|it| self.tables.state[it.table].is_rule_set)
-    }
-
     /// Pins the inputs and checks the workflow. This reads files. A worker has `table_bytes` of memory for tables.
     /// `may_compile` is called before the check has ended, if by then it is safe for any worker to compile the workflow.
+    /// The pins also cover what it would read with any of the `other_params`.
     pub async fn new(
         plans: &Plans,
         inputs: &Arc<Inputs>,
         (tuning, table_bytes): (&Tuning, u64),
-        request: &Submit,
+        (request, other_params): (&Submit, &[Params]),
         basis: Option<Basis<'_>>,
         mut captor: impl Captor,
         may_compile: impl FnOnce(&Definition),
@@ -287,24 +297,22 @@ impl Submission {
         let mut settings = basis.as_ref().map(|basis| basis.settings(&needs.defaults)).unwrap_or_default();
         settings.extend(request.params.clone());
         let (params, mut paths) = (needs.params(&settings)?, needs.paths);
+        let mut sources = crate::sources::cleared(captor.clearance(), &request.data, &paths)?;
+        let root = DataRoot { inputs, name: &request.data, turn };
         let inherited = match &basis {
             Some(basis) => {
-                basis.inherited(&plans.needs(turn, &basis.parent.definition.workflow).await?.paths, &paths)?
+                sources.add(basis.sources)?;
+                let old = plans.needs(turn, &basis.parent.definition.workflow).await?.paths;
+                basis.inherited(root, &old, &paths).await?
             }
             None => vec![None; paths.len()],
         };
         for input in &mut paths {
             if let Some(Service::Kafka(topic)) = &mut input.spec.service {
-                topic.begins_later = basis.as_ref().is_some_and(|basis| !basis.reads_first_batch);
+                topic.begins_later = basis.as_ref().is_some_and(|basis| basis.base > 0);
             }
         }
-        let mut sources = crate::sources::cleared(captor.clearance(), &request.data, &paths)?;
-        let inherits_rows = paths.iter().zip(&inherited).any(|(input, old)| old.is_some() && input.spec.is_captured());
-        if let Some(basis) = basis.as_ref().filter(|_| inherits_rows) {
-            sources.take_in(basis.sources, &Default::default())?;
-        }
         let edition = captor.edition().await?;
-        let root = DataRoot { inputs, name: &request.data, turn };
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut sources).await?;
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
@@ -313,7 +321,13 @@ impl Submission {
         definition.edition = edition;
         basis.iter().for_each(|basis| basis.shape(&mut definition));
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
-        let pinning = Pinning { plans, root, paths: &paths, table_bytes };
+        let mut reaches = Reach::of_inputs(&summary);
+        for params in other_params {
+            let other = plans.check(turn, &Definition { params: params.clone(), ..definition.clone() }, || ()).await?;
+            reaches.iter_mut().zip(Reach::of_inputs(&other)).for_each(|(reach, other)| reach.widen(other));
+        }
+        basis.iter().for_each(|basis| basis.keep_pins(&mut reaches, &summary, &inherited));
+        let pinning = Pinning { plans, root, paths: &paths, reaches: &reaches, table_bytes };
         let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary).await?;
         definition.drop_values(&summary);
 

@@ -99,7 +99,7 @@ impl Worker {
         Ok(is_whole.then(|| Checkpoint::new(record, &run.graph, head)))
     }
 
-    async fn newest_head(&self, record: &RunRecord) -> Result<Head, Refusal> {
+    pub(super) async fn newest_head(&self, record: &RunRecord) -> Result<Head, Refusal> {
         let began = Instant::now();
         match checkpoint_of(&self.parts.store, record).await {
             Ok(head) => Ok(head),

@@ -1,14 +1,22 @@
 //! Accepting a user's fork.
 
+use std::sync::Arc;
+
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
 use baton_protocol::{
+    checkpoint::{Head, NewTables},
     experiments::Fork,
     orders::Quote,
+    record::RunRecord,
     view::{Phase, Refusal, RunStatus, Submit},
 };
+use baton_submission::{KeptTypes, ONLY_STARTS};
 
-use super::{LoadedRun, check_state_size, checkpoints::Wanted, not_saved};
+use super::{
+    Descent, Kinship, LoadedRun, check_state_size, checkpoints::Wanted, handover::Checkpoint, inherit::Offspring,
+    not_saved, scratch::Scratch,
+};
 use crate::{Worker, unavailable};
 
 impl Worker {
@@ -24,16 +32,18 @@ impl Worker {
         let entry = parts.registry.get(&fork.id).await.map_err(unavailable)?;
         // Its parent may be gone by now.
         if let Some(record) = entry.live() {
-            return self.show_as_asked(record, digest).await;
+            let status = self.show_as_asked(record, digest).await?;
+            if !quote.is_carried_out(record) {
+                self.check_parent(record, (id, uid)).await?;
+            }
+            return Ok(status);
         }
         self.check_free(&entry, &fork.id, quote).await?;
         let parent = self.load_run(id, &mut uid).await?;
-        let request = request_for(&parent, &fork)?;
-        let mut child = self.conceive((&parent, fork.version), request, &fork.refresh, None).await?;
-        check_fit(&parent.graph, &child.graph, fork.version).map_err(Refusal::Invalid)?;
+        let mut child = self.conceive_fork(&parent, &fork).await?;
+        let graph = child.graph.clone();
         let (submission, summary, _) = &mut child.checked;
         summary.destinations.retain(|_| fork.deliver);
-        submission.inheritance.given_state = fork.state.keys().cloned().collect();
         let mut given = Vec::new();
         for (name, rows) in &fork.state {
             given.push(self.while_it_fits(submission.state_rows(&parts.plans, self.turn(), (name, rows))).await??);
@@ -46,13 +56,74 @@ impl Worker {
             given.iter().for_each(|(table, rows)| state[*table] = rows.clone());
             check_state_size(&child.graph, state)?;
         }
-        let (mut record, mut submission) =
-            self.hand_over(&parent, child, (checkpoint, u64::MAX), (&entry, quote)).await?;
+        let (mut record, mut submission) = self.inherit(&parent, child, (&entry, quote)).await?;
         record.facts.request = digest;
-        self.hand_over_refreshes(&parent, (&record, &mut submission), &fork.refresh).await?;
-        self.hand_over_copies(&parent, &submission, &record).await?;
-        self.copy_small_inputs(&mut submission, &record).await?;
-        self.show_as_asked(&self.enter(entry, record, submission, quote).await?, digest).await
+        let mut head = self.take_over(&record, checkpoint).await?;
+        head.cuts = self.first_cuts((&parent, fork.version), (&graph, &submission.definition), &fork.refresh).await?;
+        if head.new_tables != NewTables::default() && submission.is_outdated_in(fork.version + 1) {
+            let fork = LoadedRun { record: record.clone(), submission: Arc::new(submission.clone()), graph };
+            self.start_new_tables(&fork, &mut head).await?;
+        }
+        self.begin_with((&record, &mut submission), head).await?;
+        let record = self.enter(entry, record, submission, quote).await?;
+        let status = self.show_as_asked(&record, digest).await?;
+        self.check_parent(&record, (id, uid)).await.map(|()| status)
+    }
+
+    /// Refuses a `fork` whose parent only had the id of the run that is meant.
+    async fn check_parent(&self, fork: &RunRecord, (id, uid): (&str, Option<String>)) -> Result<(), Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let meant = uid.or(entry.live().map(|parent| parent.facts.submission.to_string()));
+        let submission = self.parts.submissions.load(fork).await.map_err(Refusal::Unavailable)?;
+        let is_its_parent = match submission.inheritance.parent {
+            Some(parent) => meant.is_none_or(|meant| meant == parent.to_string()),
+            // Disk format 9 has no parent's uid.
+            None => entry.live().is_none_or(|parent| parent.facts.submitted_at_ms <= fork.facts.submitted_at_ms),
+        };
+        let refusal = format!(
+            "the id {} is taken by a fork of another run that had the id {id}; choose another id, or delete that fork",
+            fork.run.id
+        );
+        if is_its_parent { Ok(()) } else { Err(Refusal::Invalid(refusal)) }
+    }
+
+    /// Checks a fork, and that it can go on from its parent's checkpoint.
+    async fn conceive_fork(&self, parent: &LoadedRun, fork: &Fork) -> Result<Offspring, Refusal> {
+        let request = request_for(parent, fork)?;
+        let conceive = |request: Submit, kept_types: Option<KeptTypes>| {
+            let kinship = Kinship::Fork { given_state: fork.state.keys().cloned().collect(), kept_types };
+            self.conceive(parent, request, Descent { kinship, base: fork.version, refresh: fork.refresh.clone() })
+        };
+        let fit = |child: &Offspring| check_fit(&parent.graph, &child.graph, fork.version).map_err(Refusal::Invalid);
+        let mut child = conceive(request.clone(), None).await?;
+        if fit(&child).is_err() && !fork.params.is_empty() {
+            // Its tables keep their types if nothing but the digits of the parameters' values would change them.
+            let mut plain = request.clone();
+            plain.params.retain(|name, _| !parent.submission.definition.params.contains_key(name));
+            fit(&conceive(plain, None).await?)?;
+            self.require_upgrade().await?;
+            child = conceive(request, Some(KeptTypes::of(&parent.graph))).await?;
+        }
+        fit(&child).map(|()| child)
+    }
+
+    /// Puts the first rows of the `fork`'s new tables into the `head` that it is to begin with. Their `start` reads the inputs as
+    /// they are pinned now, and no epoch that saves a version has those if a refresh comes first.
+    async fn start_new_tables(&self, fork: &LoadedRun, head: &mut Head) -> Result<(), Refusal> {
+        let (LoadedRun { record, graph, .. }, base) = (fork, head.version);
+        let (queries, owner) = (vec![ONLY_STARTS.into()], &*record.facts.owner);
+        let scratch = Scratch { parent: fork, base, stops_after: base + 1, queries, refresh: &[], owner };
+        let without_carried = Checkpoint::new(record, graph, Head { carried: Vec::new(), ..head.clone() });
+        let computed = self.finish_scratch(&scratch, async |_| Ok(without_carried)).await?;
+        let started =
+            self.take_over(record, Checkpoint::new(&computed, graph, self.newest_head(&computed).await?)).await?;
+        for state in &mut head.pending {
+            let new_tables = state.iter_mut().zip(&started.pending[0]).filter(|(table, _)| table.is_empty());
+            new_tables.for_each(|(table, rows)| *table = rows.clone());
+        }
+        head.carried.extend(started.carried);
+        head.new_tables = NewTables::default();
+        Ok(())
     }
 }
 

@@ -1,17 +1,11 @@
 //! Makes a checkpoint of one run the beginning of another. The new run gets files of its own, so it outlives the old one.
 
-use baton_cluster::Entry;
-use baton_coordinator::{inherited_refreshes, refreshes_from};
 use baton_host::in_place;
-use baton_inputs::files_of_copy;
 use baton_plan::Graph;
 use baton_protocol::{
     Version,
     checkpoint::{CarriedBatch, FileName, Head, NewTables, RunKey},
-    orders::Quote,
-    provenance::Parent,
     record::RunRecord,
-    refreshes::Refreshes,
     stored,
     view::Refusal,
 };
@@ -20,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
-use super::{LoadedRun, Offspring, out_of_reach};
+use super::out_of_reach;
 use crate::Worker;
 
 const FILES_AT_ONCE: usize = 8;
@@ -54,50 +48,36 @@ impl Checkpoint {
         self
     }
 
-    /// What the new run takes of a file of carried rows, if anything.
-    fn take_rows(&self, contents: &[u8]) -> Result<Option<Bytes>, Refusal> {
+    /// What a new run that goes on from the version `base` takes of a file of carried rows, if anything.
+    fn take_rows(&self, contents: &[u8], base: Version) -> Result<Option<Bytes>, Refusal> {
         let batches: Vec<CarriedBatch> =
             stored::decode(contents).map_err(|error| Refusal::Invalid(error.to_string()))?;
         let until_then = batches.into_iter().filter(|batch| batch.version <= self.head.version);
-        let taken =
-            Vec::from_iter(until_then.filter_map(|it| Some(CarriedBatch { table: self.carried_to[it.table]?, ..it })));
+        let taken = Vec::from_iter(until_then.filter_map(|it| {
+            Some(CarriedBatch { table: self.carried_to[it.table]?, version: it.version.min(base), ..it })
+        }));
         Ok((!taken.is_empty()).then(|| stored::encode(&taken)))
     }
 }
 
 impl Worker {
-    /// Gives the record and the submission of the `child`, once it has its own copy of the checkpoint. It runs no
-    /// iteration after the `last`.
-    pub(super) async fn hand_over(
-        &self,
-        parent: &LoadedRun,
-        child: Offspring,
-        (checkpoint, last): (Checkpoint, Version),
-        (entry, quote): (&Entry, Quote),
-    ) -> Result<(RunRecord, Submission), Refusal> {
-        let Offspring { request, base, refresh, checked: (mut submission, summary, sources), .. } = child;
-        let mut record = self.draft(entry, &request, quote, (&submission, summary, sources)).await?;
-        record.facts.parent = Some(Parent { run: parent.record.run.id.clone(), version: base });
-        // Its state is made from all that its parent has read.
-        record.real_places.add(parent.record.real_places.iter());
-        record.facts.sources.add(&parent.record.facts.sources);
-        if parent.submission.has_topic() {
-            submission.inheritance.cuts =
-                self.hand_over_cuts((parent, &record.run), (base + 1, last), &refresh).await?;
-        }
-        if base == 0 {
-            return Ok((record, submission));
-        }
-
+    /// The head of the `checkpoint` for the new run with this `record`, which gets its own files of the carried rows.
+    pub(super) async fn take_over(&self, record: &RunRecord, checkpoint: Checkpoint) -> Result<Head, Refusal> {
+        let base = record.forked_at();
         let files = if checkpoint.carried_to.iter().any(Option::is_some) { &checkpoint.head.carried[..] } else { &[] };
-        let take = |contents: Bytes| in_place(contents.len(), || checkpoint.take_rows(&contents));
+        let take = |contents: Bytes| in_place(contents.len(), || checkpoint.take_rows(&contents, base));
         let carried = self.copy_files((&checkpoint.holder, &record.run), files, take).await?;
         let Head { pending, new_tables, .. } = checkpoint.head;
-        let mut head = Head { version: base, carried, snapshot: Some(base), new_tables, ..Head::default() };
-        if parent.submission.has_topic() {
-            head.cuts = self.cuts_at(parent, base).await?;
-            head.cuts.retain(|cut| !refresh.contains(&cut.input));
-        }
+        Ok(Head { version: base, pending, carried, snapshot: Some(base), new_tables, ..Head::default() })
+    }
+
+    /// Stores such a `head`, and names it in the run's `submission`.
+    pub(super) async fn begin_with(
+        &self,
+        (record, submission): (&RunRecord, &mut Submission),
+        mut head: Head,
+    ) -> Result<(), Refusal> {
+        let pending = std::mem::take(&mut head.pending);
         let (bytes, file_bytes) =
             (pending.iter().flatten().map(Bytes::len).sum(), self.parts.coordinator.tuning.file_bytes);
         if bytes <= file_bytes {
@@ -109,51 +89,14 @@ impl Worker {
             }
         }
         submission.inheritance.head = Some(self.keep(&record.run, stored::encode(&head)).await?.digest);
-        Ok((record, submission))
-    }
-
-    /// Gives a fork the copies of inputs that it has from its parent. The originals may have changed long ago.
-    pub(super) async fn hand_over_copies(
-        &self,
-        parent: &LoadedRun,
-        fork: &Submission,
-        record: &RunRecord,
-    ) -> Result<(), Refusal> {
-        let from = &parent.record.run;
-        for copy in Vec::from_iter(fork.inputs.iter().filter_map(|input| input.copy())) {
-            let files = files_of_copy(&self.parts.store, from, copy).await.map_err(out_of_reach)?;
-            self.copy_as_named((from, &record.run), files).await?;
-        }
         Ok(())
     }
 
-    /// Gives a fork the refreshes that its parent has for its versions, but for those of the inputs that it has fixed `anew`.
-    pub(super) async fn hand_over_refreshes(
+    pub(super) async fn copy_as_named(
         &self,
-        parent: &LoadedRun,
-        (record, fork): (&RunRecord, &mut Submission),
-        anew: &[String],
+        (from, to): (&RunKey, &RunKey),
+        files: Vec<FileName>,
     ) -> Result<(), Refusal> {
-        let (store, from, base) = (&self.parts.store, &parent.record.run, record.base_version());
-        let mut recent = refreshes_from(store, &parent.record, base + 1).await.map_err(out_of_reach)?;
-        let newest = recent.last().map_or(0, |newest| newest.shown.version);
-        let inherited = inherited_refreshes(store, from, &parent.submission).await.map_err(out_of_reach)?;
-        recent.extend(inherited.into_iter().filter(|it| it.shown.version > newest));
-        recent.retain(|it| {
-            (base + 1..=record.last_version()).contains(&it.shown.version) && !anew.contains(&it.shown.input)
-        });
-        if recent.is_empty() {
-            return Ok(());
-        } else if fork.inheritance.lender.is_none() {
-            let files = self.parts.coordinator.files_of_refreshes(from, &recent, base).await;
-            self.copy_as_named((from, &record.run), files.map_err(Refusal::Unavailable)?).await?;
-        }
-        let list = stored::encode(&Refreshes { earlier: None, recent });
-        fork.inheritance.refreshes = Some(self.keep(&record.run, list).await?.digest);
-        Ok(())
-    }
-
-    async fn copy_as_named(&self, (from, to): (&RunKey, &RunKey), files: Vec<FileName>) -> Result<(), Refusal> {
         let copy = async |file: FileName| {
             self.keep_as(to, file, self.parts.store.get(from, file).await.map_err(out_of_reach)?).await
         };
@@ -162,7 +105,7 @@ impl Worker {
     }
 
     /// Gives one run what `take` leaves of these files of another.
-    pub(super) async fn copy_files(
+    async fn copy_files(
         &self,
         (from, to): (&RunKey, &RunKey),
         files: &[FileName],

@@ -8,23 +8,27 @@
 //! | `fork` | a user's fork |
 //! | `questions` | queries about one version: previews, and the way of a row that is not in a sink |
 //! | `checkpoints` | a run's checkpoint after any saved version, be it kept or computed again |
-//! | `handover` | making such a checkpoint a new run's own |
+//! | `inherit` | all that a fork, a scratch run or a run of a sweep has from another run |
+//! | `batches` | the digests of a stream's batches, as part of that |
+//! | `handover` | making a checkpoint a new run's own |
 //! | `scratch` | beginning scratch runs, waiting for them, and deleting them |
 
+mod batches;
 mod checkpoints;
 mod fork;
 mod handover;
+mod inherit;
 mod questions;
 mod scratch;
 
 use std::sync::Arc;
 
-use baton_coordinator::amendments_of;
 use baton_plan::Graph;
 use baton_protocol::{
     Digest, Version,
     access::Sources,
     checkpoint::{FileName, RunKey},
+    params::Params,
     record::RunRecord,
     view::{Refusal, Submit},
 };
@@ -32,8 +36,11 @@ use baton_store::Missing;
 use baton_submission::{Basis, NoPlan, Submission, Summary};
 use bytes::Bytes;
 
-pub(crate) use self::fork::check_fit;
 pub use self::questions::{KeyPath, Question};
+pub(crate) use self::{
+    fork::check_fit,
+    inherit::{Descent, Kinship},
+};
 use crate::{Worker, unavailable};
 
 /// A submission that has passed its checks.
@@ -44,17 +51,6 @@ pub(crate) struct LoadedRun {
     pub record: RunRecord,
     pub submission: Arc<Submission>,
     pub graph: Arc<Graph>,
-}
-
-/// A fork or a scratch run that has passed its checks, and has no files or record yet.
-struct Offspring {
-    request: Submit,
-    /// The parent's version that it goes on from.
-    base: Version,
-    /// The inputs that it has fixed anew.
-    refresh: Vec<String>,
-    checked: Checked,
-    graph: Arc<Graph>,
 }
 
 impl Worker {
@@ -75,7 +71,11 @@ impl Worker {
     }
 
     /// See [`Submission::new`].
-    pub(crate) async fn check(&self, request: &Submit, basis: Option<Basis<'_>>) -> Result<Checked, Refusal> {
+    pub(crate) async fn check(
+        &self,
+        request: (&Submit, &[Params]),
+        basis: Option<Basis<'_>>,
+    ) -> Result<Checked, Refusal> {
         let parts = &self.parts;
         let sizes = (&parts.coordinator.tuning, parts.fleet.me.table_bytes);
         self.while_it_fits(Submission::new(
@@ -90,29 +90,12 @@ impl Worker {
         .await?
     }
 
-    /// Checks a run that is to go on from the `parent`'s version `base`.
-    async fn conceive(
-        &self,
-        (parent, base): (&LoadedRun, Version),
-        request: Submit,
-        refresh: &[String],
-        queries: Option<Vec<String>>,
-    ) -> Result<Offspring, Refusal> {
-        request.validate()?;
-        let amendments = amendments_of(&self.parts.store, &parent.record).await.map_err(out_of_reach)?;
-        let has_amended_rules = parent.submission.has_amended_rules(&amendments);
-        let then = self.parts.coordinator.submission_at(&parent.record, base).await.map_err(Refusal::Unavailable)?;
-        let basis = Basis {
-            parent: &then,
-            sources: &parent.record.facts.sources,
-            refresh,
-            reads_first_batch: base == 0,
-            has_amended_rules,
-            queries,
-        };
-        let checked = self.check(&request, Some(basis)).await?;
-        baton_coordinator::plan_ahead(&self.parts.coordinator, &request, &checked.0);
-        Ok(Offspring { graph: self.graph_of(&checked.0).await?, request, base, refresh: refresh.into(), checked })
+    /// Comes before a run is given something that workers of the release before do not know of.
+    async fn require_upgrade(&self) -> Result<(), Refusal> {
+        let is_upgraded = self.parts.membership.is_upgraded().await.map_err(unavailable)?;
+        is_upgraded
+            .then_some(())
+            .ok_or_else(|| Refusal::Unavailable("this needs every worker to be upgraded or forgotten".into()))
     }
 
     /// Gives a run a file that cannot be computed again.

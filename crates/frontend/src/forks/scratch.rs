@@ -6,21 +6,17 @@
 use std::time::Duration;
 
 use baton_cluster::run_errors;
-use baton_coordinator::amendments_of;
 use baton_plan::Graph;
 use baton_protocol::{
-    Digest, Version,
-    amendments::Amendments,
-    checkpoint::FileName,
-    codec,
+    Digest, Version, codec,
     orders::Quote,
     record::RunRecord,
-    stored,
     view::{Phase, Refusal, Submit},
 };
-use tokio::time::{Instant, sleep, timeout};
+use baton_submission::ONLY_STARTS;
+use tokio::time::{sleep, timeout};
 
-use super::{LoadedRun, handover::Checkpoint, out_of_reach};
+use super::{Descent, Kinship, LoadedRun, handover::Checkpoint};
 use crate::{Terms, Worker, unavailable};
 
 const PREFIX: &str = "scratch-";
@@ -37,7 +33,8 @@ pub(super) struct Scratch<'a> {
     pub base: Version,
     /// up to this one.
     pub stops_after: Version,
-    /// Its sinks. Without any, it is there for its last checkpoint.
+    /// Its sinks. Without any, it is there for its last checkpoint. So it is with [`ONLY_STARTS`], whose parent is a fork
+    /// that has yet to be entered.
     pub queries: Vec<String>,
     /// The inputs that are read as they are now.
     pub refresh: &'a [String],
@@ -53,48 +50,39 @@ impl Worker {
     ) -> Result<RunRecord, Refusal> {
         let Scratch { parent, base, stops_after, ref queries, refresh, owner } = *scratch;
         let (parts, definition) = (&self.parts, &parent.submission.definition);
+        let only_starts = *queries == [ONLY_STARTS];
         // What is read anew may differ each time.
-        let nonce = (!refresh.is_empty()).then(|| parts.fleet.host.runtime.random());
+        let nonce = (only_starts || !refresh.is_empty()).then(|| parts.fleet.host.runtime.random());
         let digest = Digest::of(&codec::encode(&(parent.record.facts.submission, stops_after, queries, owner, nonce)));
         let id = format!("{PREFIX}{digest}");
         let entry = parts.registry.get(&id).await.map_err(unavailable)?;
         if entry.live().is_none() {
             let (workflow, data, params) = (definition.workflow.clone(), definition.data.clone(), Default::default());
             let request = Submit { id: id.clone(), workflow, data, params, owner: owner.into(), workers: None };
-            let child = self.conceive((parent, base), request, refresh, Some(queries.clone())).await?;
-            let checkpoint = checkpoint(child.graph.clone()).await?;
-            let (mut record, mut submission) =
-                self.hand_over(parent, child, (checkpoint, stops_after), (&entry, Quote::default())).await?;
-            (record.facts.request, record.facts.stops_after) = (digest, Some(stops_after));
-            record.facts.iterations = stops_after;
-            submission.inheritance.lender = Some(parent.record.run.clone());
-            self.hand_over_refreshes(parent, (&record, &mut submission), refresh).await?;
-            if queries.is_empty() {
-                record.amendments = self.copy_amendments(&parent.record, &record).await?;
+            let kinship = Kinship::Scratch { stops_after, queries: queries.clone() };
+            let child = self.conceive(parent, request, Descent { kinship, base, refresh: refresh.into() }).await?;
+            let graph = child.graph.clone();
+            let checkpoint = checkpoint(graph.clone()).await?;
+            let (mut record, mut submission) = self.inherit(parent, child, (&entry, Quote::default())).await?;
+            record.facts.request = digest;
+            if base > 0 {
+                let mut head = self.take_over(&record, checkpoint).await?;
+                head.cuts = self.first_cuts((parent, base), (&graph, &submission.definition), refresh).await?;
+                self.begin_with((&record, &mut submission), head).await?;
+            }
+            if only_starts {
+                // It reads the inputs as the fork has pinned them, and lasts as long as the fork's parent.
+                (submission.refreshed_for, record.facts.parent) =
+                    (Some(stops_after), parent.record.facts.parent.clone());
             }
             self.enter(entry, record, submission, Quote::default()).await?;
         }
-        let finished = async {
-            let record = self.while_wanted(self.await_end(&id, digest)).await??;
-            self.compare_batches(scratch, &record).await.map(|()| record)
-        };
-        let outcome = finished.await;
+        let outcome = self.while_wanted(self.await_end(&id, digest)).await?;
         if let Err(Refusal::Invalid(_)) = outcome {
             // Its cause may be mended by the next request.
             let _ = self.delete(&id, Terms { owner: Some(owner.into()), ..Terms::default() }, true).await;
         }
         outcome
-    }
-
-    async fn copy_amendments(&self, from: &RunRecord, to: &RunRecord) -> Result<Amendments, Refusal> {
-        let all =
-            Amendments { earlier: None, recent: amendments_of(&self.parts.store, from).await.map_err(out_of_reach)? };
-        if all.recent.is_empty() {
-            return Ok(all);
-        }
-        let files = Vec::from_iter(all.recent.iter().map(|amendment| FileName::irreplaceable(amendment.rows)));
-        self.copy_files((&from.run, &to.run), &files, |contents| Ok(Some(contents))).await?;
-        Ok(Amendments { earlier: Some(self.keep(&to.run, stored::encode(&all)).await?.digest), recent: Vec::new() })
     }
 
     async fn await_end(&self, id: &str, request: Digest) -> Result<RunRecord, Refusal> {
@@ -113,49 +101,6 @@ impl Worker {
             }
             let _ = timeout(LOOK_GAP, self.await_change(record)).await;
         }
-    }
-
-    /// A stream's batches are not kept, but their digests are. So a batch that has been replaced gives no other answer.
-    async fn compare_batches(&self, scratch: &Scratch<'_>, computed: &RunRecord) -> Result<(), Refusal> {
-        let parent = scratch.parent;
-        let streams = parent.graph.inputs.iter().filter(|input| input.is_stream);
-        let Some(stream) = streams.map(|input| &input.name).find(|name| !scratch.refresh.contains(name)) else {
-            return Ok(());
-        };
-        // The first batch is part of the submission.
-        let (first, last) = (scratch.base.max(1) + 1, scratch.stops_after.min(parent.record.saved_version()));
-        let then = self.batch_digests(&parent.record, first, last).await?;
-        let now = self.batch_digests(computed, first, last).await?;
-        let Some(((then, _), version)) =
-            then.into_iter().zip(now).zip(first..=last).find(|((then, now), _)| then != now)
-        else {
-            return Ok(());
-        };
-        let cause = match then {
-            Some(_) => format!("batch {version} of `{stream}`, or of another stream, is not as the run has read it"),
-            None => format!("the release that saved version {version} kept no digest of its batch of `{stream}`"),
-        };
-        let advice =
-            format!(", or this needs columns that the run never fixed; `--refresh {stream}` reads it as it is now");
-        Err(Refusal::Invalid(if scratch.queries.is_empty() { cause } else { cause + &advice }))
-    }
-
-    async fn batch_digests(
-        &self,
-        record: &RunRecord,
-        first: Version,
-        last: Version,
-    ) -> Result<Vec<Option<Digest>>, Refusal> {
-        let (mut digests, mut uid) = (Vec::new(), Some(record.status().uid));
-        while let Some(from) = Some(first + digests.len() as Version).filter(|from| *from <= last) {
-            // A run that goes on replaces its files.
-            let (began, entry) = (Instant::now(), self.parts.registry.get(&record.run.id).await.map_err(unavailable)?);
-            match self.versions_from(self.meant(&entry, &record.run.id, &mut uid).await?, from).await? {
-                Ok(outputs) => digests.extend(outputs.iter().map(|output| output.batches)),
-                Err(missing) => self.note_miss(&record.run, missing.file, began).await?,
-            }
-        }
-        Ok(digests)
     }
 
     /// Deletes the cluster's scratch runs when they are due to go. It never returns.

@@ -146,7 +146,13 @@ async fn collect_output(
     let digest = sinks.iter().fold(digest, |digest, sorted| digest.then(Digest(sorted.hash_sum)));
     let sinks = sinks.into_iter().map(|sorted| sorted.batches).collect();
     let batches = loop_end.take_input_digest(version);
-    let output = VersionOutput { state: opened.encoded_state.clone(), sinks, batches: Some(batches), cuts: Vec::new() };
+    let output = VersionOutput {
+        state: opened.encoded_state.clone(),
+        sinks,
+        batches: Some(batches),
+        streams: Vec::new(),
+        cuts: Vec::new(),
+    };
     let (bytes, digest) = (output.bytes() - state_bytes, digest.then(batches));
     loop_end.ledger().update(|ledger| ledger.set_output(version, (output, digest), bytes));
     Ok(())

@@ -82,7 +82,7 @@ struct Dial<'a> {
     base: Version,
     /// What the dial was set to in each version, also in its ancestors.
     amended: BTreeMap<Version, i64>,
-    /// The id and the version of each of its own amendments.
+    /// The id and the version of each amendment that it has been given, or has taken over with its first states.
     own: Vec<(String, Version)>,
 }
 
@@ -133,7 +133,15 @@ impl Dial<'_> {
         })
         .await?;
         let amended = self.amended.range(..=version + IN_FLIGHT).map(|(version, n)| (*version, *n)).collect();
-        Ok(Self { cluster: self.cluster, id: fork.id, base: version, amended, own: Vec::new() })
+        let name = |id: &String| if id.contains('/') { id.clone() } else { format!("{}/{id}", self.id) };
+        let taken_over = self.own.iter().filter(|(_, at)| (version + 1..=version + IN_FLIGHT).contains(at));
+        Ok(Self {
+            cluster: self.cluster,
+            id: fork.id,
+            base: version,
+            amended,
+            own: taken_over.map(|(id, at)| (name(id), *at)).collect(),
+        })
     }
 
     async fn check_and_delete(self) -> Verdict {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_plan::{CarriedTable, Graph, Input, NodeId, Sink, StateTable};
+use baton_plan::{CarriedTable, Graph, Input, Node, NodeId, Sink, StateTable};
 
 use super::{Compiler, Role, tables};
 use crate::{
@@ -116,10 +116,7 @@ impl Compiler<'_> {
         let first = self.nodes.len();
         let result = Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone());
         if role == Role::Next && self.sections.in_flight > 1 {
-            let state = self.sections.tables.iter().filter(|table| table.kind == Kind::State);
-            let changes: Vec<_> =
-                state.map(|table| table.feedback.is_some() || self.sections.has_amended_rules).collect();
-            self.nodes[first..].iter_mut().for_each(|node| node.apply_newest_rules(|state| changes[state]));
+            self.nodes[first..].iter_mut().for_each(Node::apply_newest_rules);
         }
         Some(Some(result))
     }

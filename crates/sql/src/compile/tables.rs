@@ -64,6 +64,15 @@ pub fn conform(values: Vec<Expr>, table: &Schema, role: Role) -> Result<Vec<Expr
     values.into_iter().zip(fields).map(convert).collect()
 }
 
+/// Gives the fractions in the columns of a `start` the types that they have in the `table`.
+pub fn keep_types(values: &mut [Expr], table: &Schema) {
+    let are_fractions =
+        |from: &DataType, to: &DataType| [from, to].iter().all(|it| it.is_numeric() && !it.is_integer());
+    for (value, field) in values.iter_mut().zip(table.fields()) {
+        *value = cast(value.clone(), &partly_cast(&value.data_type, field.data_type(), false, are_fractions));
+    }
+}
+
 /// A cast that is an error where it would cut a fraction off for an integer, or a part off a time.
 fn without_loss(value: Expr, column: &Field) -> Expr {
     let to = column.data_type();

@@ -13,5 +13,6 @@ mod topic;
 mod yaml;
 
 pub use assembled::Assembled;
+pub use queries::ONLY_STARTS;
 pub use sections::{Definition, Kind, MAX_FILE_BYTES, Sections, SinkSection};
 pub use text::Text;

@@ -2,12 +2,19 @@
 
 use super::{Definition, Kind, Sections, SinkSection, Text};
 
+/// As the only query, it leaves a loop that hands its tables on as they have started, and has no last iteration.
+pub const ONLY_STARTS: &str = "-- only the starts";
+
 impl Sections {
     /// See [`crate::Workflow::asking`].
     pub fn ask(&mut self, queries: &[String]) {
         self.sinks.clear();
         if !queries.is_empty() {
             self.tables.iter_mut().for_each(|table| (table.feedback, table.delete) = (None, None));
+        }
+        if queries == [ONLY_STARTS] {
+            (self.until, self.iterations) = (None, baton_protocol::ENDLESS);
+            return;
         }
         let text = |value: &str| Text { value: value.into(), line: 1, column: 1, written: value.into() };
         for (query, number) in queries.iter().zip(1..) {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
+use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
 use baton_protocol::{ENDLESS, params::Params, text::Name, view::Diagnostic};
 
@@ -36,8 +37,8 @@ pub struct Sections {
     pub max_state_bytes: u64,
     pub retained_versions: Option<u64>,
     pub until: Option<Text>,
-    /// Whether a rule set may change although it has no `next`. The file does not say so.
-    pub has_amended_rules: bool,
+    /// See [`crate::Workflow::with_kept_types`]. The file does not say so.
+    pub kept_types: BTreeMap<String, SchemaRef>,
     /// Everything that SQL can name, each kind in the order of the file.
     pub tables: Vec<Definition>,
     /// The inputs among those that have a `source`.

@@ -86,6 +86,8 @@ pub struct Summary {
     pub prepared_tables: Digest,
     /// For each input, the names of the columns that no plan of the workflow reads.
     pub unread_columns: Vec<Vec<String>>,
+    /// See [`Graph::inputs_read`].
+    pub inputs_read: Vec<bool>,
     /// For each input, what it is pruned by.
     pub filters: Vec<baton_types::Filter>,
     /// See [`baton_optimizer::needed_ranges`]. The trial plans were made with these.
@@ -232,6 +234,7 @@ impl Summary {
         };
         Self {
             unread_columns: graph.inputs.iter().zip(baton_optimizer::readable_columns(graph)).map(unread).collect(),
+            inputs_read: graph.inputs_read(),
             filters: crate::filters::of_inputs(graph),
             ranges: graph.inputs.iter().map(|input| input.ranges.clone()).collect(),
             name: graph.name.clone(),

@@ -25,12 +25,15 @@ const MOST_TESTS: usize = 1000;
 pub(crate) fn of_inputs(graph: &Graph) -> Vec<Filter> {
     let rules = Arc::new(RuleCache::new(graph.predicates.clone(), Vec::new()));
     let calculator = Calculator(Some(Iteration::new(0, false, Vec::new(), rules)));
-    let filter = |wanted: wanted::Wanted| {
-        let filter = wanted.map(&mut |clause| calculator.filter(clause).unwrap_or_default());
-        filter.cut_to(MOST_LEVELS, &mut { MOST_TESTS })
-    };
+    let filter =
+        |wanted: wanted::Wanted| bounded(wanted.map(&mut |clause| calculator.filter(clause).unwrap_or_default()));
     let inputs = graph.inputs.iter().zip(wanted::of_inputs(graph));
     inputs.map(|(input, wanted)| if input.is_stream { Filter::ALWAYS } else { filter(wanted) }).collect()
+}
+
+/// A filter of bounded size, which all rows pass that pass this one.
+pub(crate) fn bounded(filter: Filter) -> Filter {
+    filter.cut_to(MOST_LEVELS, &mut { MOST_TESTS })
 }
 
 /// Evaluates expressions just as the run will, so that no conversion between types is written a second time.

@@ -20,6 +20,7 @@ mod json;
 mod native;
 mod pool;
 mod reader;
+mod resumption;
 mod retries;
 mod survey;
 
@@ -29,6 +30,7 @@ pub use self::{
     connection::{KAFKA_VARIABLES, use_kafka_clusters},
     cutter::{Cutter, Cutting},
     reader::files_of_cut,
+    resumption::rest_of_cut,
     survey::PinnedTopic,
 };
 pub(crate) use self::{

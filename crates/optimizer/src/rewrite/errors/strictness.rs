@@ -11,9 +11,8 @@ use crate::rewrite::builder::Builder;
 /// For each node, its **strict** columns: an error in any row of one fails the iteration in which it is computed.
 pub(super) fn strict_columns(graph: &Graph) -> Vec<Columns> {
     let mut strict = vec![Columns::new(); graph.nodes.len()];
-    // Not every iteration evaluates the feedback or `until`.
-    let starts = graph.state.iter().map(|table| table.start).chain(graph.carried.iter().map(|table| table.start));
-    for root in starts.chain(graph.sinks.iter().map(|sink| sink.from)) {
+    // Not every iteration evaluates the feedback or `until`, and a fork evaluates no `start` of its parent's.
+    for root in graph.sinks.iter().map(|sink| sink.from) {
         strict[root].extend(0..graph.width(root));
     }
     for (id, node) in graph.nodes.iter().enumerate().rev() {

@@ -1,0 +1,44 @@
+//! A constant that meets a decimal has as many digits as it is written with. So a parameter's value can change the type of a
+//! `start`, and a fork's tables have their parent's types all the same.
+
+use arrow::datatypes::SchemaRef;
+use baton_columns::ipc;
+use baton_plan::Graph;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// See [`baton_sql::Workflow::with_kept_types`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum KeptTypes {
+    /// Each table has the types of its `start`.
+    #[default]
+    None,
+    /// The same. In protocol 11 a boolean has this place in a message, and this is its `true`.
+    Reserved,
+    /// By table, an Arrow IPC stream without rows.
+    Of(Vec<(String, Bytes)>),
+}
+
+impl KeptTypes {
+    /// Those of all its state and carried tables.
+    pub fn of(graph: &Graph) -> Self {
+        let state = graph.state.iter().map(|table| (&table.name, &table.schema));
+        let tables = state.chain(graph.carried.iter().map(|table| (&table.name, &table.schema)));
+        let encode = |schema: &SchemaRef| ipc::encode(schema, &[]).expect("a table of the loop can be encoded");
+        Self::Of(tables.map(|(name, schema)| (name.clone(), encode(schema))).collect())
+    }
+
+    pub(crate) fn schemas(&self) -> impl Iterator<Item = (String, SchemaRef)> {
+        let tables = if let Self::Of(tables) = self { &tables[..] } else { &[] };
+        tables
+            .iter()
+            .map(|(name, stream)| (name.clone(), ipc::schema_of(stream).expect("it was encoded from a schema")))
+    }
+}
+
+#[test]
+fn a_boolean_of_protocol_11_keeps_no_types() {
+    use baton_protocol::codec;
+    assert_eq!(codec::encode(&KeptTypes::None), codec::encode(&false));
+    assert_eq!(codec::decode::<KeptTypes>(&codec::encode(&true)).unwrap().schemas().count(), 0);
+}
