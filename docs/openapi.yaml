@@ -415,17 +415,28 @@ paths:
   /v1/backup/runs/{id}/pin:
     post:
       operationId: pin
-      summary: "Keeps the files of a run's newest saved version, in place of any that were pinned before."
+      summary: "Keeps the files of a run's newest saved version for 20 s."
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/holder"
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunBackup"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: renewPin
+      summary: "Keeps them for another 20 s."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/holder"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}
     delete:
       operationId: unpin
       summary: "Lets them go."
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/holder"
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -441,9 +452,18 @@ paths:
         "200": {description: Done., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/restore:
+    get:
+      operationId: restoredBackup
+      summary: "The newest backup that the cluster may have runs from."
+      responses:
+        "200": {description: "Its `number` and `contents`.", content: {application/json: {schema: {type: [object, "null"]}}}}
+        default: {$ref: "#/components/responses/Refused"}
     post:
       operationId: beginRestore
       summary: "Stops the deliveries of a new cluster, and gives it the revocations."
+      parameters:
+        - {name: number, in: query, schema: {type: integer}, description: "The backup's."}
+        - {name: contents, in: query, schema: {type: string}, description: "The digest of its list of runs."}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterFacts"}}}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
@@ -483,6 +503,7 @@ components:
     token: {type: http, scheme: bearer, description: From `baton token`.}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}}
+    holder: {name: holder, in: query, schema: {type: integer}, description: "A random number of the backup's own."}
     generation: {name: generation, in: query, required: true, schema: {type: integer}, description: "That of the backup's `run`."}
     file: {name: file, in: query, required: true, schema: {type: string}, description: "`GROUP-EPOCH-VERSION-DIGEST`, of one of its `files`."}
     sink: {name: sink, in: path, required: true, schema: {type: string}}
@@ -512,6 +533,7 @@ components:
       properties:
         cluster: {type: string, description: The cluster's identity.}
         revoked: {type: object, description: "By name, the number of its last revocation."}
+        descent: {type: object, description: What tells it from a copy of its folders.}
     BackupPage:
       type: object
       properties:

@@ -7,7 +7,7 @@ original's identity. A backup must be taken while runs save every 400 ms and rem
 | --- | --- | --- |
 | Who copies? | The client, through the HTTP API. | Workers would be faster together, but each would need the right to write to the place, and a folder would have to be shared. |
 | Of which moment? | Each run at one saved version of its own. No run needs another's files: a fork and a captured table have copies. | One moment for all would stop every run's removals for the whole backup. |
-| What is new? | A blob is named by its digest, so the place's listing says what is there. | A log of changes since the last backup is one more thing that can be lost. |
+| What is new? | A blob is named by its digest, and is read back before a backup counts on it. | A log of changes since the last backup is one more thing that can be lost. |
 | A run that replaces its files faster than they are copied? | It is tried as listed. Only if a file is gone is its head pinned in the catalog. | To pin each run takes two confirmed writes for every run that has ended. |
 | Which files cannot be computed again? | Those that the record and the submission name: amendments, a fork's first checkpoint, copies of inputs. | The first version asked every worker which such files it had. With one holder wiped and another silent, it left a file out and reported success. |
 | Into what is it restored? | A new cluster that is running, of any size. Files come first and the record last, so the command can be repeated. | To write the nodes' folders would tie the backup to one fleet and one disk format. |
@@ -34,7 +34,7 @@ run. For the same reason nothing goes after a backup that has left a run out.
 Another backup may just have found a blob in the place, and so not copied it. To spare young blobs would not help that one, as it may be old. So each backup holds a lock in
 the place, and one with `--keep` must be alone. A lock is a file that is written every 5 s. After two minutes by the place's clock another may remove it, and its holder then fails.
 
-## Left out
+## What makes a backup count
 
-A backup that is killed leaves its pin, which keeps that run's replaced files until the next backup. At first that one removed it only if it had to pin the run
-itself, which it never does for a run that has ended. And repair neither removed those files nor handed them over, so an independent check found that a drain of their holders never ended.
+Its root is [only ever created](bugs/R2-B4-a-slow-backup-replaced-a-later-one.md), and says [whose it is](bugs/R2-B1-a-copy-removed-the-originals-backups.md).
+Its list says [what it lacks](bugs/R2-B6-a-failed-backup-was-restored-as-whole.md). The pin of one that is killed [lapses](bugs/R2-K39-a-killed-backups-pin-stayed.md).

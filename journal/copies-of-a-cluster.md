@@ -57,10 +57,7 @@ spent waiting, and later callers wait 0.1 s. The story `old_tag` failed in 3 of 
 Writes that were in the log and not yet in the database are left behind, and the workers bring them back like any that a catalog has lost.
 The keys pass through memory.
 
-## What is not covered
+## What the tag does not cover
 
-- A copied worker that is given the *live* catalog is an old disk of the live cluster. If it has served a copy meanwhile, it brings that copy's orders along.
-  Only an identity that a restore draws anew can tell those apart.
-- Clients know a cluster by its origins, which a copy shares. A follower of a copy may learn the address of a live worker that the copy still lists, and read
-  there. Commands that change something learn no addresses.
-- A copy that is given the original's PostgreSQL connection delivers to it.
+It changes with every restart, so it says nothing to a database, a follower or a folder that is moved back. For those a copy finds out what it is by
+its catalog's addresses: [K11](bugs/R2-K11-a-copy-changed-its-original.md) and [K12](bugs/R2-K12-a-follower-of-a-copy-read-the-original.md).

@@ -169,7 +169,7 @@ def test_old_backups_are_removed_with_the_blobs_that_no_other_needs(tmp_path):
         assert "there is no run" in new.command("status", "second", check=False).stderr
 
 
-def test_the_pin_of_a_killed_backup_holds_up_no_drain_and_goes_with_the_next_backup(tmp_path):
+def test_a_pin_holds_up_no_drain_and_goes_by_itself(tmp_path):
     endless = "loop: {iterations: 100000000}\nsteps: {s: SELECT $iteration AS n}\nsinks: {out: {from: s}}"
     with Cluster(tmp_path, 3) as cluster:
         submit(cluster, tmp_path, endless, "run")
@@ -186,7 +186,7 @@ def test_the_pin_of_a_killed_backup_holds_up_no_drain_and_goes_with_the_next_bac
         cluster.command("resume", "run")
         cluster.wait_for_version("run", version + 1)
         cluster.command("cancel", "run")
-        cluster.command("drain", "worker-1")
-        assert pinned_files() == before
-        cluster.command("backup", "--to", tmp_path / "backups")
+        drain = cluster.stream("drain", "worker-1")
+        wait_for("the drain", lambda: request(address, "PUT", "/v1/backup/runs/run/pin") and drain.poll() is not None)
+        assert drain.communicate() and drain.returncode == 0 and pinned_files() == before
         wait_for("the replaced head to go", lambda: pinned_files() < before)

@@ -121,7 +121,9 @@ def test_every_answer_is_as_described(secured, claims):
     pinned = ask("pin", id="a")
     file = pinned["run"] | {"file": "{group}-{epoch}-{version}-{digest}".format(**pinned["files"][0])}
     assert ask("backupFile", **file)
+    ask("renewPin", id="a", holder=1)
     ask("unpin", id="a")
+    ask("restoredBackup")
     ask("beginRestore", ask("backupFacts"), status=400)
     ask("restoreFile", **file, offset=0, bytes=0, status=400)
     ask("restoreRun", pinned["record"], status=400)

@@ -9,6 +9,7 @@ import pytest
 import oracle
 from harness import Cluster, baton, wait_for
 from harness.feed import FedRun
+from harness.secured import request
 
 from .fleet import Fleet, kill, pause, start
 from .secured import SecuredFleet
@@ -123,3 +124,56 @@ def test_a_folder_that_was_moved_keeps_its_ports_and_a_second_from_the_same_plac
     with Cluster(first.folder.rename(tmp_path / "moved"), 2) as moved, Cluster(tmp_path / "copy", 2) as copy:
         assert {it["address"] for it in moved.nodes()} == addresses
         assert not {it["address"] for it in copy.nodes()} & addresses
+
+
+def test_a_copy_names_no_worker_of_the_original_and_its_folders_cannot_go_back(tmp_path):
+    live, copy = (with_an_embedded_catalog(Fleet(tmp_path / name, 4, members=1)) for name in ("live", "copy"))
+    copy.workers.pop()
+    with live, contextlib.ExitStack() as stack:
+        stack.push(copy)
+        assert request(live.workers[0].address, "GET", "/v1/addresses").status == 200
+        kill(live.nodes)
+        for source, target in zip(live.nodes, copy.nodes, strict=False):
+            copy_folder(source.dir, target.dir)
+        start(live.nodes + copy.nodes)
+
+        def addresses():
+            answer = request(copy.workers[0].address, "GET", "/v1/addresses")
+            return answer.status == 200 and {it["address"] for it in answer.json}
+
+        copy.width = 3
+        copy.wait_until_ready()
+        assert wait_for("the addresses", addresses) <= {worker.address for worker in copy.workers}
+
+        wait_for("the copy's stamp", lambda: list(copy.workers[0].dir.glob(".copy-of=*")))
+        kill([returned := live.workers[0], copy.workers[0]])
+        returned.wipe()
+        copy_folder(copy.workers[0].dir, returned.dir)
+        returned.start()
+        assert wait_for("its refusal", returned.process.poll) and live.logged("has served a copy")
+        returned.process = None
+
+
+def test_another_spelling_of_the_catalog_makes_no_copy(tmp_path):
+    with Cluster(tmp_path / "live", 2) as live:
+        live.command("backup", "--to", tmp_path / "place")
+    live.file.write_text(live.file.read_text().replace("embedded://127.0.0.1", "embedded://localhost"))
+    with Cluster(live.folder, 2) as live:
+        assert json.loads(live.command("backup", "--to", tmp_path / "place", "--json").stdout)["backup"] == 2
+
+
+def test_a_worker_of_a_lost_cluster_does_not_serve_the_one_that_was_built_in_its_place(tmp_path):
+    with with_an_embedded_catalog(Fleet(tmp_path, 3, members=1)) as fleet:
+        kill(fleet.nodes)
+        *rebuilt, stranger = fleet.nodes
+        for node in rebuilt:
+            node.wipe()
+        for worker in fleet.workers:
+            worker.arguments[worker.arguments.index("--bootstrap-expect") + 1] = "2"
+        start(rebuilt)
+        fleet.addresses = fleet.workers[0].address
+        listed(fleet)
+        stranger.start()
+        ask = "status", "--cluster", stranger.address, "--timeout", 1
+        wait_for("it to find out", lambda: "belongs to another cluster" in baton(*ask, check=False).stderr)
+        assert stranger.name not in [it["name"] for it in listed(fleet, "--workers") if it["up"]]

@@ -16,6 +16,8 @@ from harness import BATON, baton, find, wait_for
 from harness.cases import load_case
 from harness.feed import FedRun
 from harness.postgres import Postgres
+from test_backup import submit
+from test_backup_commits import COUNTER, amend, feed
 from test_postgres import TABLES, check_tables, fed_run
 
 from .fleet import Fleet, kill, pause, start
@@ -871,3 +873,19 @@ def test_a_copy_of_many_pages_outlives_the_catalog(tmp_path):
         start(fleet.nodes)
         assert {run: fleet.status(run)["uid"] for run in runs} == before
         assert json.loads(fleet.command("show", runs[0], "--json").stdout)["workflow"] == workflow.read_text()
+
+
+def test_a_run_that_has_gone_on_without_an_amendment_stops_and_says_so_when_its_witness_returns(tmp_path):
+    with Cofounded(tmp_path, spares=1, members=1) as fleet:
+        first, second = fleet.workers
+        feed(tmp_path, 1)
+        submit(fleet, tmp_path, COUNTER, "run", tmp_path)
+        fleet.wait_for_version("run", 1)
+        back_up_running(fleet.founders)
+        fleet.replace_cofounder([second])
+        amend(fleet, tmp_path, "run")
+        fleet.restore_founders()
+        feed(tmp_path, 2, 3)
+        wait_for("version 3", lambda: '"saved_version":3' in ask(fleet, [first], "status", "run").stdout)
+        second.start()
+        fleet.wait_for_pause("run", "an amendment may be lost")

@@ -136,6 +136,14 @@ def test_an_upgrade_keeps_everything(host):
     assert_all_is_kept(host)
 
 
+def test_a_run_whose_end_has_no_date_is_not_deleted_for_its_age(host):
+    host.up()
+    dated = {run for run, status in listed(host).items() if status["ended_at_ms"]}
+    doomed = host.command("delete", "--ended-before", "1s", "--dry-run", "--json").stdout.splitlines()
+    had_ended = {run for run, facts in host.facts["runs"].items() if facts["status"]["phase"] in ENDED}
+    assert had_ended and {json.loads(line)["id"] for line in doomed} & had_ended == dated & had_ended
+
+
 def files_of(host, nodes):
     found = {}
     for path in find(host.own / "cluster", f"{nodes}/**"):

@@ -11,7 +11,8 @@ use axum::{
 };
 use baton_frontend::{Part, Worker};
 use baton_protocol::{
-    backup::{BackupPage, ClusterFacts, RunBackup},
+    Digest,
+    backup::{BackupName, BackupPage, ClusterFacts, RunBackup},
     checkpoint::{FileName, RunKey},
     record::RunRecord,
     view::Refusal,
@@ -25,9 +26,9 @@ pub(crate) fn routes() -> Router {
     Router::new()
         .route("/v1/backup", get(facts))
         .route("/v1/backup/runs", get(page))
-        .route("/v1/backup/runs/{id}/pin", post(pin).delete(unpin))
+        .route("/v1/backup/runs/{id}/pin", post(pin).put(renew_pin).delete(unpin))
         .route("/v1/backup/runs/{id}/file", get(download))
-        .route("/v1/restore", post(begin_restore))
+        .route("/v1/restore", get(restored_backup).post(begin_restore))
         .route("/v1/restore/runs", post(restore_run))
         .route("/v1/restore/runs/{id}/file", put(upload))
         .route("/v1/restore/allow-delivery", post(allow_delivery))
@@ -56,12 +57,24 @@ async fn page(
     Ok(Json(worker.backup_page(&query?.after).await?))
 }
 
-async fn pin(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<RunBackup>> {
-    Ok(Json(worker.pin(&id).await?))
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Holder {
+    holder: Option<u64>,
 }
 
-async fn unpin(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<()>> {
-    Ok(Json(worker.unpin(&id).await?))
+type PinQuery = Result<Query<Holder>, QueryRejection>;
+
+async fn pin(Extension(worker): Extension<Worker>, Path(id): Path<String>, query: PinQuery) -> Answer<Json<RunBackup>> {
+    Ok(Json(worker.pin(&id, query?.holder).await?))
+}
+
+async fn renew_pin(Extension(worker): Extension<Worker>, Path(id): Path<String>, query: PinQuery) -> Answer<Json<()>> {
+    Ok(Json(worker.renew_pin(&id, query?.holder).await?))
+}
+
+async fn unpin(Extension(worker): Extension<Worker>, Path(id): Path<String>, query: PinQuery) -> Answer<Json<()>> {
+    Ok(Json(worker.unpin(&id, query?.holder).await?))
 }
 
 #[derive(Deserialize)]
@@ -107,11 +120,25 @@ async fn upload(
     ))
 }
 
+async fn restored_backup(Extension(worker): Extension<Worker>) -> Answer<Json<Option<BackupName>>> {
+    Ok(Json(worker.restored_backup().await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BackupQuery {
+    number: Option<u64>,
+    contents: Option<Digest>,
+}
+
 async fn begin_restore(
     Extension(worker): Extension<Worker>,
+    query: Result<Query<BackupQuery>, QueryRejection>,
     body: Result<Json<ClusterFacts>, JsonRejection>,
 ) -> Answer<Json<()>> {
-    Ok(Json(worker.begin_restore(body?.0).await?))
+    let BackupQuery { number, contents } = query?.0;
+    let backup = number.zip(contents).map(|(number, contents)| BackupName { number, contents });
+    Ok(Json(worker.begin_restore(body?.0, backup).await?))
 }
 
 async fn restore_run(

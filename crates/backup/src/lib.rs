@@ -5,13 +5,14 @@
 //! PLACE/blobs/3f/3f09...
 //! ```
 //!
-//! A blob is named by its digest, so a later backup copies only what is new, and a restore notices any damage. A backup's own
-//! file is written last, so one that is cut short does not count.
+//! A blob is named by its digest, so a later backup copies only what is new or damaged, and a restore notices any damage. A backup's own
+//! file, its **root**, is written last and never replaced. So one that is cut short does not count, and of two the higher number is the later.
 
 mod lock;
 mod place;
 mod prune;
 mod restore;
+mod root;
 mod save;
 
 pub use place::Place;
@@ -36,7 +37,10 @@ pub struct Outcome {
     /// The older backups that were removed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub removed_backups: Vec<u64>,
-    /// The runs that were restored earlier, and have been deleted since. They stay so.
+    /// Why each of the older backups that could not be judged has stayed.
+    #[serde(skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub doubtful_backups: std::collections::BTreeMap<u64, String>,
+    /// The runs that the cluster knows to have been deleted since the backup. They stay so.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub deleted_runs: Vec<String>,
 }

@@ -1,22 +1,23 @@
 //! Where backups are kept.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::DirBuilder,
-    os::unix::fs::DirBuilderExt,
+    collections::BTreeSet,
+    fs::{self, DirBuilder, Permissions},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::{Digest, backup::ClusterFacts};
+use baton_protocol::Digest;
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ok};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path, prefix::PrefixStore};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use object_store::{
+    Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path, prefix::PrefixStore,
+};
+use serde::de::DeserializeOwned;
 
 const BACKUPS: &str = "backups";
 const BLOBS: &str = "blobs";
-/// Goes up when the release before would misread a backup.
-const FORMAT: u32 = 1;
+const PRIVATE: u32 = 0o700;
 
 /// A folder, or a prefix in S3.
 pub struct Place {
@@ -24,28 +25,25 @@ pub struct Place {
     store: Box<dyn ObjectStore>,
 }
 
-/// One backup.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Contents {
-    pub facts: ClusterFacts,
-    /// The blob of each run's [`RunBackup`](baton_protocol::backup::RunBackup), by id.
-    pub runs: BTreeMap<String, Digest>,
-}
+/// A file that does not have the contents that it was written with.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is damaged")]
+pub(crate) struct Damaged(pub String);
 
-/// What a backup's own file holds.
-#[derive(Serialize, Deserialize)]
-struct Root {
-    format: u32,
-    /// The blob of its [`Contents`].
-    contents: Digest,
+/// Whether a file is damaged or gone, so that another try would end alike.
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    error.is::<Damaged>() || matches!(error.downcast_ref(), Some(Error::NotFound { .. }))
 }
 
 impl Place {
-    /// A folder is made if need be, for this user alone.
+    /// A folder is made if need be. Whoever has made it, the blobs in it are for this user alone.
     pub fn create(name: &str) -> Result<Self> {
         if !name.contains("://") {
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(name);
+            let blobs = std::path::Path::new(name).join(BLOBS);
+            let made = DirBuilder::new().recursive(true).mode(PRIVATE).create(&blobs);
             made.with_context(|| format!("cannot make the folder {name}"))?;
+            let closed = fs::set_permissions(&blobs, Permissions::from_mode(PRIVATE));
+            closed.with_context(|| format!("cannot close {} to other users", blobs.display()))?;
         }
         Self::open(name)
     }
@@ -80,23 +78,6 @@ impl Place {
         listed.with_context(|| format!("cannot list {}", self.name))
     }
 
-    pub(crate) async fn read_backup(&self, number: u64) -> Result<Contents> {
-        self.read_json(self.contents_of(number).await?).await
-    }
-
-    /// The blob of a backup's [`Contents`].
-    pub(crate) async fn contents_of(&self, number: u64) -> Result<Digest> {
-        let (name, path) = (&self.name, backup_path(number));
-        let root: Root =
-            serde_json::from_slice(&self.get(&path).await?).with_context(|| format!("{name}/{path} is damaged"))?;
-        ensure!(root.format <= FORMAT, "{name}/{path} was written by a later release of Baton; use that");
-        Ok(root.contents)
-    }
-
-    pub(crate) async fn write_backup(&self, number: u64, contents: Digest) -> Result<()> {
-        self.put(&backup_path(number), serde_json::to_vec(&Root { format: FORMAT, contents })?).await
-    }
-
     pub(crate) async fn read_json<T: DeserializeOwned>(&self, digest: Digest) -> Result<T> {
         Ok(serde_json::from_slice(&self.read_blob(digest).await?)?)
     }
@@ -104,10 +85,7 @@ impl Place {
     pub(crate) async fn read_blob(&self, digest: Digest) -> Result<Bytes> {
         let (name, path) = (&self.name, blob_path(digest));
         let contents = self.get(&path).await?;
-        ensure!(
-            Digest::of(&contents) == digest,
-            "{name}/{path} is damaged; once it is removed, a backup copies it again"
-        );
+        ensure!(Digest::of(&contents) == digest, Damaged(format!("{name}/{path}")));
         Ok(contents)
     }
 
@@ -123,6 +101,14 @@ impl Place {
     pub(crate) async fn get(&self, path: &Path) -> Result<Bytes> {
         let read = async { self.store.get(path).await?.bytes().await };
         read.await.with_context(|| format!("cannot read {}/{path}", self.name))
+    }
+
+    /// Writes a file, and gives `false` instead if there is one.
+    pub(crate) async fn put_new(&self, path: &Path, contents: Vec<u8>) -> Result<bool> {
+        match self.store.put_opts(path, contents.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            outcome => outcome.map(|_| true).with_context(|| format!("cannot write {}/{path}", self.name)),
+        }
     }
 
     pub(crate) async fn put(&self, path: &Path, contents: Vec<u8>) -> Result<()> {

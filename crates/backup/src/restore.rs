@@ -4,22 +4,57 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use baton_client::{Client, Error};
-use baton_protocol::{Digest, backup::RunBackup, checkpoint::FileName};
+use baton_protocol::{
+    Digest,
+    backup::{BackupName, RunBackup},
+    checkpoint::FileName,
+    view::Refusal,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE};
+use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, root::Contents};
 
-/// Restores the backup with this number, or the newest. A run whose blobs are damaged is among the failures, and keeps no other back.
+/// Restores the backup with this number, or the newest. A run that it lacks, or whose blobs are damaged, is among the failures, and keeps no other back.
 pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Result<Outcome> {
     let backups = place.backups().await?;
     let (oldest, &newest) =
         backups.first().zip(backups.last()).with_context(|| format!("there is no backup in {}", place.name))?;
     let mut outcome = Outcome { backup: number.unwrap_or(newest), ..Outcome::default() };
     ensure!(backups.contains(&outcome.backup), "{} has only the backups from {oldest} to {newest}", place.name);
-    let contents = place.read_backup(outcome.backup).await?;
-    client.begin_restore(&contents.facts).await?;
+    let unreadable = || format!("backup {} cannot be read; --backup chooses another", outcome.backup);
+    let root = place.read_root(outcome.backup).await.with_context(unreadable)?;
+    let mut contents: Contents = place.read_json(root.contents).await.with_context(unreadable)?;
+    let backup = BackupName { number: outcome.backup, contents: root.contents };
+    if let Some(begun) = client.restored_backup().await?.filter(|begun| begun.contents != backup.contents) {
+        let is_here =
+            backups.contains(&begun.number) && place.read_root(begun.number).await?.contents == begun.contents;
+        ensure!(
+            is_here,
+            "this cluster has been used for a backup that {} does not have; start a new one, on empty folders, and restore into that",
+            place.name
+        );
+        let other: Contents = place.read_json(begun.contents).await?;
+        if begun.number > backup.number {
+            outcome.deleted_runs.extend(contents.runs.extract_if(.., |id, _| !other.names(id)).map(|(id, _)| id));
+            contents.left_out.retain(|id, _| other.left_out.contains_key(id));
+        } else {
+            for id in other.runs.keys().chain(other.left_out.keys()).filter(|id| !contents.names(id)) {
+                if has_run(client, id).await? {
+                    let reason = "it was deleted before this backup, but this cluster has it from an older one; delete it here too";
+                    outcome.failures.insert(id.clone(), reason.into());
+                }
+            }
+            if !outcome.failures.is_empty() {
+                return Ok(outcome);
+            }
+        }
+    }
+    client.begin_restore(&contents.facts, backup).await?;
+    for (id, cause) in contents.left_out {
+        outcome.failures.insert(id, format!("this backup lacks it, as {cause}. --backup adds it from an older one"));
+    }
 
     let (turns, copied_bytes) = (Semaphore::new(FILES_AT_ONCE), AtomicU64::new(0));
     let restore_run = &async |digest: Digest| {
@@ -30,7 +65,7 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
             copied_bytes.fetch_add(contents.len() as u64, Relaxed);
             anyhow::Ok(client.restore_file(&run, file, &contents).await?)
         };
-        if client.status(&run.id).await.is_err() {
+        if !has_run(client, &run.id).await? {
             stream::iter(files).map(Ok).try_for_each_concurrent(FILES_AT_ONCE, restore_file).await?;
         }
         anyhow::Ok(client.restore_run(record).await?)
@@ -49,4 +84,11 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
     }
     outcome.deleted_runs.sort();
     Ok(Outcome { copied_bytes: copied_bytes.load(Relaxed), ..outcome })
+}
+
+async fn has_run(client: &Client, id: &str) -> Result<bool, Error> {
+    match client.status(id).await {
+        Err(Error::Refused(Refusal::NotFound(_))) => Ok(false),
+        status => status.map(|_| true),
+    }
 }

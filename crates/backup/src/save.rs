@@ -4,84 +4,119 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     num::NonZero,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use baton_client::{Client, Error};
-use baton_protocol::{Digest, backup::RunBackup, checkpoint::FileName, view::Refusal};
+use baton_protocol::{
+    Digest,
+    backup::{ClusterFacts, RunBackup},
+    checkpoint::FileName,
+    view::Refusal,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::Value;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::sleep};
 
-use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, lock::Lock, place::Contents, prune::prune};
+use crate::{
+    FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE,
+    lock::Lock,
+    prune::prune,
+    root::{Contents, Owner, Root},
+};
 
 /// A pin comes too late if the run has saved again just before it.
 const PINS: usize = 3;
+const PIN_RENEWAL_GAP: Duration = Duration::from_secs(3);
 
 /// Adds a backup of the cluster to the place. A run with a file that no worker can supply is left out, and is among the failures.
-/// Unless there is one, of which an older backup may have the last copy, only the newest `kept` backups stay.
+/// Unless there is one, of which an older backup may have the last copy, only the newest `kept` complete backups stay.
 pub async fn back_up(client: &Client, place: &Place, kept: Option<NonZero<usize>>) -> Result<Outcome> {
     let lock = Lock::new(place, kept.is_some());
+    let (turns, holder) = (Semaphore::new(FILES_AT_ONCE), rand::random());
+    let copier = Copier { client, place, holder, sound_blobs: Mutex::default(), turns, copied_bytes: 0.into() };
     let work = async {
-        let mut outcome = add_backup(client, place, &lock).await?;
+        let (mut outcome, facts) = add_backup(&copier, &lock).await?;
         if let Some(kept) = kept.filter(|_| outcome.failures.is_empty()) {
-            let removed = prune(place, &lock, kept.get()).await;
-            outcome.removed_backups = removed.with_context(|| format!("after backup {} was made", outcome.backup))?;
+            let pruned = prune(place, &lock, &facts, kept.get(), &mut outcome).await;
+            pruned.with_context(|| format!("after backup {} was made", outcome.backup))?;
         }
         Ok(outcome)
     };
     lock.hold_during(work).await
 }
 
-async fn add_backup(client: &Client, place: &Place, lock: &Lock<'_>) -> Result<Outcome> {
-    let (facts, newest) = (client.cluster_facts().await?, place.backups().await?.pop_last());
-    if let Some(newest) = newest {
-        let is_own = place.read_backup(newest).await?.facts.cluster == facts.cluster;
-        ensure!(is_own, "{} has the backups of another cluster; give this one a place of its own", place.name);
-    }
-    let (blobs, turns) = (place.blobs().await?.into(), Semaphore::new(FILES_AT_ONCE));
-    let copier = &Copier { client, place, blobs, turns, copied_bytes: 0.into() };
-    let (mut contents, mut failures) = (Contents { facts, runs: BTreeMap::new() }, BTreeMap::new());
-    let mut next_after = Some(String::new());
-    while let Some(after) = next_after {
-        let page = client.backup_page(after).await?;
-        let listed = page.runs.into_iter().map(|listed| (listed.run.id.clone(), Some(listed)));
-        let runs = stream::iter(listed.chain(page.unlisted.into_iter().map(|id| (id, None))));
-        let mut copies =
-            runs.map(|(id, listed)| async move { (copier.copy(&id, listed).await, id) }).buffer_unordered(RUNS_AT_ONCE);
-        while let Some((copied, id)) = copies.next().await {
-            match copied {
-                Err(error) if is_gone(&error) => drop(failures.insert(id, error.to_string())),
-                copied => contents.runs.extend(copied?.map(|digest| (id, digest))),
-            }
+/// One that another has overtaken reads the cluster again, so no backup has anything older than the one before it has.
+async fn add_backup(copier: &Copier<'_>, lock: &Lock<'_>) -> Result<(Outcome, ClusterFacts)> {
+    let Copier { client, place, .. } = copier;
+    loop {
+        // In this order, or a backup that is made in between would seem to be of a future that the cluster has not had.
+        let (earlier, facts) = (place.backups().await?, client.cluster_facts().await?);
+        require_own(place, &earlier, &facts).await?;
+        let (backup, contents) = (earlier.last().unwrap_or(&0) + 1, copier.copy_all(&facts).await?);
+        let root = Root::new(copier.keep_json(&contents).await?, &facts);
+        lock.check().await?;
+        if place.publish(backup, &root).await? {
+            lock.check().await?;
+            let (runs, copied_bytes) = (contents.runs.len(), copier.copied_bytes.load(Relaxed));
+            return Ok((
+                Outcome { backup, runs, copied_bytes, failures: contents.left_out, ..Outcome::default() },
+                facts,
+            ));
         }
-        next_after = page.next_after;
     }
-    let backup = newest.unwrap_or(0) + 1;
-    let root = copier.keep_json(&contents).await?;
-    lock.check().await?;
-    place.write_backup(backup, root).await?;
-    Ok(Outcome {
-        backup,
-        runs: contents.runs.len(),
-        copied_bytes: copier.copied_bytes.load(Relaxed),
-        failures,
-        ..Outcome::default()
-    })
+}
+
+/// The newest backup that can tell says whose the place is.
+async fn require_own(place: &Place, backups: &BTreeSet<u64>, facts: &ClusterFacts) -> Result<()> {
+    for &number in backups.iter().rev() {
+        match place.owner(number, facts).await? {
+            Owner::This => break,
+            Owner::Unknown(_) => {}
+            Owner::Another => bail!(
+                "{} has the backups of another cluster, or of another copy of its folders; give this one a place of its own",
+                place.name
+            ),
+        }
+    }
+    Ok(())
 }
 
 struct Copier<'a> {
     client: &'a Client,
     place: &'a Place,
-    /// Those that the place has.
-    blobs: Mutex<BTreeSet<Digest>>,
+    /// Tells its pins from those of other backups.
+    holder: u64,
+    /// Those that it has written, or has read back.
+    sound_blobs: Mutex<BTreeSet<Digest>>,
     turns: Semaphore,
     copied_bytes: AtomicU64,
 }
 
 impl Copier<'_> {
+    async fn copy_all(&self, facts: &ClusterFacts) -> Result<Contents> {
+        let (mut copied_runs, mut left_out, mut next_after) = (BTreeMap::new(), BTreeMap::new(), Some(String::new()));
+        while let Some(after) = next_after {
+            let page = self.client.backup_page(after).await?;
+            let listed = page.runs.into_iter().map(|listed| (listed.run.id.clone(), Some(listed)));
+            let runs = stream::iter(listed.chain(page.unlisted.into_iter().map(|id| (id, None))));
+            let mut copies = runs
+                .map(|(id, listed)| async move { (self.copy(&id, listed).await, id) })
+                .buffer_unordered(RUNS_AT_ONCE);
+            while let Some((copied, id)) = copies.next().await {
+                match copied {
+                    Err(error) if is_gone(&error) => drop(left_out.insert(id, error.to_string())),
+                    copied => copied_runs.extend(copied?.map(|digest| (id, digest))),
+                }
+            }
+            next_after = page.next_after;
+        }
+        Ok(Contents { facts: ClusterFacts { descent: None, ..facts.clone() }, runs: copied_runs, left_out })
+    }
+
     /// Gives the run's blob, unless the run has been deleted meanwhile.
     async fn copy(&self, id: &str, listed: Option<RunBackup<Value>>) -> Result<Option<Digest>> {
         if let Some(listed) = listed {
@@ -90,18 +125,33 @@ impl Copier<'_> {
                 copied => return copied.map(Some),
             }
         }
-        let copy_pinned = async || self.copy_as_listed(&self.client.pin(id).await?).await;
-        let mut copied = copy_pinned().await;
-        for _ in 1..PINS {
-            if copied.as_ref().is_err_and(is_gone) {
-                copied = copy_pinned().await;
+        let renew = async {
+            loop {
+                sleep(PIN_RENEWAL_GAP).await;
+                // Should the pin lapse, a file is missed, and the run is pinned again.
+                let _ = self.client.renew_pin(id, self.holder).await;
             }
-        }
-        self.client.unpin(id).await?;
+        };
+        let copied = tokio::select! {
+            copied = self.copy_pinned(id) => copied,
+            never = renew => never,
+        };
+        self.client.unpin(id, self.holder).await?;
         if copied.is_err() && matches!(self.client.status(id).await, Err(Error::Refused(Refusal::NotFound(_)))) {
             return Ok(None);
         }
         copied.map(Some)
+    }
+
+    async fn copy_pinned(&self, id: &str) -> Result<Digest> {
+        let attempt = async || self.copy_as_listed(&self.client.pin(id, self.holder).await?).await;
+        let mut copied = attempt().await;
+        for _ in 1..PINS {
+            if copied.as_ref().is_err_and(is_gone) {
+                copied = attempt().await;
+            }
+        }
+        copied
     }
 
     async fn copy_as_listed(&self, listed: &RunBackup<Value>) -> Result<Digest> {
@@ -118,15 +168,16 @@ impl Copier<'_> {
         self.keep(digest, async { Ok(contents) }).await.map(|()| digest)
     }
 
-    /// `contents` are awaited only if the place lacks them.
+    /// `contents` are awaited only if the place cannot give them back. A blob's name does not show that it is whole.
     async fn keep(&self, digest: Digest, contents: impl Future<Output = Result<Vec<u8>>>) -> Result<()> {
         let _turn = self.turns.acquire().await;
-        if !self.blobs.lock().contains(&digest) {
+        let is_known = self.sound_blobs.lock().contains(&digest);
+        if !is_known && self.place.read_blob(digest).await.is_err() {
             let contents = contents.await?;
             self.copied_bytes.fetch_add(contents.len() as u64, Relaxed);
             self.place.write_blob(digest, contents).await?;
-            self.blobs.lock().insert(digest);
         }
+        self.sound_blobs.lock().insert(digest);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ mod interrupt;
 mod launch;
 mod logging;
 mod node;
+mod originals;
 mod quota;
 mod restrict;
 mod show;

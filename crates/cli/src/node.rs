@@ -25,6 +25,7 @@ use crate::{
     exposure::{AllowData, Exposure},
     launch::{Parent, resources},
     logging::{Logging, open_trace},
+    originals,
     quota::QuotaArgs,
     restrict::Restrict,
     stamp,
@@ -133,6 +134,8 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
     let inherited = args.parent.attach()?;
     let trace = config::get().trace;
     stamp::check_format(&args.dir)?;
+    let catalog_addresses = originals::addresses_in(&args.catalog);
+    let originals = originals::check(&args.dir, &catalog_addresses)?;
     args.logging.start(trace.then(|| open_trace(&args.dir)).transpose()?);
     let threads = args.threads.unwrap_or_else(|| resources::threads_each(1));
     // These threads only move bytes and markers. Rows are worked on by the host's.
@@ -179,7 +182,10 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");
         let own_names = [address, &args.listen].into_iter().filter_map(|it| Some(it.rsplit_once(':')?.0.to_owned()));
         let host_names = own_names.chain(args.allow_host.iter().cloned()).collect();
+        let catalog_addresses = originals::resolved(catalog_addresses).await;
         let worker = baton_node::start(config, host, catalog.clone());
+        worker.set_catalog_addresses(catalog_addresses, originals);
+        tokio::spawn(originals::follow(worker.clone(), args.dir.clone()));
         if let Some(request) =
             args.check_ahead.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok())
         {
@@ -204,7 +210,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
 }
 
 /// From now on, only this user can use any file or folder that this process makes, or a child of it such as etcd.
-fn keep_files_private() {
+pub fn keep_files_private() {
     // SAFETY: no memory is involved.
     unsafe { libc::umask(0o077) };
 }

@@ -3,7 +3,7 @@
 //! A stamp is the name of an empty file, such as `.format=1`. So damage to the folder's contents, which the node
 //! repairs by itself, is never mistaken for another release's files, which it must leave alone.
 
-use std::{fs, ops::RangeInclusive, path::Path};
+use std::{collections::BTreeSet, fs, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, bail};
 
@@ -39,13 +39,19 @@ pub fn check_etcd_scheme(dir: &Path, has_tls: bool) -> Result<()> {
     Ok(())
 }
 
+/// The folder's stamps of this kind.
+pub fn stamps(dir: &Path, kind: &str) -> std::io::Result<BTreeSet<String>> {
+    let stamp = |entry: fs::DirEntry| Some(entry.file_name().to_str()?.strip_prefix(kind)?.to_owned());
+    Ok(fs::read_dir(dir)?.flatten().filter_map(stamp).collect())
+}
+
 /// The folder's stamp of this kind, unless it is `own` or one that `own` `replaces`. Otherwise the folder gets `own`.
 fn other_stamp(dir: &Path, kind: &str, own: &str, replaces: impl Fn(&str) -> bool) -> Result<Option<String>> {
     let path = |stamp: &str| dir.join(format!("{kind}{stamp}"));
     let look = || {
         let _claim = baton_host::claim_folder(dir)?;
-        let stamp = |entry: fs::DirEntry| Some(entry.file_name().to_str()?.strip_prefix(kind)?.to_owned());
-        let others = Vec::from_iter(fs::read_dir(dir)?.flatten().filter_map(stamp).filter(|found| found != own));
+        let mut others = stamps(dir, kind)?;
+        others.remove(own);
         if let Some(other) = others.iter().find(|other| !replaces(other)) {
             return Ok(Some(other.clone()));
         }

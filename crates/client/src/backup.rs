@@ -1,7 +1,7 @@
 //! The calls of a backup and of a restore.
 
 use baton_protocol::{
-    backup::{BackupPage, ClusterFacts, PART_BYTES, RunBackup},
+    backup::{BackupName, BackupPage, ClusterFacts, PART_BYTES, RunBackup},
     checkpoint::{FileName, RunKey},
 };
 use bytes::Bytes;
@@ -22,14 +22,19 @@ impl Client {
             .await
     }
 
-    /// A run whose files then stay until [`Client::unpin`].
-    pub async fn pin(&self, id: &str) -> Result<RunBackup<Value>, Error> {
-        self.call(Request::patient(Method::POST, &["v1", "backup", "runs", id, "pin"])).await
+    /// A run whose files then stay until [`Client::unpin`], if the holder renews the pin every few seconds.
+    pub async fn pin(&self, id: &str, holder: u64) -> Result<RunBackup<Value>, Error> {
+        self.call(pin_request(Method::POST, id, holder)).await
     }
 
     /// See [`Client::pin`].
-    pub async fn unpin(&self, id: &str) -> Result<(), Error> {
-        self.call(Request::new(Method::DELETE, &["v1", "backup", "runs", id, "pin"])).await
+    pub async fn renew_pin(&self, id: &str, holder: u64) -> Result<(), Error> {
+        self.call(pin_request(Method::PUT, id, holder)).await
+    }
+
+    /// See [`Client::pin`].
+    pub async fn unpin(&self, id: &str, holder: u64) -> Result<(), Error> {
+        self.call(pin_request(Method::DELETE, id, holder)).await
     }
 
     /// One of [`RunBackup::files`].
@@ -41,9 +46,16 @@ impl Client {
         .await
     }
 
+    /// The newest backup that the cluster may have runs from.
+    pub async fn restored_backup(&self) -> Result<Option<BackupName>, Error> {
+        self.call(Request::new(Method::GET, &["v1", "restore"])).await
+    }
+
     /// Comes before the runs are restored.
-    pub async fn begin_restore(&self, facts: &ClusterFacts) -> Result<(), Error> {
-        self.call(Request { json: Some(json!(facts)), ..Request::patient(Method::POST, &["v1", "restore"]) }).await
+    pub async fn begin_restore(&self, facts: &ClusterFacts, backup: BackupName) -> Result<(), Error> {
+        let query = vec![("number", backup.number.to_string()), ("contents", backup.contents.to_string())];
+        self.call(Request { query, json: Some(json!(facts)), ..Request::patient(Method::POST, &["v1", "restore"]) })
+            .await
     }
 
     /// Returns once the file is durable. All its parts go to one worker.
@@ -72,6 +84,11 @@ impl Client {
     pub async fn allow_delivery(&self) -> Result<(), Error> {
         self.call(Request::new(Method::POST, &["v1", "restore", "allow-delivery"])).await
     }
+}
+
+fn pin_request(method: Method, id: &str, holder: u64) -> Request {
+    let query = vec![("holder", holder.to_string())];
+    Request { query, ..Request::patient(method, &["v1", "backup", "runs", id, "pin"]) }
 }
 
 fn file_request(method: Method, purpose: &str, run: &RunKey, name: FileName) -> Request {

@@ -39,7 +39,7 @@ const NO_QUORUM: &str = "no catalog quorum";
 /// A cluster. Every call is safe to repeat, and is repeated until a node carries it out or time is up.
 #[derive(Clone)]
 pub struct Client {
-    transport: Transport,
+    pub(crate) transport: Transport,
     nodes: Arc<Mutex<Nodes>>,
     pub(crate) holders: Arc<Mutex<Holders>>,
     give_up_after: Duration,

@@ -34,6 +34,12 @@ pub struct Download {
 }
 
 impl Client {
+    /// Whether `output` was written from another cluster than the one that has answered so far.
+    pub fn is_foreign(&self, output: &mut Output) -> bool {
+        output.cluster = self.transport.cluster();
+        output.is_from_another_cluster()
+    }
+
     /// Fetches what `output` lacks of a run, and shows each event to `watch`.
     pub async fn download(
         &self,
@@ -127,6 +133,7 @@ async fn write(
         if pages.iter().any(|page| !page.versions.is_empty()) {
             due = Instant::now() + FILE_EVERY;
         }
+        output.cluster = client.transport.cluster();
         let (client, runtime, provenance) = (client.clone(), Handle::current(), provenance.try_recv().ok());
         let write = move || {
             let fetch = |sink, batches: &[(&Page, &SinkBatch)]| {

@@ -19,6 +19,10 @@ impl Origins {
         Self(text.split(',').filter_map(|origin| origin.parse().ok()).collect())
     }
 
+    pub fn first(&self) -> Option<u64> {
+        self.0.first().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -90,6 +90,11 @@ impl Transport {
         Self { http, scheme, origins: Arc::default(), token_dates: access.dates, searched_widely_at: Arc::default() }
     }
 
+    /// The identity of the cluster that has carried out its requests.
+    pub(crate) fn cluster(&self) -> Option<String> {
+        self.origins.lock().first().map(|number| number.to_string())
+    }
+
     /// By this machine's clock.
     pub(crate) fn is_token_out_of_date(&self) -> bool {
         self.token_dates.as_ref().is_some_and(|dates| !dates.contains(&baton_security::now_ms()))

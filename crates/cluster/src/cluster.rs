@@ -59,14 +59,24 @@ impl Cluster {
         let local = Arc::new(LocalMirror::new(host.clone(), fleet.me.machine.clone(), gate.clone()));
         let registry = Registry::new(fleet.clone(), gate.clone(), confirmer.clone());
         let (overlooked, progress, has_joined, feature_level, revoked) = Default::default();
-        let follower =
-            Follower { fleet: fleet.clone(), gate, local, confirmer, founders: bootstrap_expect, overlooked, progress };
+        let follower = Follower {
+            fleet: fleet.clone(),
+            gate,
+            local,
+            confirmer,
+            founders: bootstrap_expect,
+            overlooked,
+            is_foreign: false.into(),
+            progress,
+        };
         let membership = Arc::new(Membership {
             registry: registry.clone(),
             follower: follower.into(),
             has_joined,
             feature_level,
             revoked,
+            whereabouts: Default::default(),
+            pin_sightings: Default::default(),
         });
         let room = Room::new(registry.clone(), catalog_bytes);
         let submissions = Arc::new(SubmissionStore::new(registry.clone(), store.clone(), room));

@@ -4,7 +4,7 @@
 //! [incarnation](baton_catalog::Era::incarnation) whenever it starts from its disks. That is its workers' **tag**, and they talk
 //! only to those with theirs. A worker takes it from its catalog alone, and never stores it.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use baton_net::Tag;
 use parking_lot::Mutex;
@@ -38,10 +38,10 @@ impl Renewals {
 }
 
 impl Cluster {
-    /// This worker's tag. Until its catalog has answered it has none, and talks to no one.
+    /// This worker's tag. Until its catalog has answered, or if that is another cluster's, it has none, and talks to no one.
     pub fn tag(&self) -> Option<Tag> {
         let era = self.fleet.catalog.era();
-        (era.changes > 0).then_some(era.incarnation)
+        (era.changes > 0 && !self.membership.follower.is_foreign.load(Relaxed)).then_some(era.incarnation)
     }
 
     /// Asks the catalog for the tag, as a peer has shown this `other` one. Every answer carries it.

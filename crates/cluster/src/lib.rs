@@ -14,6 +14,7 @@
 //! | `index`, `lists` | which runs are active, and in what order all are listed; reading many records |
 //! | `canvass` | what can be said of a run without the catalog |
 //! | `membership`, `identity`, `drains` | which cluster this worker belongs to; who may leave it |
+//! | `site`, `restoration`, `backup_pins` | whether the cluster is a copy, or restored; the files that backups are copying |
 //! | `feature_level` | how neighbouring releases work together |
 //! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
@@ -23,6 +24,7 @@
 
 mod agenda;
 mod answer;
+mod backup_pins;
 mod canvass;
 mod cluster;
 mod crash_log;
@@ -46,6 +48,7 @@ mod pieces;
 mod registry;
 mod repair;
 mod rescue;
+mod restoration;
 mod revocations;
 mod roll_call;
 mod room;
@@ -53,6 +56,7 @@ pub mod rpc;
 pub mod run_errors;
 mod seen;
 mod shared_reads;
+mod site;
 mod sound_disks;
 mod submissions;
 
@@ -68,7 +72,7 @@ pub use crate::{
     message::{Reply, Request},
     mirrors::{
         copy::inspect_mirror,
-        layout::{MIRRORED, RESTORED},
+        layout::MIRRORED,
         message::{MirrorReply, MirrorRequest},
         state::State as CatalogState,
     },
@@ -77,6 +81,7 @@ pub use crate::{
     roll_call::RollCall,
     room::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES},
     seen::Seen,
+    site::{CatalogAddresses, Site},
     submissions::SubmissionStore,
 };
 

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_catalog::{MAX_OPERATIONS, Range, Revision, Unavailable, Watch};
-use baton_protocol::{checkpoint::FileName, listing::Label, record::RunRecord};
+use baton_protocol::{listing::Label, record::RunRecord};
 
 use crate::{
     index::{ACTIVE, DELIVERED, LISTED, WANTED, id_in, listed_key},
-    mirrors::layout::{PINNED, RUNS},
+    mirrors::layout::RUNS,
     registry::{Registry, parse},
 };
 
@@ -109,25 +109,5 @@ impl Registry {
     pub async fn page(&self, after: &str, count: usize) -> Result<Vec<RunRecord>, Unavailable> {
         let entries = self.catalog.read_one(Range::prefix(RUNS).after(&format!("{RUNS}{after}")).limit(count)).await?;
         entries.iter().map(|entry| parse(&entry.key, &entry.value)).collect()
-    }
-
-    /// See [`Registry::pin`].
-    pub(crate) async fn pinned(&self, id: &str) -> Result<Option<FileName>, Unavailable> {
-        let entry = self.catalog.get(&format!("{PINNED}{id}")).await?;
-        Ok(entry.and_then(|entry| str::from_utf8(&entry.value).ok()?.parse().ok()))
-    }
-
-    /// The ids of the runs that have a pin.
-    pub async fn pinned_ids(&self) -> Result<Vec<String>, Unavailable> {
-        Ok(self.catalog.revisions(PINNED).await?.iter().map(|(key, _)| id_in(key).to_owned()).collect())
-    }
-
-    /// Has the files of a run's checkpoint kept, though later ones replace it. With no head, lets them go.
-    pub async fn pin(&self, id: &str, head: Option<FileName>) -> Result<(), Unavailable> {
-        let key = format!("{PINNED}{id}");
-        match head {
-            Some(head) => self.catalog.put(&key, head.to_string().into()).await,
-            None => self.catalog.remove(&key).await,
-        }
     }
 }

@@ -8,9 +8,11 @@ use baton_protocol::access::Revocations;
 use parking_lot::Mutex;
 
 use crate::{
+    backup_pins::Sightings,
     mirrors::{enrolment, follow::Follower},
     registry::Registry,
     rescue,
+    site::Whereabouts,
 };
 
 /// See the module.
@@ -20,6 +22,8 @@ pub struct Membership {
     pub(crate) has_joined: Arc<Shared<bool>>,
     pub(crate) feature_level: AtomicU16,
     pub(crate) revoked: Mutex<Revocations>,
+    pub(crate) whereabouts: Whereabouts,
+    pub(crate) pin_sightings: Sightings,
 }
 
 impl Membership {

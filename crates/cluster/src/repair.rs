@@ -173,8 +173,8 @@ async fn find_garbage(
     let (mut kept, mut garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (is_named(file) || may_be_needed(&record, file)));
     if !is_deleted && !garbage.is_empty() {
-        let Ok(pinned) = cluster.registry.pinned(&run.id).await else { return (kept, None) };
-        kept.extend(garbage.extract_if(.., |file| pinned.is_some_and(|head| !file.is_after(&head))));
+        let Ok(pinned) = cluster.membership.pinned(&run.id).await else { return (kept, None) };
+        kept.extend(garbage.extract_if(.., |file| pinned.iter().any(|head| !file.is_after(head))));
     }
     // A rescue may have given versions to a run that had stopped.
     let is_current = async || {

@@ -36,6 +36,7 @@ const LOOK_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 const KEPT_ID_BYTES: usize = 100;
 /// Is in the id of such a run. A later copy may yet give it more versions.
 pub(crate) const RECOVERED: &str = "-recovered-";
+const LOST_AMENDMENT: &str = "recovered: the catalog had lost writes, and an amendment may be lost with them. `baton show` lists those that count";
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
     let (follower, mut moved_for) = (&cluster.membership.follower, BTreeSet::new());
@@ -158,7 +159,7 @@ async fn put_back(registry: &Registry, mut lost: RunRecord, submission: &Bytes) 
     loop {
         let entry = registry.get(&lost.run.id).await?;
         match &entry.record {
-            Some(now) if now.facts.submission == lost.facts.submission => match merged(now, &lost) {
+            Some(now) if now.facts.submission == lost.facts.submission => match merged_or_held(now, &lost) {
                 Some(record) => registry.swap(&entry, record).await?,
                 None => return Ok(()),
             },
@@ -176,6 +177,25 @@ fn follows(later: &RunRecord, earlier: &RunRecord) -> bool {
     later.first_order > earlier.orders
         && later.run.generation > earlier.run.generation
         && later.facts.submitted_at_ms > earlier.facts.submitted_at_ms
+}
+
+/// Two histories of a run cannot both stay. If the one that goes has an amendment of its own, the run stops and says so.
+fn merged_or_held(now: &RunRecord, lost: &RunRecord) -> Option<RunRecord> {
+    let record = merged(now, lost);
+    let mut kept = record.as_ref().unwrap_or(now).clone();
+    let has_all_of = |other: &RunRecord| {
+        let (own, other) = (&kept.amendments, &other.amendments);
+        other.earlier.is_none_or(|_| other.earlier == own.earlier)
+            && other.recent.iter().all(|it| own.recent.contains(it))
+    };
+    if kept.is_deleted() || (has_all_of(now) && has_all_of(lost)) || kept.reason.as_deref() == Some(LOST_AMENDMENT) {
+        return record;
+    }
+    tracing::warn!(run = kept.run.id, "{LOST_AMENDMENT}");
+    if kept.control(Control::Pause).is_err() && kept.reason.is_some() {
+        return record;
+    }
+    Some(RunRecord { reason: Some(LOST_AMENDMENT.into()), ..kept })
 }
 
 /// The most versions and the last order that either record of a run has, unless `now` has both.

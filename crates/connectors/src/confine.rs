@@ -123,7 +123,7 @@ pub(crate) fn check_root(root: &str) -> Result<()> {
         None => Ok(()),
         Some(allowed) => {
             let names = allowed.names.join(", ");
-            Err(InputError::path(root, format!("is not under a data root that the operator allows ({names})")))
+            Err(InputError::missing(root, format!("is not under a data root that the operator allows ({names})")))
         }
     }
 }

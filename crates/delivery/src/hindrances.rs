@@ -48,15 +48,15 @@ impl SinkWriter {
         self.worker.on_behalf_of(&run.id, &run.uid, read).await == Ok(true)
     }
 
-    /// The runs that have sinks in a database, and whether the cluster was restored. Nothing if this worker cannot tell, or may not deliver.
-    pub async fn list_runs(&self) -> Option<(Vec<RunStatus>, bool)> {
+    /// The runs that have sinks in a database. Nothing if this worker cannot tell, or may not deliver.
+    pub async fn list_runs(&self) -> Option<Vec<RunStatus>> {
         let name = self.worker.name();
         let slow = || self.note_retry_status(format!("{name} is slow to list the runs"));
         let runs = watch(self.worker.runs_to_deliver(), slow).await;
         // Afterwards, as a restore says so before it adds a run.
         match async { Ok::<_, Refusal>((runs?, self.worker.restoration().await?)) }.await {
             Ok((_, Some(restoration))) if !restoration.may_deliver => self.note_retry_status(HELD.into()),
-            Ok((runs, restoration)) => return Some((runs, restoration.is_some())),
+            Ok((runs, _)) => return Some(runs),
             Err(refusal) => self.note_retry_status(format!("{name} cannot list the runs: {refusal}")),
         }
         None

@@ -1,56 +1,126 @@
-//! Delivery from a cluster that was restored from a backup.
+//! Delivery after another cluster's: that of the original, of one that was restored from its backup, or of a copy.
 //!
-//! The original may have delivered versions that the backup lacks. The restored run computes those again, and may get other
-//! rows, if a batch has changed or an amendment is missing. So each transaction leaves a [`Receipt`] in the database, and such
-//! versions count as delivered only once their digest has proved to be the same here.
+//! The other may have delivered versions that this one computes by itself, and with other rows, if a batch has changed or an
+//! amendment is missing. So each transaction leaves a [`Receipt`] in the database, and what another cluster has delivered counts only
+//! once its digest has proved to be the same here. Where `retain` has let the first rows go, an earlier receipt stands for them.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{Version, delivery::Wanted};
+use baton_protocol::{Version, delivery::Wanted, view::RunStatus};
 use parking_lot::Mutex;
 
 use crate::{
     hindrances::page_from,
-    sink::{Receipt, Result, RetryableFailure, Run, Session},
+    sink::{Committed, Receipt, Result, RetryableFailure, Run, Session},
     sink_writer::SinkWriter,
     transaction,
 };
 
 /// Why a restored cluster delivers nothing at first.
 pub const HELD: &str =
-    "this cluster was restored from a backup; stop the original, and then run `baton allow-delivery`";
+    "this cluster was restored from a backup, or is a copy; stop the original, and then run `baton allow-delivery`";
 
-/// What a sink writer remembers of the runs of a restored cluster, by uid.
+/// The cluster that a run has come from, and the version that it had saved there.
+type Source = (String, Version);
+
+/// What a sink writer remembers for these comparisons, by uid.
 #[derive(Default)]
 pub struct Comparisons {
-    restored_at: Mutex<BTreeMap<String, Option<Version>>>,
+    sources: Mutex<BTreeMap<String, Option<Source>>>,
     /// How far the run's own rows have been digested.
-    own: Mutex<BTreeMap<String, Receipt>>,
+    own: Mutex<BTreeMap<String, (Receipt, EmptyVersions)>>,
+    /// The version of the last receipt that it has had kept.
+    kept: Mutex<BTreeMap<String, Version>>,
+}
+
+impl Comparisons {
+    /// Whether to keep the receipt for what is `delivered`. One must be kept between the oldest and the newest version of any backup,
+    /// so it is due with the first page that shows the last one to be too old.
+    pub fn is_receipt_due(&self, run: &RunStatus, delivered: Version) -> bool {
+        let serves = |kept: &Version| (run.oldest_version - 1..delivered).contains(kept);
+        has_let_go(run) && !self.kept.lock().get(&run.uid).is_some_and(serves)
+    }
+
+    pub fn note_kept_receipt(&self, run: &Run, version: Version) {
+        self.kept.lock().insert(run.uid.clone(), version);
+    }
+}
+
+/// A basis, under exclusive or, of the digests of versions without rows. A receipt that was begun without a blank copy, by
+/// release a42355aa, lacks some of those, and does not say which.
+#[derive(Clone, Default)]
+struct EmptyVersions(Vec<u64>);
+
+impl EmptyVersions {
+    /// With more, they would explain a real difference by chance.
+    const MOST: usize = 24;
+
+    fn add(&mut self, digest: u64) {
+        self.0.extend(Some(self.unexplained(digest)).filter(|&rest| rest != 0));
+    }
+
+    /// It is 0 if some of them make up the difference.
+    fn unexplained(&self, difference: u64) -> u64 {
+        self.0.iter().fold(difference, |rest, digest| rest.min(rest ^ digest))
+    }
+}
+
+/// Whether `retain` has removed any of its versions.
+pub fn has_let_go(run: &RunStatus) -> bool {
+    run.oldest_version > run.first_version()
 }
 
 impl SinkWriter {
-    /// The run's version in the backup, if it was restored and the database has later ones.
-    pub async fn restored_before(&self, run: &Run, delivered: Version) -> Result<Option<Version>> {
-        let known = self.comparisons.restored_at.lock().get(&run.uid).copied();
-        let restored_at = match known {
-            Some(known) => known,
-            None => self.worker.restored_at(&run.id).await?,
+    /// The database's receipt, if its progress is that of another cluster's delivery.
+    pub async fn foreign_receipt<'a>(&self, found: &'a Committed) -> Result<Option<&'a Receipt>> {
+        let Some(receipt) = found.receipt.as_ref().filter(|it| it.last == found.progress.version) else {
+            return Ok(None);
         };
-        self.comparisons.restored_at.lock().insert(run.uid.clone(), restored_at);
-        Ok(restored_at.filter(|&version| version < delivered))
+        Ok((receipt.cluster != self.identity().await?).then_some(receipt))
     }
 
-    /// The database's receipt, if the last delivery was another cluster's.
-    pub async fn foreign_receipt(&self, session: &dyn Session, run: &Run) -> Result<Option<Receipt>> {
-        let own = self.worker.identity()?;
-        Ok(session.receipt(run).await?.filter(|receipt| receipt.cluster != own))
+    /// How many of the versions in another cluster's receipt are this run's without a comparison.
+    pub async fn shared_versions(&self, id: &str, uid: &str, theirs: &Receipt) -> Result<Version> {
+        let source = self.source(id, uid).await?.filter(|(original, _)| *original == theirs.cluster);
+        Ok(source.map_or(0, |(_, restored_at)| restored_at.min(theirs.last)))
+    }
+
+    async fn source(&self, id: &str, uid: &str) -> Result<Option<Source>> {
+        if let Some(known) = self.comparisons.sources.lock().get(uid) {
+            return Ok(known.clone());
+        }
+        let source = self.worker.restoration().await?.map(|it| it.original).zip(self.worker.restored_at(id).await?);
+        self.comparisons.sources.lock().insert(uid.into(), source.clone());
+        Ok(source)
+    }
+
+    /// The longest receipt that begins like theirs, is known to be of this run's rows, and is followed by rows that it still has.
+    async fn known_start(&self, run: &Run, theirs: &Receipt, kept: Vec<Receipt>) -> Result<Receipt> {
+        let (own, source) = (self.identity().await?, self.source(&run.id, &run.uid).await?);
+        // No receipt covers the versions before theirs, so those must be from before this cluster's own work.
+        let cluster = source.as_ref().map_or(own, |(original, _)| original).to_owned();
+        let blank = Receipt { after: theirs.after, last: theirs.after, digest: 0, cluster };
+        let is_known = |it: &Receipt| {
+            let is_inherited =
+                source.as_ref().is_some_and(|(original, version)| it.cluster == *original && it.last <= *version);
+            it.after == theirs.after && it.last <= theirs.last && (it.cluster == own || is_inherited)
+        };
+        let receipts = kept.into_iter().chain([blank, theirs.clone()]);
+        let (start, base) =
+            (receipts.filter(is_known).max_by_key(|it| it.last), self.worker.last_removed_version(&run.id).await?);
+        start.filter(|start| start.last >= base).ok_or_else(|| incomparable(run, theirs))
     }
 
     /// Succeeds once this cluster has the very rows that the database has got from another.
-    pub async fn take_over(&self, session: &dyn Session, run: &Run, theirs: Receipt) -> Result<()> {
-        let blank = Receipt { after: theirs.after, last: theirs.after, digest: 0, cluster: self.worker.identity()? };
+    pub async fn take_over(&self, session: &dyn Session, run: &Run, theirs: &Receipt) -> Result<()> {
+        let kept = session.kept_receipts(run).await?;
+        let has_empty_versions = kept.iter().any(|blank| blank.last == theirs.after);
+        let start = self.known_start(run, theirs, kept).await?;
+        let sound = start.last.max(self.shared_versions(&run.id, &run.uid, theirs).await?);
         let begun = self.comparisons.own.lock().get(&run.uid).cloned();
-        let mut own = begun.filter(|own| own.after == theirs.after && own.last <= theirs.last).unwrap_or(blank);
+        let begun =
+            begun.filter(|(own, _)| own.after == theirs.after && (start.last..=theirs.last).contains(&own.last));
+        let (mut own, mut doubtful) = begun.unwrap_or((start, EmptyVersions::default()));
         while own.last < theirs.last {
             let page = self.worker.read(&run.id, page_from(own.last + 1)).await;
             let page = page.map_err(|refusal| RetryableFailure::unread(refusal, Wanted::Page(own.last + 1)))?;
@@ -58,26 +128,46 @@ impl SinkWriter {
                 break;
             } else if page.versions.is_empty() {
                 let reason = format!(
-                    "the original cluster has delivered up to version {}, which this run has yet to reach",
+                    "another cluster has delivered up to version {}, which this run has yet to reach",
                     theirs.last
                 );
                 return Err(RetryableFailure::Other(reason));
             }
             for saved in page.versions.iter().take_while(|saved| saved.version <= theirs.last) {
-                own.digest ^= transaction::digest(self, run, &page, saved).await?;
-                own.last = saved.version;
-                self.comparisons.own.lock().insert(run.uid.clone(), own.clone());
+                let digest = transaction::digest(self, run, &page, saved).await?;
+                if !has_empty_versions && transaction::is_empty(run, &page, saved) {
+                    doubtful.add(digest);
+                }
+                (own.last, own.digest) = (saved.version, own.digest ^ digest);
+                self.comparisons.own.lock().insert(run.uid.clone(), (own.clone(), doubtful.clone()));
             }
         }
-        if (own.last, own.digest) != (theirs.last, theirs.digest) {
+        if own.last != theirs.last || doubtful.unexplained(own.digest ^ theirs.digest) != 0 {
             return Err(RetryableFailure::Other(format!(
-                "this restored run differs from the {} versions that the original cluster has delivered. To have it delivered anew, \
-                 remove the rows with the uid {} from its tables and from baton_progress",
+                "this run differs, somewhere after version {sound}, from the {} versions that another cluster has delivered. To have \
+                 its own rows instead, remove those with the _uid {} and a _version above {sound} from its tables, and then set that \
+                 uid's version in baton_progress to {sound}",
                 theirs.last, run.uid
             )));
+        } else if own.digest != theirs.digest && doubtful.0.len() > EmptyVersions::MOST {
+            return Err(incomparable(run, theirs));
         } else if !session.begin(run, own.last, own.last).await? {
             return Err(RetryableFailure::Fenced);
         }
-        session.commit(run, &Receipt { after: own.last, digest: 0, ..own }).await
+        session.keep_receipt(run).await?;
+        session
+            .commit(
+                run,
+                &Receipt { after: own.last, last: own.last, digest: 0, cluster: self.identity().await?.into() },
+            )
+            .await
     }
+}
+
+fn incomparable(run: &Run, theirs: &Receipt) -> RetryableFailure {
+    RetryableFailure::Other(format!(
+        "another cluster has delivered up to version {}, and its receipt cannot be compared with this run. If both had the same \
+         batches and amendments, remove only the row 'receipt {}' from baton_progress, and delivery goes on",
+        theirs.last, run.uid
+    ))
 }

@@ -52,7 +52,13 @@ pub trait Session: Send + Sync {
     async fn echo(&self) -> Result<()>;
 
     /// What is committed of each of these runs, by its uid. One that was never prepared is left out.
-    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Progress>>;
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>>;
+
+    /// What the run's tables show of earlier deliveries.
+    async fn traces(&self, run: &Run) -> Result<Traces>;
+
+    /// Sets the run's progress, unless it has one.
+    async fn put_back_progress(&self, run: &Run, version: Version) -> Result<()>;
 
     /// Makes the tables, and sets the run's progress to 0, unless those are there.
     async fn prepare(&self, run: &Run, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
@@ -68,8 +74,11 @@ pub trait Session: Send + Sync {
     /// Adds the transaction's receipt to the run's. Then makes that, the rows and the progress visible and durable, all or none.
     async fn commit(&self, run: &Run, receipt: &Receipt) -> Result<()>;
 
-    /// The sum of the run's latest receipts, as far back as each has followed the one before.
-    async fn receipt(&self, run: &Run) -> Result<Option<Receipt>>;
+    /// Keeps a copy of the run's receipt as it is, within the transaction.
+    async fn keep_receipt(&self, run: &Run) -> Result<()>;
+
+    /// Those copies, and a blank one from where the receipt began. They go when a transaction does not follow the run's receipt.
+    async fn kept_receipts(&self, run: &Run) -> Result<Vec<Receipt>>;
 
     /// Ends the run's transactions in other sessions. It is called after [`RetryableFailure::Locked`], which a sink
     /// writer that has frozen or been cut off may cause.
@@ -82,6 +91,26 @@ pub struct Run {
     pub uid: String,
     pub connection: String,
     pub sinks: Vec<Delivery>,
+}
+
+/// What a database says of a run.
+#[derive(Default)]
+pub struct Committed {
+    /// The run's id, unless its progress is missing.
+    pub id: Option<String>,
+    pub progress: Progress,
+    /// The sum of the run's latest receipts, as far back as each has followed the one before.
+    pub receipt: Option<Receipt>,
+}
+
+/// Whether tables have rows of a run. Of two tables, the greater counts.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Traces {
+    None,
+    /// The role may not look.
+    Hidden,
+    /// With the newest version among them.
+    Rows(Version),
 }
 
 /// What a database has got of some versions of a run.

@@ -1,6 +1,11 @@
 //! A sink writer's work: finding the runs that the database is behind on, and bringing it up to date.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_digest::Digest;
 use baton_frontend::{Database, Worker};
@@ -13,7 +18,7 @@ use baton_protocol::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{OnceCell, watch},
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep, timeout},
 };
@@ -22,9 +27,9 @@ use crate::{
     Connection,
     hindrances::page_from,
     pool::Pool,
-    restored::Comparisons,
+    restored::{Comparisons, has_let_go},
     restraint::OpenTransactions,
-    sink::{Result, RetryableFailure, Run, Session},
+    sink::{Committed, Result, RetryableFailure, Run, Session},
     transaction,
 };
 
@@ -56,6 +61,15 @@ pub struct SinkWriter {
     echoed_at: Mutex<Option<Instant>>,
     pub open_transactions: OpenTransactions,
     pub comparisons: Comparisons,
+    identity: OnceCell<String>,
+}
+
+/// What a database is known to have of some runs, by uid.
+#[derive(Default)]
+pub struct Delivered {
+    progress: BTreeMap<String, Progress>,
+    /// Those that another cluster has delivered last.
+    foreign: BTreeSet<String>,
 }
 
 /// How much of what is saved one page has taken to the database.
@@ -78,6 +92,7 @@ impl SinkWriter {
             echoed_at: Mutex::default(),
             open_transactions: OpenTransactions::default(),
             comparisons: Comparisons::default(),
+            identity: OnceCell::new(),
             last_failure: Default::default(),
         })
     }
@@ -87,13 +102,13 @@ impl SinkWriter {
         let (mut tasks, taken_over_at) = (JoinSet::new(), Instant::now());
         let mut under_way = BTreeMap::<String, AbortHandle>::new();
         loop {
-            let Some((mut runs, is_restored)) = self.list_runs().await else {
+            let Some(mut runs) = self.list_runs().await else {
                 sleep(IDLE_PAUSE).await;
                 continue;
             };
             runs.iter_mut().for_each(|run| run.deliveries.retain(|it| it.connection == self.connection.name));
             runs.retain(|run| !run.deliveries.is_empty());
-            let behind = self.find_behind(&runs, is_restored).await;
+            let behind = self.find_behind(&runs).await;
 
             while let Some(ended) = tasks.try_join_next() {
                 assert!(!ended.is_err_and(|error| error.is_panic()), "a delivery has broken an invariant");
@@ -110,8 +125,30 @@ impl SinkWriter {
         }
     }
 
-    /// It also fails if rows would not get to the database. For `after`, see [`Pool::lend`].
-    pub async fn progress(&self, uids: &[&str], after: Option<Instant>) -> Result<BTreeMap<String, Progress>> {
+    /// The cluster's, as receipts have it.
+    pub async fn identity(&self) -> Result<&str> {
+        Ok(self
+            .identity
+            .get_or_try_init(|| async { self.worker.site().await.map(|site| site.identity.clone()) })
+            .await?)
+    }
+
+    /// What another cluster has added does not count until it has been compared. For `after`, see [`Pool::lend`].
+    pub async fn progress(&self, uids: &[&str], after: Option<Instant>) -> Result<Delivered> {
+        let mut delivered = Delivered::default();
+        for (uid, mut found) in self.committed(uids, after).await? {
+            let Some(id) = &found.id else { continue };
+            if let Some(theirs) = self.foreign_receipt(&found).await? {
+                found.progress.version = self.shared_versions(id, &uid, theirs).await?;
+                delivered.foreign.insert(uid.clone());
+            }
+            delivered.progress.insert(uid, found.progress);
+        }
+        Ok(delivered)
+    }
+
+    /// It also fails if rows would not get to the database.
+    async fn committed(&self, uids: &[&str], after: Option<Instant>) -> Result<BTreeMap<String, Committed>> {
         let ask = |session: Box<dyn Session>| async move {
             let progress = session.progress(&self.connection.name, uids).await?;
             if self.echoed_at.lock().is_none_or(|at| at.elapsed() >= ECHO_GAP) {
@@ -131,12 +168,18 @@ impl SinkWriter {
     }
 
     /// Asks the database, and reports what it says.
-    async fn find_behind<'a>(&self, runs: &'a [RunStatus], is_restored: bool) -> Vec<&'a RunStatus> {
-        let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.delivered(runs, is_restored).await };
-        let Ok(mut delivered) = found.map_err(|failure| self.note_retry_status(failure.to_string())) else {
+    async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
+        let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
+        let found = if runs.is_empty() { Ok(Delivered::default()) } else { self.progress(&uids, None).await };
+        let Ok(Delivered { progress, foreign }) = found.map_err(|failure| self.note_retry_status(failure.to_string()))
+        else {
             return Vec::new();
         };
-        let is_behind = |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version;
+        let mut delivered = Progress::versions(&progress);
+        // A cluster that is restored from this one could not compare a third's receipt for rows that are gone.
+        let needs_takeover = |run: &RunStatus| foreign.contains(&run.uid) && has_let_go(run);
+        let is_behind =
+            |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version || needs_takeover(run);
         let behind = Vec::from_iter(runs.iter().filter(is_behind));
         if delivered.len() > MAX_REPORTED_RUNS {
             // A report that leaves runs out is exactly full. By that a status knows to ask the database about them.
@@ -153,25 +196,6 @@ impl SinkWriter {
             std::mem::replace(report, now) != *report
         });
         behind
-    }
-
-    /// How far each run is delivered. What the original of a restored cluster has added does not count until it has been compared.
-    async fn delivered(&self, runs: &[RunStatus], is_restored: bool) -> Result<BTreeMap<String, Version>> {
-        let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
-        let mut versions = Progress::versions(&self.progress(&uids, None).await?);
-        for run in if is_restored { runs } else { &[] } {
-            let run = &self.run_of(run);
-            let ask = |session: Box<dyn Session>| async move {
-                self.foreign_receipt(&*session, run).await.map(|it| (session, it))
-            };
-            if let Some(version) = versions.get_mut(&run.uid)
-                && let Some(restored_at) = self.restored_before(run, *version).await?
-                && self.monitor.lend(&*self.connection.sink, None, ask).await?.is_some()
-            {
-                *version = restored_at;
-            }
-        }
-        Ok(versions)
     }
 
     fn run_of(&self, run: &RunStatus) -> Run {
@@ -218,12 +242,13 @@ impl SinkWriter {
             session.abort_others(run).await?;
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
-        let delivered = session.progress(&run.connection, &[&run.uid]).await?.get(&run.uid).map_or(0, |it| it.version);
-        if self.restored_before(run, delivered).await?.is_some()
-            && let Some(theirs) = self.foreign_receipt(&*session, run).await?
-        {
+        let found = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or_default();
+        if let Some(theirs) = self.foreign_receipt(&found).await? {
             return self.take_over(&*session, run, theirs).await.map(|()| (session, Sent::Part));
+        } else if found.id.is_none() && transaction::recover_progress(&*session, run, found.receipt.as_ref()).await? {
+            return Ok((session, Sent::Part));
         }
+        let delivered = found.progress.version;
         let wanted = Wanted::Page(delivered + 1);
         let page = match self.read(run, &wanted, self.worker.read(&run.id, page_from(delivered + 1))).await {
             Ok(page) if page.status.uid == run.uid => page,
@@ -248,7 +273,7 @@ impl Database for SinkWriter {
         let ask = async move {
             let uids = Vec::from_iter(uids.iter().map(String::as_str));
             let found = timeout(QUESTION_TIME, self.progress(&uids, Some(asked_at))).await;
-            found.unwrap_or(Err(RetryableFailure::Timeout)).map_err(|failure| failure.to_string())
+            found.unwrap_or(Err(RetryableFailure::Timeout)).map(|it| it.progress).map_err(|failure| failure.to_string())
         };
         ask.boxed()
     }

@@ -12,7 +12,7 @@ use baton_protocol::{
 
 use crate::{
     sandboxed::Encoded,
-    sink::{KINDS, Origin, Receipt, Result, RetryableFailure, Run, Session},
+    sink::{KINDS, Origin, Receipt, Result, RetryableFailure, Run, Session, Traces},
     sink_writer::SinkWriter,
 };
 
@@ -33,18 +33,27 @@ pub async fn write(
     let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
     // Each time, as a table may have been dropped.
     session.prepare(run, &tables).await?;
+    let mut skipped = 0;
     for (saved, expected) in page.versions.iter().zip(page.status.first_version().max(delivered + 1)..) {
         assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
-        let is_empty = positions.iter().all(|&position| saved.sinks[position].is_empty());
-        if is_empty && page.versions.last().is_some_and(|last| last.version > saved.version) {
+        if is_empty(run, page, saved) && page.versions.last().is_some_and(|last| last.version > saved.version) {
+            skipped ^= digest(writer, run, page, saved).await?;
             continue;
         }
         if !session.begin(run, delivered, saved.version).await? {
             return Err(RetryableFailure::Fenced);
         }
         let _open = writer.open_transactions.add(&run.uid, delivered);
-        let mut receipt =
-            Receipt { after: delivered, last: saved.version, digest: 0, cluster: writer.worker.identity()? };
+        let keeps_receipt = writer.comparisons.is_receipt_due(&page.status, delivered);
+        if keeps_receipt {
+            session.keep_receipt(run).await?;
+        }
+        let mut receipt = Receipt {
+            after: delivered,
+            last: saved.version,
+            digest: std::mem::take(&mut skipped),
+            cluster: writer.identity().await?.into(),
+        };
         for ((sink, schema), &position) in tables.iter().zip(&positions) {
             let mut of_rows = 0;
             for batch in &saved.sinks[position] {
@@ -54,9 +63,29 @@ pub async fn write(
             receipt.digest ^= in_sink(position, saved.version, of_rows);
         }
         writer.write(run, saved.version, session.commit(run, &receipt)).await?;
+        if keeps_receipt {
+            writer.comparisons.note_kept_receipt(run, delivered);
+        }
         delivered = saved.version;
     }
     Ok(())
+}
+
+/// For a run that has no progress in the database. Gives whether it had one, which its `receipt` has now put back. It fails if rows
+/// might come twice.
+pub async fn recover_progress(session: &dyn Session, run: &Run, receipt: Option<&Receipt>) -> Result<bool> {
+    let version = match (session.traces(run).await?, receipt) {
+        (Traces::None, _) | (Traces::Hidden, None) => return Ok(false),
+        (Traces::Rows(newest), Some(receipt)) if newest <= receipt.last => {
+            return session.put_back_progress(run, receipt.last).await.map(|()| true);
+        }
+        (Traces::Rows(version), _) | (Traces::Hidden, Some(&Receipt { last: version, .. })) => version,
+    };
+    let Run { id, uid, connection, .. } = run;
+    Err(RetryableFailure::Other(format!(
+        "baton_progress lacks this run's row, though at least {version} versions were delivered. Put it back, with the last \
+         version that must not come again: ('{uid}', '{connection}', '{id}', {version})"
+    )))
 }
 
 /// What the receipt for one version of the page would have.
@@ -73,6 +102,10 @@ pub async fn digest(writer: &SinkWriter, run: &Run, page: &Page, saved: &SavedVe
         digest ^= in_sink(position, saved.version, of_rows);
     }
     Ok(digest)
+}
+
+pub fn is_empty(run: &Run, page: &Page, saved: &SavedVersion) -> bool {
+    positions(run, page).iter().all(|&position| saved.sinks[position].is_empty())
 }
 
 /// Digests are combined by XOR, so two sinks with the same rows must have different ones. It leaves the sign's bit free.

@@ -185,7 +185,9 @@ impl Worker {
             let record = entry.live().filter(|record| record.run == run)?;
             let (reports, uid) = (confirmed_reports(&self.parts, record).await.ok()?, record.status().uid);
             let has = |report: &Report| report.delivered.get(&uid).copied().filter(|_| report.retry_status.is_none());
-            reports.values().map(has).min()?
+            // What has come from another cluster is needed to compare the rows that it has delivered since.
+            let restored_at = self.restored_at(&run.id).await.ok()?;
+            reports.values().map(has).min()?.filter(|&version| Some(version) > restored_at)
         };
         ask.await.unwrap_or(0)
     }

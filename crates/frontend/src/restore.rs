@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_cluster::RESTORED;
 use baton_coordinator::consider;
 use baton_protocol::{
     Digest, Version,
-    backup::{ClusterFacts, Restoration},
+    backup::{BackupName, ClusterFacts, Handover, Restoration},
     checkpoint::{FileName, ID_RULE, RunKey, is_valid_id},
     record::RunRecord,
     view::Refusal,
@@ -63,16 +62,20 @@ impl Uploads {
 }
 
 impl Worker {
-    /// Stops all deliveries, and takes over the revocations. The cluster must be new, or be restored from the same one.
-    pub async fn begin_restore(&self, ClusterFacts { cluster, revoked }: ClusterFacts) -> Result<(), Refusal> {
-        let first_run = self.parts.registry.page("", 1).await.map_err(unavailable)?;
-        let is_resumed = self.restoration().await?.is_some_and(|earlier| earlier.original == cluster);
-        if cluster == self.identity()? || !(is_resumed || first_run.is_empty()) {
-            return Err(Refusal::Invalid(
+    /// Takes over the revocations, and stops the deliveries of a new cluster. Any other must have been restored from the same one.
+    pub async fn begin_restore(&self, facts: ClusterFacts, backup: Option<BackupName>) -> Result<(), Refusal> {
+        let (ClusterFacts { cluster, revoked, .. }, is_new) = (facts, self.has_had_no_run().await?);
+        let is_own = cluster == self.identity()? || cluster == self.site().await?.identity;
+        self.change_restoration(|earlier| match earlier.filter(|earlier| earlier.original == cluster) {
+            Some(earlier) if !is_own => {
+                Ok(Restoration { backup: backup.max(earlier.backup.filter(|_| !is_new)), ..earlier })
+            }
+            None if is_new && !is_own => Ok(Restoration { original: cluster.clone(), may_deliver: false, backup }),
+            _ => Err(Refusal::Invalid(
                 "this cluster has been used; start a new one, on empty folders, and restore into that".into(),
-            ));
-        }
-        self.set_restoration(Restoration { original: cluster, may_deliver: false }).await?;
+            )),
+        })
+        .await?;
         for (name, up_to_ms) in revoked {
             self.revoke(&name, up_to_ms).await?;
         }
@@ -92,54 +95,94 @@ impl Worker {
         self.parts.store.put(&run, name, contents.into()).await.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
-    /// Adds a run whose files have been restored. One that was added before stays as it is, and this gives `false` if that is deleted.
-    pub async fn restore_run(&self, record: RunRecord) -> Result<bool, Refusal> {
-        let (parts, record) = (&self.parts, record.restored());
+    /// Adds a run whose files have been restored. One that was added before stays as it is: this gives `false` if that is deleted, and
+    /// fails if it was added from an older record.
+    pub async fn restore_run(&self, original: RunRecord) -> Result<bool, Refusal> {
+        let (parts, record) = (&self.parts, original.clone().restored());
         require_valid(&record.run)?;
         self.restoration().await?.ok_or_else(not_restored)?;
         let (run, id) = (&record.run, &record.run.id);
         loop {
             let entry = parts.registry.get(id).await.map_err(unavailable)?;
             if let Some(found) = &entry.record {
-                if found.facts.submission != record.facts.submission {
-                    return Err(Refusal::Invalid(format!("another run has had the id {id} in this cluster")));
-                } else if found.wants_coordinator() {
+                let is_there = stands_for(found, parts.registry.handover(id).await.map_err(unavailable)?, &record)?;
+                if found.wants_coordinator() {
                     consider(&parts.coordinator, id);
                 }
-                return parts.registry.confirm(found).await.map(|()| !found.is_deleted()).map_err(unavailable);
+                return parts.registry.confirm(found).await.map(|()| is_there).map_err(unavailable);
             }
             let lacking =
                 |missing| Refusal::Unavailable(format!("a file of run {id} has not been restored: {missing}"));
             let submission = parts.store.get(run, record.submission_file()).await.map_err(lacking)?;
             parts.stored_submissions.save(&record, &submission).await.map_err(Refusal::Unavailable)?;
             self.check_permission().await?;
+            parts.registry.note_handover(&original).await.map_err(unavailable)?;
             parts.registry.create(&entry, record.clone(), &submission).await.map_err(unavailable)?;
         }
     }
 
-    /// Lets a restored cluster deliver to databases.
+    /// Lets a restored or copied cluster deliver to databases.
     pub async fn allow_delivery(&self) -> Result<(), Refusal> {
-        let restoration = self.restoration().await?.ok_or_else(not_restored)?;
-        self.set_restoration(Restoration { may_deliver: true, ..restoration }).await
+        self.change_restoration(|held| Ok(Restoration { may_deliver: true, ..held.ok_or_else(not_restored)? })).await
     }
 
-    /// `None` unless this cluster was restored from a backup.
+    /// `None` unless this cluster was restored from a backup, or is a copy.
     pub async fn restoration(&self) -> Result<Option<Restoration>, Refusal> {
-        let Some(entry) = self.parts.registry.catalog.get(RESTORED).await.map_err(unavailable)? else {
-            return Ok(None);
-        };
-        serde_json::from_slice(&entry.value)
-            .map_err(|error| Refusal::Unavailable(format!("cannot read `{RESTORED}`: {error}")))
+        self.site().await?;
+        Ok(self.parts.registry.restoration().await.map_err(unavailable)?.unzip().0)
     }
 
-    /// See [`RunRecord::restored_at`].
+    /// The newest backup that this cluster may have runs from.
+    pub async fn restored_backup(&self) -> Result<Option<BackupName>, Refusal> {
+        let is_new = self.has_had_no_run().await?;
+        Ok(self.restoration().await?.and_then(|restoration| restoration.backup).filter(|_| !is_new))
+    }
+
+    /// If the run has come from another cluster: the version that it had saved there.
     pub async fn restored_at(&self, id: &str) -> Result<Option<Version>, Refusal> {
-        Ok(self.parts.registry.get(id).await.map_err(unavailable)?.live().and_then(|record| record.restored_at))
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let Some(record) = entry.live() else { return Ok(None) };
+        let handover = self.parts.registry.handover(id).await.map_err(unavailable)?;
+        Ok(handover.filter(|it| it.uid == record.facts.submission).map(|it| it.version).or(record.restored_at))
     }
 
-    async fn set_restoration(&self, restoration: Restoration) -> Result<(), Refusal> {
-        let value = serde_json::to_vec(&restoration).expect("it is plain data");
-        self.parts.registry.catalog.put(RESTORED, value.into()).await.map_err(unavailable)
+    /// The newest version that `retain` has let go, or 0.
+    pub async fn last_removed_version(&self, id: &str) -> Result<Version, Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        Ok(entry.live().and_then(|record| record.oldest).map_or(0, |oldest| oldest.head.version))
+    }
+
+    async fn has_had_no_run(&self) -> Result<bool, Refusal> {
+        Ok(self.parts.registry.page("", 1).await.map_err(unavailable)?.is_empty())
+    }
+
+    async fn change_restoration(
+        &self,
+        change: impl Fn(Option<Restoration>) -> Result<Restoration, Refusal>,
+    ) -> Result<(), Refusal> {
+        self.site().await?;
+        loop {
+            let (found, revision) = self.parts.registry.restoration().await.map_err(unavailable)?.unzip();
+            if self.parts.registry.swap_restoration(revision, &change(found)?).await.map_err(unavailable)? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Whether the run that was `found` under an id is that of the backup, and not deleted. It fails if the backup has more.
+fn stands_for(found: &RunRecord, handover: Option<Handover>, backed_up: &RunRecord) -> Result<bool, Refusal> {
+    let (id, is_same) = (&found.run.id, found.facts.submission == backed_up.facts.submission);
+    let is_as_new =
+        handover.map_or(is_same && found.restored_at == backed_up.restored_at, |it| it.sequence >= backed_up.sequence);
+    let has_all = is_as_new && found.orders >= backed_up.orders && found.saved_version() >= backed_up.saved_version();
+    match is_same {
+        true if has_all || found.is_deleted() => Ok(!found.is_deleted()),
+        true => Err(Refusal::Invalid(format!(
+            "this cluster has run {id} from an older backup, and may have gone on with it; restore into a new cluster"
+        ))),
+        false if is_as_new => Ok(false),
+        false => Err(Refusal::Invalid(format!("another run has had the id {id} in this cluster"))),
     }
 }
 

@@ -1,6 +1,6 @@
 //! What clients ask about the workers.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_cluster::{Reply, Request};
 use baton_protocol::{
@@ -58,10 +58,20 @@ impl Worker {
         self.parts.membership.identity()
     }
 
-    /// The same, as tokens, backups and databases have it.
+    /// The same, as tokens have it.
     pub fn identity(&self) -> Result<String, Refusal> {
         let unknown = || Refusal::Unavailable("this worker has not joined the cluster yet".into());
         self.cluster_identity().map(|number| number.to_string()).ok_or_else(unknown)
+    }
+
+    /// See [`Membership::set_catalog_addresses`](baton_cluster::Membership::set_catalog_addresses).
+    pub fn set_catalog_addresses(&self, own: BTreeSet<String>, originals: BTreeSet<String>) {
+        self.parts.membership.set_catalog_addresses(baton_cluster::CatalogAddresses { own, originals });
+    }
+
+    /// See [`Membership::site`](baton_cluster::Membership::site).
+    pub async fn site(&self) -> Result<Arc<baton_cluster::Site>, Refusal> {
+        self.parts.membership.site().await.map_err(unavailable)
     }
 
     /// How many workers this one has heard of that have not left. It asks no one.
@@ -72,7 +82,8 @@ impl Worker {
     /// Where every worker is that is not gone. Unlike [`Worker::workers`] it calls none of them, so every follower may ask.
     pub async fn worker_addresses(&self) -> Result<Vec<WorkerAddress>, Refusal> {
         let members = self.parts.fleet.refresh().await.map_err(unavailable)?;
-        let present = members.iter().filter(|member| !member.gone);
+        let site = self.site().await?;
+        let present = members.iter().filter(|member| !member.gone && !site.strangers.contains(&member.life));
         Ok(present.map(|it| WorkerAddress { host: it.host.clone(), address: it.address.clone() }).collect())
     }
 

@@ -30,6 +30,13 @@ pub struct Position {
     pub number: u64,
 }
 
+impl Position {
+    /// Whether a copy that ends here has all of `batch`.
+    pub fn covers(self, batch: Self) -> bool {
+        self.term == batch.term && self >= batch
+    }
+}
+
 /// All that the rule needs to know of a batch, or of a copy that ends with it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Header<N: Ord> {

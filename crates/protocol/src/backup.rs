@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_mirror::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Digest, Version,
     checkpoint::{FileName, RunKey},
     record::RunRecord,
 };
@@ -19,6 +21,27 @@ pub struct ClusterFacts {
     pub cluster: String,
     /// For each name, the moment up to which its tokens are revoked.
     pub revoked: BTreeMap<String, u64>,
+    /// A worker below feature level 12 does not tell it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub descent: Option<Descent>,
+}
+
+/// What tells a cluster from others that have grown out of copies of the same folders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descent {
+    /// A random number for the addresses at which its catalog runs.
+    pub site: u64,
+    /// The catalog's last confirmed batch.
+    pub newest: Position,
+    /// The last that it has of each earlier term.
+    pub earlier: BTreeSet<Position>,
+}
+
+impl Descent {
+    /// Whether the catalog has all that it had with this batch.
+    pub fn includes(&self, batch: Position) -> bool {
+        self.earlier.iter().chain([&self.newest]).any(|last| last.covers(batch))
+    }
 }
 
 /// One run as of one saved version. A client passes the record on as it is, as it may be of a later release.
@@ -43,16 +66,44 @@ pub struct BackupPage<R = RunRecord> {
     pub next_after: Option<String>,
 }
 
-/// What the catalog of a restored cluster says of that.
+/// What the catalog of a restored or copied cluster says of that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restoration {
     /// The identity of the cluster that was backed up.
     pub original: String,
     /// Whether the operator has allowed deliveries to databases.
     pub may_deliver: bool,
+    /// The newest of the backups that a restore was begun from.
+    #[serde(default)]
+    pub backup: Option<BackupName>,
+}
+
+/// Names one backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BackupName {
+    /// Its number in its place.
+    pub number: u64,
+    /// The digest of its list of runs.
+    pub contents: Digest,
+}
+
+/// How far a run had come in the original cluster, when this one took it over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    /// The run's uid.
+    pub uid: Digest,
+    /// The [`RunRecord::sequence`] there.
+    pub sequence: u64,
+    /// Its newest saved version.
+    pub version: Version,
 }
 
 impl RunRecord {
+    /// For a cluster that takes over this very record.
+    pub fn handover(&self) -> Handover {
+        Handover { uid: self.facts.submission, sequence: self.sequence, version: self.saved_version() }
+    }
+
     /// The same run in another cluster, where it goes on from its saved version.
     pub fn restored(mut self) -> Self {
         if self.coordinator.is_some() || self.has_reservation {

@@ -23,7 +23,7 @@ pub struct RunQuery {
     pub phase: Option<Phase>,
     /// Only those that have not ended.
     pub active: bool,
-    /// Only those that ended before this moment, in milliseconds since 1970.
+    /// Only those that are known to have ended before this moment, in milliseconds since 1970.
     pub ended_before_ms: Option<u64>,
 }
 
@@ -49,7 +49,7 @@ impl RunStatus {
         format!("{}:{}", self.submitted_at_ms, self.id)
     }
 
-    /// A run of disk format 8 does not say when it ended, so its submission stands for that.
+    /// A run of disk format 8 does not say when it ended, so its label has the earliest moment that it could have.
     pub fn label(&self) -> Label {
         let ended = self.phase.has_ended().then(|| (self.phase, self.ended_at_ms.unwrap_or(self.submitted_at_ms)));
         Label { owner: self.owner.clone(), name: self.name.clone(), ended }
@@ -77,6 +77,7 @@ impl RunQuery {
 
     /// Whether this one is, on some page.
     pub fn wants(&self, run: &RunStatus) -> bool {
-        self.may_want(&run.label()) && self.phase.is_none_or(|phase| phase == run.phase)
+        let is_end_known = self.ended_before_ms.is_none() || run.ended_at_ms.is_some();
+        is_end_known && self.may_want(&run.label()) && self.phase.is_none_or(|phase| phase == run.phase)
     }
 }

@@ -7,15 +7,16 @@ use serde_json::json;
 
 use crate::{
     args::ClusterArgs,
+    node::keep_files_private,
     show::{self, Format},
 };
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// A folder on this machine, or s3://bucket/prefix. What earlier backups have put there is not copied again
+    /// A folder on this machine, or s3://bucket/prefix. What earlier backups have put there is read back, and copied again only if it is damaged
     #[arg(long, value_name = "PLACE")]
     to: String,
-    /// If every run was backed up, remove all but the newest N backups from PLACE [default: remove none]
+    /// If every run was backed up, remove the backups that are older than the newest N complete ones [default: remove none]
     #[arg(long, value_name = "N")]
     keep: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
@@ -36,9 +37,13 @@ pub struct RestoreArgs {
 }
 
 pub async fn backup(args: BackupArgs, format: Format) -> Result<()> {
+    keep_files_private();
     let outcome = baton_backup::back_up(&args.cluster.client()?, &Place::create(&args.to)?, args.keep).await?;
     if !outcome.removed_backups.is_empty() {
         show::note(format_args!("{} removed", show::count(outcome.removed_backups.len(), "older backup")));
+    }
+    for (number, reason) in &outcome.doubtful_backups {
+        show::note(format_args!("backup {number} stays: {reason}"));
     }
     report(outcome, "backed up", format)
 }
@@ -46,7 +51,7 @@ pub async fn backup(args: BackupArgs, format: Format) -> Result<()> {
 pub async fn restore(args: RestoreArgs, format: Format) -> Result<()> {
     let outcome = baton_backup::restore(&args.cluster.client()?, &Place::open(&args.from)?, args.backup).await?;
     for id in &outcome.deleted_runs {
-        show::note(format_args!("{id} has been deleted since it was restored, and stays so"));
+        show::note(format_args!("{id} has been deleted since this backup, and stays so"));
     }
     show::note("this cluster delivers to no database until `baton allow-delivery`; stop the original before that");
     report(outcome, "restored", format)

@@ -1,6 +1,6 @@
 //! `delete`.
 
-use std::pin::pin;
+use std::{cell::Cell, future::ready, pin::pin};
 
 use anyhow::{Result, ensure};
 use baton_client::{Client, Error};
@@ -26,7 +26,7 @@ pub struct Args {
     /// Only if the run has this `uid`, as `baton status --json` shows it, and is not a later one with the same id
     #[arg(long)]
     uid: Option<String>,
-    /// Every run of yours that ended longer ago than this, such as 90d or 12h. An admin deletes everyone's
+    /// Every run of yours that ended longer ago than this, such as 90d or 12h. An admin deletes everyone's. One whose end has no date stays
     #[arg(long, value_name = "AGE", value_parser = parse_seconds, conflicts_with_all = ["id", "uid"])]
     ended_before: Option<u64>,
     /// Only list the runs that --ended-before would delete
@@ -53,7 +53,12 @@ async fn delete_old(client: &Client, args: &Args, format: Format) -> Result<()> 
     // One fast clock must not make runs old.
     let moment_ms = caller.now_ms.min(baton_security::now_ms()).saturating_sub(age_s.saturating_mul(1000));
     let owner = caller.name.filter(|_| !caller.admin);
-    let runs = client.runs(RunQuery { ended_before_ms: Some(moment_ms), owner, ..RunQuery::default() });
+    let (query, undated) =
+        (RunQuery { after: Some(format!("{moment_ms}:")), owner, ..RunQuery::default() }, Cell::new(0u64));
+    let runs = client.runs(query).try_filter(|run| {
+        undated.set(undated.get() + u64::from(run.phase.has_ended() && run.ended_at_ms.is_none()));
+        ready(RunQuery { ended_before_ms: Some(moment_ms), ..RunQuery::default() }.wants(run))
+    });
     let delete = async |run: RunStatus| {
         Ok((if args.dry_run { Ok(()) } else { client.delete(&run.id, Some(&run.uid), args.force).await }, run.id))
     };
@@ -73,6 +78,10 @@ async fn delete_old(client: &Client, args: &Args, format: Format) -> Result<()> 
         }
     }
     show::note(format_args!("{} {}", show::count(deleted, "run"), verdict(!args.dry_run)));
+    if undated.get() > 0 {
+        let runs = show::count(undated.get(), "run");
+        show::note(format_args!("{runs} ended under a release that noted no date, and can only be deleted by id"));
+    }
     ensure!(kept == 0, "{} could not be deleted", show::count(kept, "run"));
     Ok(())
 }

@@ -7,10 +7,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use arrow::{
-    datatypes::{DataType, Fields},
+    array::AsArray,
+    datatypes::{DataType, Fields, Int64Type},
     row::{RowConverter, SortField},
 };
-use baton_protocol::Digest;
+use baton_protocol::{Digest, Version};
 use baton_types::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use serde_json::json;
@@ -32,11 +33,7 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
     for kind in kinds.iter().filter(|kind| kind.is_dir()) {
         for table in entries(kind)? {
             hasher.update(table.strip_prefix(&args.out)?.as_os_str().as_encoded_bytes());
-            let mut columns = String::new();
-            for file in entries(&table)? {
-                rows += add_rows(&file, &mut columns, &mut hasher)
-                    .with_context(|| format!("cannot read {}", file.display()))?;
-            }
+            rows += add_table(&table, Version::MAX, &mut hasher)?;
         }
     }
     let digest = Digest(hasher.digest128());
@@ -44,9 +41,23 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
     Ok(())
 }
 
+/// That of the rows in a table's folder up to a version, unless there are none.
+pub fn of_table(table: &Path, last: Version) -> Result<Option<Digest>> {
+    let mut hasher = Xxh3::new();
+    Ok((add_table(table, last, &mut hasher)? > 0).then(|| Digest(hasher.digest128())))
+}
+
+fn add_table(table: &Path, last: Version, hasher: &mut Xxh3) -> Result<usize> {
+    let mut columns = String::new();
+    let add = |file: &PathBuf| {
+        add_rows(file, last, &mut columns, hasher).with_context(|| format!("cannot read {}", file.display()))
+    };
+    entries(table)?.iter().map(add).sum()
+}
+
 /// Row by row, as where one file ends and the next begins depends on timing. Values count in the types that
 /// the run gave them, so the digest does not depend on how a release of Baton writes those types to Parquet. `columns` describes those of the file before.
-fn add_rows(file: &Path, columns: &mut String, hasher: &mut Xxh3) -> Result<usize> {
+fn add_rows(file: &Path, last: Version, columns: &mut String, hasher: &mut Xxh3) -> Result<usize> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
     let mut footer = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     let schema = match footer.find(|pair| pair.key == PLAN_SCHEMA_KEY).and_then(|pair| pair.value.as_deref()) {
@@ -62,6 +73,11 @@ fn add_rows(file: &Path, columns: &mut String, hasher: &mut Xxh3) -> Result<usiz
     let (converter, mut rows) = (RowConverter::new(fields.collect())?, 0);
     for batch in reader.build()? {
         let batch = batch?;
+        let versions = batch.column_by_name("_version").and_then(|column| column.as_primitive_opt::<Int64Type>());
+        let batch = batch.slice(
+            0,
+            versions.map_or(batch.num_rows(), |it| it.values().partition_point(|it| it.unsigned_abs() <= last)),
+        );
         let columns = batch.columns().iter().zip(schema.fields());
         let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
         converter

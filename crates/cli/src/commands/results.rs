@@ -5,12 +5,12 @@ use std::{
     time::Instant,
 };
 
-use anyhow::Result;
-use baton_client::{Download, Output, Until};
+use anyhow::{Result, ensure};
+use baton_client::{Client, Download, Output, Until};
 use baton_protocol::view::RunStatus;
 use serde_json::json;
 
-use super::fail_if_cut_short;
+use super::{digest, fail_if_cut_short};
 use crate::{
     args::RunArgs,
     show::{self, Format, Progress},
@@ -31,15 +31,43 @@ pub struct Args {
 pub async fn results(args: Args, format: Format) -> Result<()> {
     let began = Instant::now();
     let (client, id) = (args.run.cluster.client()?, &args.run.id);
-    let output = Output::open(&args.out, id)?;
-    let (until, mut progress) =
-        if args.follow { (Until::End, Progress::new()) } else { (Until::Saved, Progress::quiet()) };
-    let download = client.download(id, output, until, move |event| progress.show(event)).await?;
-    let outcome = Outcome::of(download, began).await?;
+    let fetch = async |output| {
+        let (until, mut progress) =
+            if args.follow { (Until::End, Progress::new()) } else { (Until::Saved, Progress::quiet()) };
+        Outcome::of(client.download(id, output, until, move |event| progress.show(event)).await?, began).await
+    };
+    let mut outcome = fetch(Output::open(&args.out, id)?).await;
+    if outcome.is_err()
+        && let Ok(mut output) = Output::open(&args.out, id)
+        && client.is_foreign(&mut output)
+    {
+        require_same_rows(&client, id, &args.out, &output).await?;
+        output.forget_cluster();
+        outcome = fetch(output).await;
+    }
+    let outcome = outcome?;
     match outcome.report(&args.out, format) {
         // Only what has been released was asked for, and all of that is written.
         Err(cut_short) if !args.follow => show::note(cut_short),
         reported => reported?,
+    }
+    Ok(())
+}
+
+/// A restored run may have other rows than its original had. So all that it has is fetched, and compared with the folder.
+async fn require_same_rows(client: &Client, id: &str, out: &Path, output: &Output) -> Result<()> {
+    let fresh = tempfile::tempdir()?;
+    let (status, _) =
+        client.download(id, Output::open(fresh.path(), id)?, Until::Saved, |_| ()).await?.written().await?;
+    for (table, last) in output.last_versions() {
+        let (theirs, own) = (out.join(&table), fresh.path().join(&table));
+        ensure!(
+            last <= status.saved_version
+                && own.exists()
+                && digest::of_table(&theirs, last)? == digest::of_table(&own, last)?,
+            "{} holds {table} up to version {last} from another cluster, and this one does not have the same rows; choose another --out",
+            out.display()
+        );
     }
     Ok(())
 }

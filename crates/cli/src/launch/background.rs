@@ -26,6 +26,7 @@ use super::{
 use crate::{
     exposure::{AllowData, Insecure},
     interrupt::Interrupt,
+    originals,
     quota::QuotaArgs,
     restrict::Restrict,
     show,
@@ -96,6 +97,10 @@ impl Background {
         }
         show::note(format_args!("this is a copy of {}, so it becomes a cluster of its own", former.display()));
         let has_etcd = file.catalog.starts_with("etcd://");
+        for Started { node, .. } in file.with_role(Role::Worker).filter(|it| it.node.dir.exists()) {
+            let noted = originals::note(&node.dir, &originals::addresses_in(&file.catalog));
+            noted.with_context(|| format!("cannot use the folder {}", node.dir.display()))?;
+        }
         for Started { node, process } in &mut file.nodes {
             (node.address, *process) = (ports.take(node.role.ports(has_etcd))?, Process::NONE);
         }

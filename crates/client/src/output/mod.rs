@@ -59,6 +59,8 @@ pub struct Output {
     own: Folder,
     drafts: Folder,
     owner: Option<Owner>,
+    /// The one that the pages come from.
+    pub(crate) cluster: Option<String>,
     /// The run whose output goes as soon as the new one is known to exist.
     replaced: Option<Owner>,
     tables: Vec<Table>,
@@ -98,7 +100,18 @@ impl Output {
         let _lock = wait_for_lock(own.lock_file("lock")?, path)?;
         own.remove(DRAFTS)?;
         let drafts = own.folder(DRAFTS)?;
-        Ok(Self { root, own, drafts, owner: None, replaced: None, tables: Vec::new(), columns: None, is_new, _lock })
+        Ok(Self {
+            root,
+            own,
+            drafts,
+            owner: None,
+            cluster: None,
+            replaced: None,
+            tables: Vec::new(),
+            columns: None,
+            is_new,
+            _lock,
+        })
     }
 
     fn read_owner(&self) -> Result<Option<Owner>, Error> {
@@ -121,6 +134,21 @@ impl Output {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn is_from_another_cluster(&self) -> bool {
+        let noted = self.owner.as_ref().and_then(|owner| owner.cluster.as_ref());
+        noted.zip(self.cluster.as_ref()).is_some_and(|(noted, own)| noted != own)
+    }
+
+    /// Lets another cluster carry on, whose rows have proved to be the same.
+    pub fn forget_cluster(&mut self) {
+        self.owner.iter_mut().for_each(|owner| owner.cluster = None);
+    }
+
+    /// The folder of each table, and the last version that it has.
+    pub fn last_versions(&self) -> impl Iterator<Item = (String, Version)> {
+        self.tables.iter().map(|table| (table.path(), table.progress().seen))
     }
 
     /// The first version that some table lacks.
@@ -160,9 +188,19 @@ impl Output {
     }
 
     fn claim(&mut self, page: &Page) -> Result<(), Error> {
-        let run = Owner::of(page);
+        let run = Owner::of(page, self.cluster.clone().or_else(|| self.owner.as_ref()?.cluster.clone()));
         match &self.owner {
             Some(owner) if *owner == run => {}
+            Some(owner) if *owner == Owner::of(page, None) => {
+                self.write_note(OWNER, &run)?;
+                self.owner = Some(run);
+            }
+            Some(owner) if owner.uid == run.uid && self.is_from_another_cluster() => {
+                return Err(taken(
+                    self.root.path(),
+                    "another cluster's output of this run, which only `baton results` compares",
+                ));
+            }
             Some(owner) if owner.uid == run.uid => return Err(self.damaged()),
             Some(owner) => {
                 return Err(taken(self.root.path(), &format!("the output of another run named {}", owner.id)));

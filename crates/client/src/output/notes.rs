@@ -20,16 +20,19 @@ pub struct Owner {
     /// For a fork, the version that it goes on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forked_at: Option<Version>,
+    /// Where it came from. A restored run has the uid of its original, but may go on with other rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
 }
 
 impl Owner {
-    pub fn of(page: &Page) -> Self {
+    pub fn of(page: &Page, cluster: Option<String>) -> Self {
         let folders = |(kind, tables): (&str, &Vec<NamedTable>)| {
             Vec::from_iter(tables.iter().map(|table| format!("{kind}/{}", table.name)))
         };
         let tables = KINDS.into_iter().zip([&page.columns.sinks, &page.columns.state]).flat_map(folders).collect();
         let forked_at = page.status.parent.as_ref().map(|parent| parent.version);
-        Self { id: page.status.id.clone(), uid: page.status.uid.clone(), tables, forked_at }
+        Self { id: page.status.id.clone(), uid: page.status.uid.clone(), tables, forked_at, cluster }
     }
 
     pub fn parse(text: &[u8]) -> Option<Self> {

@@ -1,6 +1,12 @@
 //! Follows the catalog's state: closes one that has restarted, reports to one that is closed, and lets this worker use one that answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_catalog::{Entry, Range, Unavailable, Watch, Write};
 use baton_host::Shared;
@@ -35,6 +41,8 @@ pub(crate) struct Follower {
     pub founders: Option<usize>,
     /// A confirmed batch that this disk knows of, and the catalog has gone on without. The mirror stands still while there is one.
     pub overlooked: Shared<Option<Position>>,
+    /// Whether the catalog was last found to be that of another cluster than this disk's.
+    pub is_foreign: AtomicBool,
     pub progress: tokio::sync::Mutex<Progress>,
 }
 
@@ -98,6 +106,7 @@ impl Follower {
             Some(_) => return Err(restarted()),
             None => local.handle_control(control),
         };
+        self.is_foreign.store(matches!(verdict, Err(Rejection::OtherCluster)), Relaxed);
         match verdict {
             Err(Rejection::OtherCluster) => {
                 let advice = "Give it that cluster's --catalog, or an empty --dir";

@@ -19,8 +19,12 @@ pub(crate) const REVOKED: &str = "revoked";
 /// See [`Lineage`](super::lineage::Lineage).
 pub(crate) const LINEAGE: &str = "lineage";
 /// The [`Restoration`](baton_protocol::backup::Restoration) of a cluster that was restored.
-pub const RESTORED: &str = "restored";
-/// By run, the head of a checkpoint that a backup is copying.
+pub(crate) const RESTORED: &str = "restored";
+/// By run, its [`Handover`](baton_protocol::backup::Handover). It is mirrored as it begins like [`RESTORED`].
+pub(crate) const HANDOVERS: &str = "restored/";
+/// See [`site`](crate::site). It is mirrored as it begins like [`LINEAGE`].
+pub(crate) const SITE: &str = "lineage/site";
+/// See [`backup_pins`](crate::backup_pins).
 pub(crate) const PINNED: &str = "pinned/";
 /// See [`index`](crate::index).
 pub(crate) const INDEX: &str = "index/";

@@ -53,5 +53,5 @@ impl Lineage {
 
 /// Whether one of these copies has all of `batch`.
 pub(crate) fn covers(copies: &BTreeSet<Position>, batch: Position) -> bool {
-    copies.iter().any(|copy| copy.term == batch.term && *copy >= batch)
+    copies.iter().any(|copy| copy.covers(batch))
 }

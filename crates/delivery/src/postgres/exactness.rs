@@ -1,10 +1,11 @@
 //! Finds out whether a table has kept the values that it was sent.
 //!
 //! `COPY` reads text into whatever type a column has, and rounds or cuts it without an error. A table may have been
-//! made by hand, or for another run. So where a column's type is not the one that Baton would have given it, the
-//! database is asked whether each value comes back from that type unchanged.
+//! made by hand, or for another run. So where a column's type is not the one that Baton would have given it, or
+//! cannot hold nanoseconds, the database is asked whether each value comes back from that type unchanged.
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit::Nanosecond};
+use baton_protocol::delivery::ADDED_COLUMNS;
 use tokio_postgres::{Client, Row, types::Type};
 
 use super::{errors::promptly, rows::values_of, session::PostgresSession, types::column_type};
@@ -12,19 +13,31 @@ use crate::sink::{Result, RetryableFailure};
 
 /// For each column: its name, its type, the type of its items or else its own, and that type's category. A domain counts
 /// as the type that it is made of, at any depth. An enum changes nothing, and is left out.
+/// A view's trigger may write to the columns that the view reads, so those with the same name and category are listed too.
 const COLUMNS: &str = "\
-    WITH RECURSIVE layer(name, type, modifier, brackets) AS ( \
-        SELECT attname::text, atttypid, atttypmod, '' FROM pg_attribute \
+    WITH RECURSIVE origin(name, relation, type, modifier) AS ( \
+        SELECT attname, attrelid, atttypid, atttypmod FROM pg_attribute \
         WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped \
+        UNION \
+        SELECT attname, attrelid, atttypid, atttypmod FROM origin JOIN pg_rewrite ON ev_class = relation \
+        JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid AND refclassid = 'pg_class'::regclass \
+        JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid AND attname = name \
+        JOIN pg_type above ON above.oid = type \
+        JOIN pg_type below ON below.oid = atttypid AND below.typcategory = above.typcategory), \
+    layer(name, relation, type, modifier, brackets) AS ( \
+        SELECT name::text, relation, type, modifier, '' FROM origin \
         UNION ALL \
-        SELECT name, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, greatest(modifier, typtypmod), \
+        SELECT name, relation, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, greatest(modifier, typtypmod), \
                CASE typtype WHEN 'd' THEN brackets ELSE '[]' END \
         FROM layer JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A') \
-    SELECT name, format_type(type, modifier) || brackets, typname::text, typcategory::text \
+    SELECT name, format_type(type, modifier) || brackets, typname::text, typcategory::text, \
+           nullif(relation, to_regclass($1))::regclass::text \
     FROM layer JOIN pg_type ON oid = type WHERE typtype NOT IN ('d', 'e') AND typcategory <> 'A'";
 
 /// Each of these can be cast to each.
 const NUMBERS: [&str; 6] = ["int2", "int4", "int8", "float4", "float8", "numeric"];
+/// Of a decimal.
+const MOST_DIGITS: usize = 76;
 /// These keep a value's text.
 const VERBATIM: [&str; 3] = ["text", "character varying", "json"];
 
@@ -42,29 +55,67 @@ pub async fn doubtful_columns(client: &Client, table: &str, schema: &Schema) -> 
     let mut doubtful = Vec::new();
     for column in promptly(client.query_typed(COLUMNS, &[(&table, Type::TEXT)])).await? {
         if let Some((position, field)) = schema.column_with_name(column.try_get(0)?) {
+            let table = column.try_get::<_, Option<&str>>(4)?.unwrap_or(table);
             doubtful.extend(DoubtfulColumn::of(position, field, &column, table)?);
+            doubtful.extend(DoubtfulColumn::of_nanoseconds(position, field, &column, table)?);
         }
     }
     Ok(doubtful)
 }
 
+/// Fails if one of these lines of a `COPY` has a U+0000, which no text of PostgreSQL can hold.
+pub fn require_no_nul(lines: &[u8], schema: &Schema) -> Result<()> {
+    let Some(at) = lines.iter().position(|&byte| byte == 0) else { return Ok(()) };
+    let before = String::from_utf8_lossy(&lines[..at]);
+    let fields = Vec::from_iter(before.rsplit('\n').next().unwrap_or_default().split('\t'));
+    let (version, row, name) = (fields[2], fields[3], schema.field(fields.len() - 1 - ADDED_COLUMNS.len()).name());
+    Err(RetryableFailure::Other(format!(
+        "PostgreSQL cannot hold the U+0000 in the column \"{name}\" of row {row} of version {version}. To go on, fork the run at \
+         the version before, with --deliver and a workflow that replaces chr(0)"
+    )))
+}
+
+fn item_type(field: &Field) -> &DataType {
+    if let DataType::List(item) = field.data_type() { item.data_type() } else { field.data_type() }
+}
+
 impl DoubtfulColumn {
+    /// PostgreSQL's times end at microseconds, so a comparison in the database would not show that it has rounded one.
+    fn of_nanoseconds(position: usize, field: &Field, column: &Row, table: &str) -> Result<Option<Self>> {
+        let has_nanoseconds = matches!(
+            item_type(field),
+            DataType::Timestamp(Nanosecond, _) | DataType::Time64(Nanosecond) | DataType::Duration(Nanosecond)
+        );
+        if !has_nanoseconds || column.try_get::<_, &str>(3)? == "S" {
+            return Ok(None);
+        }
+        let (name, theirs): (_, &str) = (field.name(), column.try_get(1)?);
+        let complaint =
+            format!("the column \"{name}\" of {table} is {theirs}, which would round off nanoseconds: make it text");
+        Ok(Some(Self { position, query: any_value("value ~ '[.][0-9]{6}0*[1-9]'"), complaint }))
+    }
+
     fn of(position: usize, field: &Field, column: &Row, table: &str) -> Result<Option<Self>> {
         let (ours, theirs): (String, &str) = (column_type(field.data_type()), column.try_get(1)?);
         let (their_item, is_text): (&str, _) = (column.try_get(2)?, column.try_get::<_, &str>(3)? == "S");
         let in_short = theirs.replace(" without time zone", "").replace(" with time zone", "tz");
-        if in_short == ours || VERBATIM.contains(&theirs) {
+        // The text of an empty list would be an object there.
+        let is_list_in_json = ours.ends_with("[]") && matches!(theirs, "json" | "jsonb");
+        if in_short == ours || (VERBATIM.contains(&theirs) && !is_list_in_json) {
             return Ok(None);
         }
         let name = field.name();
         let complaint =
             format!("the column \"{name}\" of {table} is {theirs}, which would change a value: make it {ours}");
+        if is_list_in_json {
+            return Ok(Some(Self { position, query: any_value("true"), complaint }));
+        }
         // It keeps the JSON that a text spells, but only the last of two equal keys.
         if theirs == "jsonb" {
             let query = any_value(&format!("{} <> {}", count_of_keys("value"), count_of_keys("value::jsonb::text")));
             return Ok(Some(Self { position, query, complaint }));
         }
-        let item = if let DataType::List(item) = field.data_type() { item.data_type() } else { field.data_type() };
+        let item = item_type(field);
         // The session's time zone would stand in for the missing one, and the value would seem to come back.
         let has_zone = matches!(their_item, "timestamptz" | "timetz");
         if item.is_temporal() && !is_text && matches!(item, DataType::Timestamp(_, Some(_))) != has_zone {
@@ -77,7 +128,14 @@ impl DoubtfulColumn {
             "money" if field.data_type().is_numeric() => "::numeric",
             _ => "::text",
         };
-        let is_changed = format!("value::{theirs}{by_way_of}::{ours} IS DISTINCT FROM value::{ours}");
+        let mut is_changed = format!("value::{theirs}{by_way_of}::{ours} IS DISTINCT FROM value::{ours}");
+        if item.is_numeric() && ours.starts_with("numeric") && their_item.starts_with("float") {
+            // The cast back rounds to the digits that are sure, and so puts a large number's last zeros back.
+            let exact = format!("to_char(number::{their_item}::float8, '9.{}EEEE')::numeric", "9".repeat(MOST_DIGITS));
+            is_changed += &format!(
+                " OR EXISTS (SELECT FROM unnest(ARRAY[value::{ours}]) number WHERE abs({exact} - number) >= 1)"
+            );
+        }
         Ok(Some(Self { position, query: any_value(&is_changed), complaint }))
     }
 

@@ -111,8 +111,6 @@ fn escape(value: &str, out: &mut String) {
             '\t' => out.push_str("\\t"),
             '\n' => out.push_str("\\n"),
             '\r' => out.push_str("\\r"),
-            // PostgreSQL's text cannot hold it, and one such claim would hold up the queue for good.
-            '\0' => out.push(char::REPLACEMENT_CHARACTER),
             other => out.push(other),
         }
     }

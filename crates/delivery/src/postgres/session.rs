@@ -9,26 +9,26 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
 use baton_protocol::{
     Version,
-    delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE, Progress},
+    delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE},
 };
 use bytes::Bytes;
 use futures::SinkExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState, types::Type};
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow, error::SqlState, types::Type};
 
 use super::{
     Postgres,
     errors::{WOULD_HIDE, promptly},
-    exactness::doubtful_columns,
+    exactness::{doubtful_columns, require_no_nul},
     insert::{self, insert},
     patience::{Activity, while_moving},
-    receipts,
+    receipts::{self, RECEIPT},
     types::column_type,
 };
 use crate::{
     sandboxed::Encoded,
-    sink::{Receipt, Result, RetryableFailure, Run, Session},
+    sink::{Committed, Receipt, Result, RetryableFailure, Run, Session, Traces},
 };
 
 /// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
@@ -119,11 +119,12 @@ impl Session for PostgresSession {
         promptly(self.client.simple_query(&format!("SELECT '{}'", ".".repeat(ECHO_BYTES)))).await.map(drop)
     }
 
-    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Progress>> {
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>> {
+        let uids = Vec::from_iter(uids.iter().flat_map(|uid| [uid.to_string(), format!("{RECEIPT}{uid}")]));
         // Neither can hold a quote.
         let mine = format!("split_part(connection, '/', 1) = '{connection}' AND uid IN ('{}')", uids.join("', '"));
         let script = format!(
-            "{LOCK_TIMEOUT}; SELECT uid, split_part(connection, '/', 2), version FROM {PROGRESS_TABLE} WHERE {mine}"
+            "{LOCK_TIMEOUT}; SELECT uid, split_part(connection, '/', 2), version, run FROM {PROGRESS_TABLE} WHERE {mine}"
         );
         let answers = promptly(async {
             match self.client.simple_query(&script).await {
@@ -131,18 +132,48 @@ impl Session for PostgresSession {
                 outcome => outcome,
             }
         });
-        let mut found = BTreeMap::<String, Progress>::new();
-        for answer in answers.await? {
-            let SimpleQueryMessage::Row(row) = answer else { continue };
-            let number = row.get(2).and_then(|number| number.parse::<i64>().ok());
-            let (Some(uid), Some(table), Some(number)) = (row.get(0), row.get(1), number) else { continue };
-            let progress = found.entry(uid.into()).or_default();
+        let mut found = BTreeMap::<String, Committed>::new();
+        for row in rows_of(answers.await?) {
+            let [Some(uid), Some(table), Some(version), Some(run)] = [0, 1, 2, 3].map(|at| row.get(at)) else {
+                continue;
+            };
+            let Ok(number) = version.parse::<i64>() else { continue };
+            let Committed { id, progress, receipt } = found.entry(uid.trim_start_matches(RECEIPT).into()).or_default();
             match table {
-                "" => progress.version = number.try_into().unwrap_or(0),
+                _ if uid.starts_with(RECEIPT) => *receipt = receipts::parse(run, version),
+                "" => (*id, progress.version) = (Some(run.into()), number.try_into().unwrap_or(0)),
                 table => _ = progress.rows_not_taken.insert(table.into(), number.unsigned_abs()),
             }
         }
         Ok(found)
+    }
+
+    async fn traces(&self, run: &Run) -> Result<Traces> {
+        let (name, uid, mut traces) = (session_name(run), &run.uid, Traces::None);
+        self.name.lock().clone_from(&name);
+        for table in run.sinks.iter().map(table_name) {
+            let script = format!(
+                "{LOCK_TIMEOUT}; SET LOCAL application_name = '{name}'; \
+                 SELECT max(_version::bigint) FROM {table} WHERE _uid = '{uid}'"
+            );
+            let look = self.patiently(async {
+                match self.client.simple_query(&script).await {
+                    Ok(answers) => {
+                        Ok(rows_of(answers).find_map(|row| row.get(0)?.parse().ok()).map_or(Traces::None, Traces::Rows))
+                    }
+                    Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Ok(Traces::Hidden),
+                    // Class 42 says that there is no such table, or none that could have taken the rows.
+                    Err(error) if error.code().is_some_and(|code| code.code().starts_with("42")) => Ok(Traces::None),
+                    Err(error) => Err(error),
+                }
+            });
+            traces = traces.max(look.await?);
+        }
+        Ok(traces)
+    }
+
+    async fn put_back_progress(&self, run: &Run, version: Version) -> Result<()> {
+        promptly(self.client.batch_execute(&format!("{LOCK_TIMEOUT}; {}", first_progress(run, version)))).await
     }
 
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
@@ -165,13 +196,7 @@ impl Session for PostgresSession {
                 script += &creation(&table, &format!("{columns}CONSTRAINT {index} PRIMARY KEY ({key})"));
             }
         }
-        // None of these three can hold a quote. The key is named so that a table without it is refused: it would get a
-        // further row at 0 with each attempt, and then no attempt could pass the fence.
-        let Run { id, uid, connection, .. } = run;
-        script += &format!(
-            "INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
-             VALUES ('{uid}', '{connection}', '{id}', 0) ON CONFLICT (uid, connection) DO NOTHING"
-        );
+        script += &first_progress(run, 0);
         promptly(self.client.batch_execute(&script)).await
     }
 
@@ -192,6 +217,7 @@ impl Session for PostgresSession {
         let needs_insert = insert::is_needed(self, &table_name(table)).await?;
         while let Some((piece, rest)) = rows.next().await? {
             let piece = Bytes::from(piece);
+            require_no_nul(&piece, schema)?;
             (rows, digest) = (rest, digest ^ receipts::digest(&piece));
             let taken = if needs_insert {
                 insert(self, &target, width, &piece).await?
@@ -213,12 +239,14 @@ impl Session for PostgresSession {
         Ok(digest)
     }
 
-    async fn receipt(&self, run: &Run) -> Result<Option<Receipt>> {
-        let answers = promptly(self.client.simple_query(&format!("{LOCK_TIMEOUT}; {}", receipts::select(run)))).await?;
-        Ok(answers.iter().find_map(|answer| match answer {
-            SimpleQueryMessage::Row(row) => receipts::parse(row.get(0)?),
-            _ => None,
-        }))
+    async fn keep_receipt(&self, run: &Run) -> Result<()> {
+        promptly(self.client.batch_execute(&receipts::keep(run))).await
+    }
+
+    async fn kept_receipts(&self, run: &Run) -> Result<Vec<Receipt>> {
+        let answers =
+            promptly(self.client.simple_query(&format!("{LOCK_TIMEOUT}; {}", receipts::select_kept(run)))).await?;
+        Ok(rows_of(answers).filter_map(|row| receipts::parse(row.get(0)?, row.get(1)?)).collect())
     }
 
     async fn commit(&self, run: &Run, receipt: &Receipt) -> Result<()> {
@@ -233,6 +261,19 @@ impl Session for PostgresSession {
                      WHERE application_name = $1 AND wait_event_type = 'Client'";
         promptly(self.client.execute_typed(abort, &[(&session_name(run), Type::TEXT)])).await.map(drop)
     }
+}
+
+/// The key is named so that a table without it is refused: it would get a further row with each attempt, and then no attempt could
+/// pass the fence. None of the three texts can hold a quote.
+fn first_progress(Run { id, uid, connection, .. }: &Run, version: Version) -> String {
+    format!(
+        "INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
+         VALUES ('{uid}', '{connection}', '{id}', {version}) ON CONFLICT (uid, connection) DO NOTHING"
+    )
+}
+
+fn rows_of(answers: Vec<SimpleQueryMessage>) -> impl Iterator<Item = SimpleQueryRow> {
+    answers.into_iter().filter_map(|answer| if let SimpleQueryMessage::Row(row) = answer { Some(row) } else { None })
 }
 
 /// Makes a table, unless it would come ahead of another on the search path. That would give a name without a schema a

@@ -136,7 +136,7 @@ pub const KINDS: &[Kind] = &[
     Kind {
         code: "recovered",
         wordings: &["recovered:"],
-        advice: "The catalog had lost it, and its id was taken. `baton resume` it.",
+        advice: "The catalog had lost it, or an amendment. `baton resume` it.",
     },
     Kind {
         code: "no_quorum",

@@ -1,0 +1,44 @@
+//! What the catalog says of a cluster whose runs have come from another, by a backup or in copied folders.
+
+use baton_catalog::{Revision, Unavailable};
+use baton_protocol::{
+    backup::{Handover, Restoration},
+    record::RunRecord,
+};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    mirrors::layout::{HANDOVERS, RESTORED},
+    registry::{Registry, parse},
+};
+
+impl Registry {
+    /// `None` unless this cluster is restored or copied.
+    pub async fn restoration(&self) -> Result<Option<(Restoration, Revision)>, Unavailable> {
+        self.get_json(RESTORED).await
+    }
+
+    /// Gives `false` if it has changed since it was read.
+    pub async fn swap_restoration(&self, read: Option<Revision>, new: &Restoration) -> Result<bool, Unavailable> {
+        Ok(self.catalog.swap(RESTORED, read, to_json(new)).await?.is_some())
+    }
+
+    /// That of the last run which was taken over under this id.
+    pub async fn handover(&self, id: &str) -> Result<Option<Handover>, Unavailable> {
+        Ok(self.get_json(&format!("{HANDOVERS}{id}")).await?.map(|(handover, _)| handover))
+    }
+
+    /// Notes that this record is taken over from the original.
+    pub async fn note_handover(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        self.catalog.put(&format!("{HANDOVERS}{}", record.run.id), to_json(&record.handover())).await
+    }
+
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, key: &str) -> Result<Option<(T, Revision)>, Unavailable> {
+        self.catalog.get(key).await?.map(|entry| Ok((parse(key, &entry.value)?, entry.revision))).transpose()
+    }
+}
+
+pub(crate) fn to_json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("it is plain data").into()
+}

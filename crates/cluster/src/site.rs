@@ -1,0 +1,150 @@
+//! Lets a copy of a cluster's folders find out that it is one.
+//!
+//! The [tag](crate::identity) keeps the workers of the two apart, but changes with every restart, so it is of no use to a backup's place
+//! or a database. What lasts is that a catalog's addresses are fixed. The catalog notes those by which its workers know it. If the
+//! first worker of a term knows it by none of them, this is a copy: it gets an identity of its own, and holds its deliveries.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use baton_catalog::{Unavailable, Write};
+use baton_mirror::Term;
+use baton_protocol::{
+    backup::{Descent, Restoration},
+    copies::Member,
+};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{
+    membership::Membership,
+    message::Request,
+    mirrors::{
+        layout::{RESTORED, SITE},
+        lineage::Lineage,
+        state::{Look, restarted},
+    },
+    restoration::to_json,
+};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const NOTED_AT_ONCE: usize = 64;
+
+/// The addresses of a cluster's catalog.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CatalogAddresses {
+    /// Where it is.
+    pub own: BTreeSet<String>,
+    /// Where those are that it is a copy of.
+    pub originals: BTreeSet<String>,
+}
+
+/// One of the clusters that may have grown out of the same folders.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Site {
+    /// As backups and databases have it. Only a copy's differs from that in tokens.
+    pub identity: String,
+    /// In every spelling that a worker was given.
+    pub addresses: CatalogAddresses,
+    /// The lives of the members that a copy did not reach when it began. They may be the original's.
+    pub strangers: BTreeSet<u64>,
+    /// See [`Descent::site`].
+    number: u64,
+    /// The last in which a worker has found the catalog at these addresses.
+    term: Term,
+}
+
+/// What one worker knows of its site.
+#[derive(Default)]
+pub(crate) struct Whereabouts {
+    given: Mutex<CatalogAddresses>,
+    found: Mutex<Option<Arc<Site>>>,
+}
+
+impl Membership {
+    /// Comes before the first call of [`Membership::site`].
+    pub fn set_catalog_addresses(&self, addresses: CatalogAddresses) {
+        *self.whereabouts.given.lock() = addresses;
+    }
+
+    /// Only the first call of a term asks the catalog.
+    pub async fn site(&self) -> Result<Arc<Site>, Unavailable> {
+        loop {
+            let term = self.registry.gate.last_pass().map(|pass| pass.term);
+            if let Some(site) = self.whereabouts.found.lock().clone().filter(|site| Some(site.term) == term) {
+                return Ok(site);
+            }
+            self.look_at_site().await?;
+        }
+    }
+
+    /// It includes all that was confirmed before this call.
+    pub async fn descent(&self) -> Result<Descent, Unavailable> {
+        let site = self.site().await?;
+        let (look, lineage) = Look::with(&*self.registry.fleet.catalog, Lineage::ranges()).await?;
+        let newest = look.state.control.confirmed().filter(|_| look.is_open()).ok_or_else(restarted)?;
+        let Lineage { opened_at, rescued, .. } = Lineage::of(&lineage)?;
+        Ok(Descent { site: site.number, newest, earlier: &opened_at | &rescued })
+    }
+
+    /// Either finds the site up to date, or tries to make it so.
+    async fn look_at_site(&self) -> Result<(), Unavailable> {
+        let (registry, catalog, given) =
+            (&self.registry, &self.registry.catalog, self.whereabouts.given.lock().clone());
+        let (term, number) = (registry.gate.read(&[]).await?.0.term, catalog.new_revision());
+        let (found, revision) = registry.get_json::<Site>(SITE).await?.unzip();
+        let mut writes = Vec::new();
+        let site = match found {
+            Some(site) if site.term == term && site.addresses.own.is_superset(&given.own) => {
+                *self.whereabouts.found.lock() = Some(site.into());
+                return Ok(());
+            }
+            Some(mut site)
+                if site.term == term || given.own.is_empty() || !site.addresses.own.is_disjoint(&given.own) =>
+            {
+                site.addresses.originals.retain(|address| !given.own.contains(address));
+                site.addresses.own.extend(given.own);
+                Site { term, ..site }
+            }
+            found => {
+                let identity = self.identity().ok_or_else(restarted)?.to_string();
+                let mut site = Site { identity, addresses: given, strangers: BTreeSet::new(), number, term };
+                if let Some(Site { identity, addresses: CatalogAddresses { own, originals }, .. }) = found {
+                    (site.identity, site.addresses.originals) = (identity, &(&own | &originals) - &site.addresses.own);
+                }
+                if !site.addresses.originals.is_empty() {
+                    let original = std::mem::replace(&mut site.identity, number.to_string());
+                    let held = Restoration { original, may_deliver: false, backup: None };
+                    writes.push(Write::put(RESTORED, to_json(&held), catalog.new_revision()));
+                    self.note_handovers().await?;
+                    site.strangers = self.unreached_lives().await?;
+                }
+                site
+            }
+        };
+        writes.push(Write::put(SITE, to_json(&site), catalog.new_revision()));
+        catalog.transact(&[(SITE.into(), revision)], &writes).await.map(drop)
+    }
+
+    /// What the original delivers beyond these versions need not be what the copy computes.
+    async fn note_handovers(&self) -> Result<(), Unavailable> {
+        let mut records = self.registry.active().await?;
+        records.retain(|record| !record.facts.destinations.is_empty());
+        for some in records.chunks(NOTED_AT_ONCE) {
+            try_join_all(some.iter().map(|record| self.registry.note_handover(record))).await?;
+        }
+        Ok(())
+    }
+
+    async fn unreached_lives(&self) -> Result<BTreeSet<u64>, Unavailable> {
+        let fleet = &self.registry.fleet;
+        let members = fleet.refresh().await?;
+        let unreached = async |member: &Member| {
+            let answer = timeout(PING_TIMEOUT, fleet.call(member, &Request::Ping)).await;
+            (!matches!(answer, Ok(Ok(_)))).then_some(member.life)
+        };
+        let pings = Vec::from_iter(members.iter().filter(|member| !member.gone).map(unreached));
+        Ok(join_all(pings).await.into_iter().flatten().collect())
+    }
+}

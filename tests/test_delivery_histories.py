@@ -1,0 +1,215 @@
+"""A table never mixes two clusters' rows of one run, gets no row twice, and gets no value changed."""
+
+import re
+import shutil
+
+import pytest
+
+from harness import Cluster, wait_for
+from harness.postgres import Postgres
+from test_backup import submit
+from test_backup_commits import COUNTER, amend, counts, feed, refusal
+from test_postgres import delivery, send, wait_for_reason
+from test_postgres_setups import ADDED, trigger
+
+DELIVERED = COUNTER.replace("from: s", "from: s, postgres: {connection: claims}").replace("4", "endless")
+
+
+@pytest.fixture
+def database():
+    with Postgres() as database:
+        database.query("CREATE TABLE queue (_run text, _uid text, _version bigint, _row bigint, n bigint, c bigint)")
+        yield database
+
+
+@pytest.fixture
+def site(database, tmp_path):
+    return lambda name: Cluster(tmp_path / name, 2, BATON_POSTGRES_CLAIMS=database.url)
+
+
+def begin(cluster, folder, more=""):
+    feed(folder, 1, 2)
+    submit(cluster, folder, DELIVERED + more, "live", folder)
+    reach(cluster, 2)
+
+
+def reach(cluster, version):
+    wait_for(f"the delivery of version {version}", lambda: delivery(cluster, "live")["version"] == version)
+
+
+def take_over(cluster, folder, *options):
+    cluster.command("restore", "--from", folder / "place", *options)
+    cluster.command("allow-delivery")
+
+
+def table(database):
+    return [c for (c,) in database.query("SELECT c FROM queue ORDER BY _version")]
+
+
+def follow_advice(cluster, database):
+    """Gives the version up to which the rows were left alone."""
+    sound = int(re.search(r"_version above (\d+)", wait_for_reason(cluster, "live", "differs")["reason"])[1])
+    database.query("DELETE FROM queue WHERE _version > %s", sound)
+    database.query("UPDATE baton_progress SET version = %s WHERE uid = %s", sound, cluster.status("live")["uid"])
+    return sound
+
+
+@pytest.mark.parametrize("differs", [False, True])
+def test_a_restored_run_with_retain_is_compared_and_goes_on(differs, site, database, tmp_path):
+    def step(cluster):
+        feed(tmp_path, version := len(list(tmp_path.glob("days/*"))) + 1)
+        return cluster.wait_for_version("live", version)
+
+    with site("a") as a:
+        begin(a, tmp_path, "retain: {versions: 4}")
+        wait_for("versions to go", lambda: step(a)["oldest_version"] > 1)
+        a.command("backup", "--to", tmp_path / "place")
+        backed_up = a.status("live")["saved_version"]
+        if differs:
+            amend(a, tmp_path, "live")
+        reach(a, [step(a) for _ in range(3)][-1]["saved_version"])
+    with site("b") as b:
+        take_over(b, tmp_path)
+        last = [step(b) for _ in range(12)][-1]["saved_version"]
+        if differs:
+            assert follow_advice(b, database) == backed_up
+        reach(b, last)
+        assert table(database) == list(range(last))
+
+
+def test_what_another_cluster_has_delivered_does_not_let_a_run_be_deleted(site, tmp_path):
+    with site("a") as a:
+        begin(a, tmp_path)
+        a.command("backup", "--to", tmp_path / "place")
+        amend(a, tmp_path, "live")
+        feed(tmp_path, 3, 4, 5)
+        reach(a, 5)
+    with site("b") as b:
+        take_over(b, tmp_path)
+        wait_for_reason(b, "live", "differs")
+        assert "has 2 of its 5 versions" in refusal(b, "delete", "live")
+
+
+@pytest.mark.parametrize("last", ["a", "c"], ids=["the original", "a second restore"])
+def test_the_rows_of_a_stand_in_are_compared_by_whoever_comes_next(last, site, database, tmp_path):
+    with site("a") as a:
+        begin(a, tmp_path)
+        a.command("backup", "--to", tmp_path / "place")
+        database.kill()
+        amend(a, tmp_path, "live")
+        feed(tmp_path, 3, 4, 5)
+        a.wait_for_version("live", 5)
+        a.command("backup", "--to", tmp_path / "place")
+    database.start()
+    with site("b") as b:
+        take_over(b, tmp_path, "--backup", 1)
+        reach(b, 5)
+    feed(tmp_path, 6)
+    with site(last) as cluster:
+        if last == "c":
+            take_over(cluster, tmp_path)
+        assert follow_advice(cluster, database) == 2
+        reach(cluster, 6)
+        assert table(database) == counts(cluster, "live") != list(range(6))
+
+
+def test_a_repeated_restore_leaves_delivery_allowed(site, tmp_path):
+    with site("a") as a:
+        begin(a, tmp_path)
+        a.command("backup", "--to", tmp_path / "place")
+    with site("b") as b:
+        take_over(b, tmp_path)
+        b.command("restore", "--from", tmp_path / "place")
+        feed(tmp_path, 3)
+        reach(b, 3)
+
+
+def test_a_copy_of_the_folders_delivers_only_on_request_and_only_after_the_same_rows(site, database, tmp_path):
+    with site("a") as a:
+        begin(a, tmp_path)
+    shutil.copytree(a.folder, tmp_path / "copy")
+    with site("a") as a, site("copy") as copy:
+        wait_for_reason(copy, "live", "baton allow-delivery")
+        a.command("pause", "live")
+        amend(copy, tmp_path, "live")
+        feed(tmp_path, 3, 4, 5)
+        copy.wait_for_version("live", 5)
+        a.command("resume", "live")
+        reach(a, 5)
+        copy.command("allow-delivery")
+        assert wait_for_reason(copy, "live", "differs")["version"] == 2
+        assert table(database) == list(range(5))
+
+
+@pytest.mark.parametrize("has_receipt", [True, False])
+def test_no_version_comes_again_after_the_runs_progress_was_removed(has_receipt, site, database, tmp_path):
+    with site("a") as a:
+        begin(a, tmp_path)
+        database.query("DELETE FROM queue WHERE _version = 1")
+        database.query("DELETE FROM baton_progress" + " WHERE run = 'live'" * has_receipt)
+        feed(tmp_path, 3)
+        if not has_receipt:
+            row = wait_for_reason(a, "live", "lacks this run's row")["reason"].rpartition(": ")[2]
+            database.query(f"INSERT INTO baton_progress VALUES {row}")
+        reach(a, 3)
+        assert table(database) == [1, 2]
+
+
+def test_a_value_that_postgresql_would_change_is_not_delivered(site, database, tmp_path):
+    kinds = {"moment": "Timestamp(Nanosecond, None)", "clock": "Time64(Nanosecond)", "span": "Duration(Nanosecond)"}
+    values = {name: f"arrow_cast(NANOS, '{kind}')" for name, kind in kinds.items()}
+    with site("a") as a:
+        for name, value in (values | {"list": f"[{values['moment']}]"}).items():
+            whole = send(a, tmp_path, name, f"SELECT {value.replace('NANOS', '1000001000')} AS x")
+            assert a.wait_for_delivery(whole)["version"] == 1
+            fine = send(a, tmp_path, name, f"SELECT {value.replace('NANOS', '1000001001')} AS x")
+            assert "would round off nanoseconds" in (a.wait_for_delivery(fine)["reason"] or "")
+            database.query(f"ALTER TABLE {name} ALTER x TYPE text")
+            a.command("status", fine, "--follow")
+            assert "1.000001001" in database.query(f"SELECT x FROM {name} WHERE _run = %s", fine)[0][0]
+        run = send(a, tmp_path, "notes", "SELECT 1 AS id, 'a' || chr(0) AS note")
+        assert 'U+0000 in the column "note" of row 1' in a.wait_for_delivery(run)["reason"]
+        assert database.query("SELECT FROM notes") == []
+
+
+def test_nor_is_one_that_a_float_json_or_a_table_behind_a_view_would_change(site, database, tmp_path):
+    database.query(
+        f"CREATE TABLE behind ({ADDED}, x numeric(10, 2));"
+        "CREATE VIEW facade AS SELECT _run, _uid, _version, _row, x::float8 FROM behind;"
+        + trigger("facade", "INSTEAD OF", "INSERT INTO behind VALUES (NEW.*); RETURN NEW;")
+    )
+    with site("a") as a:
+        for name, kind, kept, changed in [
+            ("facade", None, "19.5::DOUBLE", "19.996::DOUBLE"),
+            ("documents", "jsonb", "'[]'", "array_remove([1], 1)"),
+            ("singles", "real", "0.1::DECIMAL(9, 2)", "123456000000::DECIMAL(18, 0)"),
+            ("doubles", "float8[]", "[0.1::DECIMAL(9, 2)]", "['123456789012345000000000'::DECIMAL(30, 0)]"),
+        ]:
+            if kind:
+                database.query(f"CREATE TABLE {name} ({ADDED}, x {kind})")
+            good, bad = (a.wait_for_delivery(send(a, tmp_path, name, f"SELECT {it} AS x")) for it in (kept, changed))
+            assert good["version"] == 1 and "would change a value" in (bad["reason"] or ""), (good, bad)
+
+
+@pytest.mark.parametrize("is_counted", [True, False], ids=["this release's receipt", "that of a42355aa"])
+def test_versions_without_rows_make_no_difference(is_counted, site, database, tmp_path):
+    receipt = "FROM baton_progress WHERE starts_with(uid, 'receipt ')"
+    with site("a") as a:
+        feed(tmp_path, 1)
+        submit(a, tmp_path, DELIVERED.replace("today, t", "today, t WHERE n > 8"), "live", tmp_path)
+        reach(a, 1)
+        ((first,),) = database.query(f"SELECT ~version {receipt}")
+        a.command("backup", "--to", tmp_path / "place")
+        database.kill()
+        feed(tmp_path, *range(2, 10))
+        a.wait_for_version("live", 9)
+        database.start()
+        reach(a, 9)
+    if not is_counted:
+        database.query("DELETE FROM baton_progress WHERE starts_with(uid, 'receipts ')")
+        database.query(f"UPDATE baton_progress SET version = version # {first} WHERE uid IN (SELECT uid {receipt})")
+    feed(tmp_path, 10)
+    with site("b") as b:
+        take_over(b, tmp_path)
+        reach(b, 10)
+        assert table(database) == [8, 9]
