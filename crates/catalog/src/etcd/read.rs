@@ -94,16 +94,10 @@ impl Client {
             if let Some(((had, entries), seen)) = answer.map(|it| it.ok_or_else(full)).transpose()?
                 && (&had, seen.incarnation) == (claimed, then.incarnation)
             {
-                if self.is_of_most(seen.incarnation, until).await {
-                    return Ok(self.believe(entries, seen, second));
+                match self.confirm_with_most(&[from, second], Some(seen.incarnation), until).await {
+                    Ok(()) => return Ok(self.believe(entries, seen, second)),
+                    Err(too_few) => obstacle = too_few,
                 }
-                obstacle = Unavailable::no_quorum(format!(
-                    "{} and {} agree, but {} of the {} members must show that this is the cluster's catalog",
-                    from.address,
-                    second.address,
-                    self.members.len().div_ceil(2),
-                    self.members.len()
-                ));
             }
             self.members.take_next_pair(second);
             if Instant::now() + PAUSE_AFTER_DISSENT > deadline {

@@ -4,6 +4,8 @@
 //! [incarnation](super::incarnation) that most of its addresses have shown. A member that shows another is a stranger, or
 //! the catalog has restarted, and a confirmed read finds out which.
 
+use std::time::Duration;
+
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout_at};
 
@@ -13,6 +15,9 @@ use super::{
     stamp::ObservedStamp,
 };
 use crate::{Catalog, Unavailable};
+
+/// A large answer may have used up all of a call's time.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// A member of this catalog that has just answered.
@@ -34,14 +39,25 @@ impl Client {
         Ok(self.members.ask(deadline, observe_own).await?.from)
     }
 
-    /// Whether an incarnation that two members have shown is this catalog's. Two of five may both be strangers.
-    pub(super) async fn is_of_most(&self, incarnation: u64, deadline: Instant) -> bool {
-        let needed = self.members.len().div_ceil(2);
-        if needed <= 2 || self.seen.lock().incarnation == incarnation {
-            return true;
+    /// Fails unless most members are of the incarnation in which these `witnesses` have answered, and so have all that those had.
+    /// Two of five may both be strangers. Nor does etcd's own quorum prove it, as that counts members that have diverged.
+    pub(super) async fn confirm_with_most(
+        &self,
+        witnesses: &[&Endpoint],
+        incarnation: Option<u64>,
+        deadline: Instant,
+    ) -> Result<(), Unavailable> {
+        let (all, most) = (self.members.len(), self.members.len() / 2 + 1);
+        let needed = most.saturating_sub(witnesses.len());
+        let others = self.members.all().iter().filter(|&member| !witnesses.iter().any(|&it| std::ptr::eq(it, member)));
+        let answers = FuturesUnordered::from_iter(others.map(Endpoint::observe));
+        let alike = answers.filter(|seen| ready(seen.as_ref().is_ok_and(|it| it.incarnation() == incarnation)));
+        if timeout_at(deadline.max(Instant::now() + LEAST_WAIT), alike.take(needed).count()).await == Ok(needed) {
+            return Ok(());
         }
-        let answers = FuturesUnordered::from_iter(self.members.all().iter().map(Endpoint::observe));
-        let alike = answers.filter(|seen| ready(seen.as_ref().is_ok_and(|it| it.incarnation() == Some(incarnation))));
-        timeout_at(deadline, alike.take(needed).count()).await == Ok(needed)
+        Err(Unavailable::no_quorum(format!(
+            "{} has answered, but {most} of the {all} members must show that this is the cluster's catalog",
+            witnesses[0].address
+        )))
     }
 }

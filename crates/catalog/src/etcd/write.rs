@@ -141,10 +141,14 @@ impl Client {
         before: Seen,
         deadline: Instant,
     ) -> Result<bool, Unavailable> {
-        let Some((key, claimed)) = claim.evidence.filter(|_| self.members.len() >= CONFIRMING_MEMBERS) else {
+        if self.members.len() < CONFIRMING_MEMBERS {
+            return Ok(claim.has_written);
+        }
+        let (writes, incarnation) = (claim.reply.writes, claim.reply.stamp.incarnation());
+        let Some((key, claimed)) = claim.evidence else {
+            self.confirm_with_most(&[claim.from], incarnation, deadline).await?;
             return Ok(claim.has_written);
         };
-        let (writes, incarnation) = (claim.reply.writes, claim.reply.stamp.incarnation());
         let operations = &[NOW, writes].map(|moment| read_revisions(&[Range::key(key)], moment)).concat();
         let ask = |member| {
             unless_out_of_step(async move {
@@ -159,14 +163,16 @@ impl Client {
         let is_behind = incarnation == Some(before.incarnation) && writes < before.writes;
         let is_ours =
             |revision| transaction.proof.is_some_and(|proof| (&*proof.key, Some(proof.revision)) == (key, revision));
-        match second.value {
-            Some((now, then, _)) if is_ours(now) || (then == claimed && claim.has_written) => Ok(true),
-            Some((_, then, is_same_catalog)) if then == claimed && is_same_catalog && !is_behind => Ok(false),
+        let has_written = match second.value {
+            Some((now, then, _)) if is_ours(now) || (then == claimed && claim.has_written) => true,
+            Some((_, then, is_same_catalog)) if then == claimed && is_same_catalog && !is_behind => false,
             _ => {
                 self.members.take_next_pair(second.from);
-                Err(dissent(claim.from, second.from))
+                return Err(dissent(claim.from, second.from));
             }
-        }
+        };
+        self.confirm_with_most(&[claim.from, second.from], incarnation, deadline).await?;
+        Ok(has_written)
     }
 }
 

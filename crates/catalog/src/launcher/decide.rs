@@ -3,17 +3,20 @@
 //! No member can know that its own disk is old. So while there is a quorum, it throws its disk away and learns
 //! everything anew. Without one, the members compare logs, and only a bare majority start, best first. Any leader then
 //! needs the vote of the best log, and Raft grants that only to a log as good: an old disk cannot outvote a write.
+//! If some of that majority cannot vote, as they were rejoining or have diverged, the best log rebuilds the cluster.
 
 use std::{cmp::Reverse, fmt, time::Duration};
 
-use super::report::{Exit, Report, Stage};
+use super::report::{Exit, Report, Stage, Vote};
 
 /// How long a majority waits for absent members, whose disks may hold the only copy of a write that an old disk lost.
 const WAIT_FOR_ABSENT: Duration = Duration::from_secs(10);
 /// If a bare majority finds no quorum, one of them no longer has a vote. Another member starts after each such wait.
 const WAIT_FOR_QUORUM: Duration = Duration::from_secs(5);
-/// After this long with everybody present, the disks that are left will never make a quorum.
+/// After this long the members that are present will never make a quorum by themselves.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
+/// The same if none of them knows that it has no vote, as when the cluster was rebuilt without it.
+const GIVE_UP_UNEXPLAINED_AFTER: Duration = Duration::from_secs(30);
 /// After this long, what makes etcd crash is taken to be damage that the inspection of the disk has missed.
 const GIVE_UP_CRASHING_AFTER: Duration = Duration::from_secs(60);
 
@@ -21,6 +24,8 @@ const GIVE_UP_CRASHING_AFTER: Duration = Duration::from_secs(60);
 pub(super) enum Step {
     /// For this reason.
     Wait(&'static str),
+    /// The same, but etcd must not run meanwhile. The disk is kept.
+    StandBy(&'static str),
     /// Leave the cluster, and come back empty, as a learner. This member has a quorum.
     Rejoin(usize),
     /// Start a new cluster.
@@ -38,12 +43,14 @@ pub(super) enum Step {
 impl fmt::Display for Step {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Step::Wait(reason) => write!(formatter, "waiting, as {reason}"),
+            Step::Wait(reason) | Step::StandBy(reason) => write!(formatter, "waiting, as {reason}"),
             Step::Rejoin(_) => write!(formatter, "rejoining as a learner"),
             Step::Found => write!(formatter, "founding a new cluster, as no member has any data"),
             Step::Resume => write!(formatter, "starting from its disk, as there is no quorum to learn from"),
             Step::Yield => write!(formatter, "setting its data aside, as no quorum is left and another has newer data"),
-            Step::Rebuild => write!(formatter, "rebuilding the cluster, as no other member has any data"),
+            Step::Rebuild => {
+                write!(formatter, "rebuilding the cluster, as no quorum is left and it has the newest data")
+            }
             Step::Import => {
                 write!(formatter, "copying its data into a new cluster, as it is of other members or another etcd")
             }
@@ -58,7 +65,9 @@ pub(super) fn decide(reports: &[Option<Report>], me: usize, waited: Duration) ->
     let present = reports.iter().enumerate().filter_map(|(index, report)| Some((index, (*report)?)));
     let view =
         View { me, own, others: present.filter(|&(index, _)| index != me).collect(), size: reports.len(), waited };
-    if let Some(&(serving, _)) = view.others.iter().find(|(_, report)| report.stage == Stage::Serving) {
+    let serving = view.others.iter().filter(|(_, report)| report.stage == Stage::Serving);
+    // One that has diverged may not know it yet.
+    if let Some(&(serving, _)) = serving.min_by_key(|(_, report)| Reverse(report.history.term())) {
         Step::Rejoin(serving)
     } else if own.log.is_none() {
         let is_new = view.all_others(|report| report.is_empty() || report.stage == Stage::Founding);
@@ -70,8 +79,12 @@ pub(super) fn decide(reports: &[Option<Report>], me: usize, waited: Duration) ->
         Step::Rebuild
     } else if view.must_yield() {
         Step::Yield
+    } else if view.has_diverged(own) {
+        Step::StandBy("the cluster has gone on without some of this log, and there is no quorum to learn from")
+    } else if view.others.iter().any(|(_, report)| report.is_rebuilding) {
+        Step::StandBy("another member is rebuilding the cluster")
     } else {
-        view.take_turn()
+        view.rebuild_without_the_absent().unwrap_or_else(|| view.take_turn())
     }
 }
 
@@ -95,13 +108,46 @@ impl View {
         self.absent() == 0 && self.others.iter().all(|&(_, report)| test(report))
     }
 
+    fn present(&self) -> impl Iterator<Item = Report> {
+        self.others.iter().map(|&(_, report)| report).chain([self.own])
+    }
+
+    fn has_diverged(&self, report: Report) -> bool {
+        let mut usable = self.present().filter(|other| !other.is_foreign && other.exit != Some(Exit::Crashed));
+        usable.any(|other| other.history.overrules(&report.history))
+    }
+
+    /// The step, if a majority is present and has no quorum because some of them have left the cluster or diverged.
+    fn rebuild_without_the_absent(&self) -> Option<Step> {
+        let is_sound = |it: Report| it.log.is_some() && !it.is_foreign && it.exit != Some(Exit::Crashed);
+        let can_rebuild = |it: Report| is_sound(it) && !self.has_diverged(it);
+        let is_short_of_votes = self.present().any(|it| it.has_left() || self.has_diverged(it));
+        let patience = if is_short_of_votes { GIVE_UP_AFTER } else { GIVE_UP_UNEXPLAINED_AFTER };
+        let best = self.present().filter(|&it| can_rebuild(it)).filter_map(|it| it.log).max()?;
+        // Clients believe only what most members have. So if the best log has all that a majority had, it has every write.
+        let is_covered = |it: &Report| match it.vote {
+            Some(Vote::GivenUp(position)) => position <= best,
+            _ => is_sound(*it),
+        };
+        let is_possible =
+            self.present().filter(is_covered).count() > self.size / 2 && self.present().all(|it| it.vote.is_some());
+        if self.absent() == 0 || self.waited < patience || !is_possible {
+            return None;
+        }
+        if !can_rebuild(self.own) || self.others.iter().any(|other| can_rebuild(other.1) && self.has_better_log(other))
+        {
+            return Some(Step::StandBy("too few votes are left, and a member with newer data rebuilds the cluster"));
+        }
+        self.others.iter().all(|(_, report)| report.stage == Stage::Waiting).then_some(Step::Rebuild)
+    }
+
     fn has_better_log(&self, &(index, report): &(usize, Report)) -> bool {
         (report.log, Reverse(index)) > (self.own.log, Reverse(self.me))
     }
 
     /// Whether the disks that are left will never make a quorum, and another is the one to rebuild from.
     fn must_yield(&self) -> bool {
-        let has_a_vote = |report: Report| !report.is_empty() && report.exit.is_none();
+        let has_a_vote = |report: Report| !report.is_empty() && report.exit.is_none() && !self.has_diverged(report);
         if self.absent() > 0 || self.waited < GIVE_UP_AFTER || has_a_vote(self.own) && self.all_others(has_a_vote) {
             return false;
         }
@@ -139,7 +185,7 @@ impl View {
             return Step::Wait("an absent member may have newer data");
         };
         let goes_first = |other: &&(usize, Report)| match other.1.stage {
-            _ if other.1.exit.is_some() => false,
+            _ if other.1.exit.is_some() || self.has_diverged(other.1) => false,
             Stage::Waiting => self.has_better_log(other),
             stage => stage != Stage::Learning,
         };
@@ -152,29 +198,41 @@ impl View {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::launcher::disk::Position;
+    use crate::launcher::disk::{History, Position};
 
     /// Members are `-` if absent, or a letter and the length of a log: `w`aiting, `r`unning, `c`rashing, `f`ounding,
-    /// `s`erving, e`x`pelled or of an`o`ther cluster. Gives the steps of all those present.
+    /// `s`erving, e`x`pelled, of an`o`ther cluster, having `l`eft, having left a `n`ewer cluster, `d`iverged, or running
+    /// an `e`arlier release. Gives the steps of all those present.
     fn steps(members: &str, seconds: u64) -> String {
         let report = |member: &str| {
             let stage = match &member[..1] {
                 "-" => return None,
-                "w" | "c" | "x" | "o" => Stage::Waiting,
-                "r" => Stage::Seeking,
+                "w" | "c" | "x" | "o" | "l" | "n" | "d" => Stage::Waiting,
+                "r" | "e" => Stage::Seeking,
                 "f" => Stage::Founding,
                 _ => Stage::Serving,
             };
             let log = member[1..].parse().ok().map(|index| Position { term: 2, index });
             let exit =
                 member.starts_with('c').then_some(Exit::Crashed).or(member.starts_with('x').then_some(Exit::Removed));
+            let term = if member.starts_with('d') { 1 } else { 2 };
+            let history = log.map(|last| History::new(&[Position { term, index: 1 }], last.index));
+            let vote = match &member[..1] {
+                "l" => Some(Vote::GivenUp(Position { term: 2, index: 5 })),
+                "n" => Some(Vote::GivenUp(Position { term: 3, index: 5 })),
+                "e" => None,
+                _ => Some(Vote::Kept),
+            };
             Some(Report {
                 stage,
                 log,
                 is_foreign: member.starts_with('o'),
+                history: history.unwrap_or_default(),
+                vote,
                 exit,
                 incarnation: None,
                 unwritten_stamp: None,
+                is_rebuilding: false,
             })
         };
         let reports: Vec<_> = members.split(' ').map(report).collect();
@@ -235,5 +293,38 @@ mod tests {
         assert_eq!(steps("x9 r8 x7", 15), "Resume Yield Yield");
         assert_eq!(steps("r9 r8 r7", 999), "Resume Resume Resume");
         assert_eq!(steps("c9", 999), "Resume");
+    }
+
+    #[test]
+    fn a_majority_that_is_short_of_votes_rebuilds_from_its_best_log() {
+        assert_eq!(steps("- l r9", 14), "- Wait Resume");
+        assert_eq!(steps("- l r9", 15), "- Wait Rebuild");
+        assert_eq!(steps("- x3 r9", 15), "- StandBy Rebuild");
+        assert_eq!(steps("- - l r8 r9", 15), "- - Wait StandBy Resume");
+        assert_eq!(steps("- - l w8 r9", 15), "- - Wait StandBy Rebuild");
+        assert_eq!(steps("- - l l r9", 15), "- - Wait Wait Rebuild");
+        assert_eq!(steps("- r8 r9", 29), "- Resume Resume");
+        assert_eq!(steps("- r8 r9", 30), "- StandBy Resume");
+    }
+
+    #[test]
+    fn but_not_if_the_absent_may_have_the_only_copy_of_a_write() {
+        assert_eq!(steps("- w r9", 999), "- Wait Resume");
+        assert_eq!(steps("- - l l r4", 999), "- - Wait Wait Resume");
+        assert_eq!(steps("- - l w r9", 999), "- - Wait Wait Resume");
+        assert_eq!(steps("- - n r8 r9", 999), "- - Wait Resume Resume");
+    }
+
+    #[test]
+    fn no_member_stands_by_for_a_release_that_would_not_rebuild() {
+        assert_eq!(steps("- l8 e9", 999), "- Resume Resume");
+    }
+
+    #[test]
+    fn etcd_never_runs_on_a_log_that_has_diverged() {
+        assert_eq!(steps("d9 w5 w5", 0), "StandBy Resume Resume");
+        assert_eq!(steps("d9 r5 -", 10), "StandBy Resume -");
+        assert_eq!(steps("d9 r5 -", 15), "StandBy Rebuild -");
+        assert_eq!(steps("d9 d9 r5 - -", 15), "StandBy StandBy Rebuild - -");
     }
 }

@@ -1,9 +1,9 @@
 //! Changes to etcd's list of members, made through a member that has a quorum.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use etcd_client::{Member, MemberAddOptions};
 
-use super::{peers::Peers, report::Stage};
+use super::{disk::Position, peers::Peers, report::Vote};
 use crate::etcd::endpoint::Endpoint;
 
 /// This member, added to the cluster without a vote.
@@ -13,22 +13,37 @@ pub(super) struct Learner {
     pub members: Vec<usize>,
 }
 
-/// Removes this member from the cluster, and adds it as a learner. The old id is refused from then on, so no
-/// copy of the old disk can ever vote again.
-pub(super) async fn add_learner(peers: &Peers, through: &Endpoint) -> anyhow::Result<Learner> {
+/// What must be removed before this member can be added as a learner.
+pub(super) struct Departure {
+    ids: Vec<u64>,
+    /// What this member's vote then is.
+    pub vote: Vote,
+}
+
+/// No other member may be catching up.
+pub(super) async fn plan_departure(peers: &Peers, through: &Endpoint) -> anyhow::Result<Departure> {
     // The list is the member's own, which is up to date after a linearizable read.
     through.probe().await?;
+    let status = through.status().await?;
     let list = through.call(|mut etcd| async move { etcd.member_list().await }).await?;
     let (own, others): (Vec<_>, Vec<_>) =
         list.members().iter().partition(|member| number(peers, member) == Some(peers.me));
-    // etcd allows one learner at a time. Leaving before there is a way back in would only shrink the majority.
-    let learner = others.into_iter().find(|member| member.is_learner());
-    if let Some(learner) = learner.and_then(|learner| number(peers, learner)) {
-        let is_learning = peers.report(learner).await.is_some_and(|report| report.stage == Stage::Learning);
-        ensure!(!is_learning, "another member is catching up");
-    }
-    for member in learner.into_iter().chain(own) {
-        through.call(|mut etcd| async move { etcd.member_remove(member.id()).await }).await?;
+    // etcd allows one learner at a time.
+    let (learners, voters): (Vec<_>, Vec<_>) = others.into_iter().partition(|member| member.is_learner());
+    // Clients believe no lone member, so the others can do without what it has written.
+    let position =
+        (voters.len() > 1).then(|| Position { term: status.raft_term(), index: status.raft_applied_index() });
+    Ok(Departure {
+        ids: learners.into_iter().chain(own).map(Member::id).collect(),
+        vote: Vote::GivenUp(position.unwrap_or_default()),
+    })
+}
+
+/// Removes this member from the cluster, and adds it as a learner. The old id is refused from then on, so no
+/// copy of the old disk can ever vote again.
+pub(super) async fn add_learner(peers: &Peers, through: &Endpoint, departure: &Departure) -> anyhow::Result<Learner> {
+    for &id in &departure.ids {
+        through.call(|mut etcd| async move { etcd.member_remove(id).await }).await?;
     }
     let (urls, as_learner) = ([peers.peer_url(peers.me)], MemberAddOptions::new().with_is_learner());
     let added = through.call(|mut etcd| async move { etcd.member_add(urls, Some(as_learner)).await }).await?;

@@ -8,6 +8,7 @@ mod browsers;
 mod crashes;
 mod decide;
 mod disk;
+mod divergence;
 mod hangs;
 mod import;
 mod membership;
@@ -34,7 +35,7 @@ use self::{
     disk::{Damage, Disk, Inspection},
     peers::Peers,
     process::{Etcd, Start},
-    report::{Exit, Report, Stage},
+    report::{Exit, Report, Stage, Vote},
 };
 use crate::{
     Options,
@@ -54,14 +55,17 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     let listener = http::listen(&peers.address(peers.me, Port::Launchers).to_string()).await?;
     let addresses = (0..peers.len()).map(|member| peers.address(member, Port::Peers).to_string());
     let disk = Disk { root: options.dir.clone(), peers: addresses.collect(), release: peers.release };
-    let Inspection { log, is_foreign } = disk.inspect();
+    let Inspection { log, is_foreign, history } = disk.inspect();
     let report = Arc::new(Mutex::new(Report {
         stage: Stage::Waiting,
         log,
         is_foreign,
+        history,
+        vote: Some(disk.vote()),
         exit: None,
         incarnation: None,
         unwritten_stamp: None,
+        is_rebuilding: false,
     }));
     let (router, bound) = (peers.router(report.clone()), listener.local_addr()?);
     let mut launcher = Launcher {
@@ -104,7 +108,7 @@ impl Launcher {
             if last_step.replace(step) != Some(step) {
                 tracing::info!("etcd member {}: {step}", self.peers.address(self.peers.me, Port::Clients));
             }
-            if let Step::Wait(_) = step {
+            if let Step::Wait(_) | Step::StandBy(_) = step {
                 sleep(POLL).await;
                 continue;
             }
@@ -114,8 +118,10 @@ impl Launcher {
                 self.give_up_data(damage).await;
             }
             // The disk first: an empty member that waits is one that the others may do without.
-            let Inspection { log, is_foreign } = self.on_disk(Disk::inspect).await;
-            self.update(|report| (report.stage, report.log, report.is_foreign) = (Stage::Waiting, log, is_foreign));
+            let Inspection { log, is_foreign, history } = self.on_disk(Disk::inspect).await;
+            self.update(|it| {
+                *it = Report { stage: Stage::Waiting, log, is_foreign, history, is_rebuilding: false, ..*it }
+            });
             if let Err(error) = outcome {
                 if std::mem::replace(&mut last_error, format!("{error:#}")) != last_error {
                     tracing::warn!("etcd member will try again: {last_error}");
@@ -160,7 +166,7 @@ impl Launcher {
         ensure!(installed == self.peers.release, "etcd {installed} has been installed; restart `baton catalog`");
         self.has_started_from_disk = !matches!(step, Step::Rejoin(_));
         let start = match step {
-            Step::Wait(_) => return Ok(()),
+            Step::Wait(_) | Step::StandBy(_) => return Ok(()),
             Step::Yield => return Ok(self.on_disk(Disk::set_aside).await?),
             Step::Rejoin(through) => return self.rejoin(through).await,
             Step::Import => return self.import().await,
@@ -170,18 +176,29 @@ impl Launcher {
                 Start::New
             }
             Step::Resume => {
-                self.enter(Stage::Seeking);
-                self.on_disk(Disk::adopt).await?;
+                self.prepare_start_from_disk(false).await?;
                 Start::FromDisk
             }
             Step::Rebuild => {
-                self.enter(Stage::Seeking);
-                self.on_disk(Disk::adopt).await?;
+                self.prepare_start_from_disk(true).await?;
                 self.on_disk(Disk::commit_all).await?;
                 Start::Alone
             }
         };
-        self.run_etcd(start, async |launcher| launcher.watch(step == Step::Rebuild).await).await
+        self.run_etcd(start, async |launcher| launcher.watch().await).await
+    }
+
+    async fn prepare_start_from_disk(&self, is_rebuilding: bool) -> anyhow::Result<()> {
+        // Each says so before it looks, so that the old cluster and a rebuilt one never both start.
+        self.update(|report| (report.stage, report.is_rebuilding) = (Stage::Seeking, is_rebuilding));
+        let others = self.peers.reports_of_others().await;
+        let is_in_the_way = |other: &Report| other.is_rebuilding || is_rebuilding && other.runs_with_a_vote();
+        ensure!(!others.iter().flatten().any(is_in_the_way), "another member has started meanwhile");
+        self.on_disk(Disk::adopt).await?;
+        if others.contains(&None) {
+            self.on_disk(Disk::skip_forgotten_terms).await?;
+        }
+        Ok(())
     }
 
     /// Runs etcd until it exits, which is an error, or until `attend` returns.
@@ -214,27 +231,29 @@ impl Launcher {
     }
 
     /// Returns when etcd must stop.
-    async fn watch(&mut self, is_rebuilding: bool) -> anyhow::Result<()> {
-        let (peers, report) = (self.peers.clone(), self.report.clone());
+    async fn watch(&mut self) -> anyhow::Result<()> {
+        let (peers, disk, report) = (self.peers.clone(), self.disk.clone(), self.report.clone());
         tokio::select! {
             () = hangs::until_hung(&peers, &report) => bail!("etcd has answered nothing for {:?}", hangs::HUNG_AFTER),
             damage = scrub::until_damaged(&peers) => Err(damage.into()),
-            outcome = self.watch_quorum(is_rebuilding) => outcome,
+            () = divergence::until_overruled(&peers, &disk, &report) => bail!("its log has diverged from the cluster's"),
+            outcome = self.watch_quorum() => outcome,
         }
     }
 
     /// Tells the others whether this member has a quorum. Returns if it has none, and must stop for one to come about.
-    async fn watch_quorum(&mut self, mut is_rebuilding: bool) -> anyhow::Result<()> {
+    async fn watch_quorum(&mut self) -> anyhow::Result<()> {
         let own = self.peers.endpoint(self.peers.me);
         let (mut quorum_at, mut left_out_since) = (Instant::now(), None);
         loop {
             if let Ok(Ok(())) = timeout(PROBE_WITHIN, self.probe_and_stamp()).await {
                 if self.report.lock().stage != Stage::Serving {
                     self.on_disk(|disk| disk.mark_learner(false)).await?;
+                    self.note_vote(Vote::Kept).await?;
                     tracing::info!("etcd member {}: part of a quorum", own.address);
                 }
-                self.update(|report| (report.stage, report.exit) = (Stage::Serving, None));
-                (quorum_at, is_rebuilding, left_out_since) = (Instant::now(), false, None);
+                self.update(|report| (report.stage, report.exit, report.is_rebuilding) = (Stage::Serving, None, false));
+                (quorum_at, left_out_since) = (Instant::now(), None);
                 (self.most_present, self.failed_attempts, self.crashes) = (0, 0, Crashes::default());
                 sleep(PROBE_EVERY).await;
                 continue;
@@ -242,7 +261,7 @@ impl Launcher {
             if self.report.lock().stage != Stage::Founding {
                 self.enter(Stage::Seeking);
                 if quorum_at.elapsed() > LOOK_AROUND_AFTER
-                    && !is_rebuilding
+                    && !self.report.lock().is_rebuilding
                     && self.must_stop(&mut left_out_since).await
                 {
                     return Ok(());
@@ -259,8 +278,14 @@ impl Launcher {
         }
         let step = self.next_step().await;
         *left_out_since = matches!(step, Step::Rejoin(_)).then(|| left_out_since.unwrap_or_else(Instant::now));
-        matches!(step, Step::Yield | Step::Rebuild)
+        matches!(step, Step::StandBy(_) | Step::Yield | Step::Rebuild)
             || left_out_since.is_some_and(|since| since.elapsed() > LEFT_OUT_AFTER)
+    }
+
+    async fn note_vote(&self, vote: Vote) -> anyhow::Result<()> {
+        self.on_disk(move |disk| disk.mark_vote(vote)).await?;
+        self.update(|report| report.vote = Some(vote));
+        Ok(())
     }
 
     fn enter(&self, stage: Stage) {
@@ -271,9 +296,13 @@ impl Launcher {
         change(&mut self.report.lock());
     }
 
-    /// On another thread, so that a slow disk does not make this launcher look absent.
     async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Disk) -> T + Send + 'static) -> T {
-        let disk = self.disk.clone();
-        tokio::task::spawn_blocking(move || work(&disk)).await.expect("work on the disk does not panic")
+        on_disk(&self.disk, work).await
     }
+}
+
+/// On another thread, so that a slow disk does not make this launcher look absent.
+async fn on_disk<T: Send + 'static>(disk: &Disk, work: impl FnOnce(&Disk) -> T + Send + 'static) -> T {
+    let disk = disk.clone();
+    tokio::task::spawn_blocking(move || work(&disk)).await.expect("work on the disk does not panic")
 }

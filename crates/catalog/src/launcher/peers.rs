@@ -5,6 +5,7 @@ use std::{fmt::Display, sync::Arc};
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
 use baton_security::Credentials;
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::report::Report;
@@ -103,6 +104,10 @@ impl Peers {
             return None;
         }
         Some(report)
+    }
+
+    pub async fn reports_of_others(&self) -> Vec<Option<Report>> {
+        join_all(self.others().map(|other| self.report(other))).await
     }
 
     fn description(&self) -> String {

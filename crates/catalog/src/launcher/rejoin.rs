@@ -1,14 +1,17 @@
 //! The way back into a working cluster: leave it, come back empty as a learner, catch up, and only then get a vote.
+//!
+//! etcd cannot swap one voter for another, so meanwhile the cluster has one fewer. Members therefore leave one at a time, and note
+//! it on their disks first. If the quorum is then lost, that note lets the others rebuild it (see `decide`).
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     LOOK_AROUND_AFTER, Launcher, POLL, PROBE_WITHIN,
     decide::Step,
+    disk::History,
     membership::{self, Learner},
     process::Start,
     report::Stage,
@@ -25,12 +28,13 @@ impl Launcher {
     /// Returns when etcd is no longer running.
     pub(super) async fn rejoin(&mut self, through: usize) -> anyhow::Result<()> {
         self.enter(Stage::Learning);
+        // Each says so before it looks, so of two that come together at least one sees the other.
+        let others = self.peers.reports_of_others().await;
+        ensure!(others.iter().flatten().all(|other| other.stage != Stage::Learning), "another member is catching up");
         let incarnation = self.peers.report(through).await.and_then(|report| report.incarnation);
-        let through = self.peers.endpoint(through);
-        let learner = timeout(self.change_within(), membership::add_learner(&self.peers, &through)).await;
-        let learner = learner.context("the change of members was not answered")??;
+        let learner = self.become_learner(&self.peers.endpoint(through)).await?;
         // Only now: a majority of the others have logged the change, and so all that came before it.
-        self.update(|report| report.log = None);
+        self.update(|report| (report.log, report.history) = (None, History::default()));
         self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
 
         // etcd serves nothing until it has applied its own announcement. If that arrives inside a snapshot, it goes
@@ -64,6 +68,19 @@ impl Launcher {
         self.run_etcd(Start::FromDisk, second_run).await
     }
 
+    async fn become_learner(&self, through: &Endpoint) -> anyhow::Result<Learner> {
+        let departure = timeout(self.change_within(), membership::plan_departure(&self.peers, through)).await;
+        let departure = departure.context("the list of members did not come")??;
+        // A member that has lost its log may have taken writes with it, until the others have logged its removal.
+        if self.report.lock().log.is_some() {
+            self.note_vote(departure.vote).await?;
+        }
+        let learner = timeout(self.change_within(), membership::add_learner(&self.peers, through, &departure)).await;
+        let learner = learner.context("the change of members was not answered")??;
+        self.note_vote(departure.vote).await?;
+        Ok(learner)
+    }
+
     /// Raft silently drops a change of members while another is under way, or while it has no leader. So the first wait
     /// is short, and only grows in case the disks are slow.
     fn change_within(&self) -> Duration {
@@ -84,7 +101,7 @@ impl Launcher {
         // Before it has a vote, or an election just afterwards would look like a restart of the cluster.
         self.update(|report| report.incarnation = incarnation);
         self.while_there_is_a_quorum(async |through| learner.promote(through).await).await?;
-        self.watch(false).await
+        self.watch().await
     }
 
     /// Repeats `attempt`, which is given a member with a quorum, until it succeeds.
@@ -109,7 +126,7 @@ impl Launcher {
     /// Whether a majority, without this member, have been running ever since they had a quorum. They are then only slow, or
     /// out of touch. To begin again would not help them, and on a slow machine no attempt might ever get to its end.
     async fn are_voters_running(&self) -> bool {
-        let reports = join_all(self.peers.others().map(|other| self.peers.report(other))).await;
+        let reports = self.peers.reports_of_others().await;
         let running = reports.iter().flatten().filter(|it| it.stage != Stage::Learning && it.incarnation.is_some());
         running.count() > self.peers.len() / 2
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::Position;
+use super::disk::{History, Position};
 use crate::etcd::stamp::Stamp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,12 +13,21 @@ pub(super) struct Report {
     /// Whether that log is of another cluster, so that etcd must not run on it.
     #[serde(default)]
     pub is_foreign: bool,
+    /// What that log has committed.
+    #[serde(default)]
+    pub history: History,
+    /// Nothing from a launcher of a release that neither tells this nor stands by.
+    #[serde(default)]
+    pub vote: Option<Vote>,
     /// How etcd last ended by itself, unless it has been part of a quorum since.
     pub exit: Option<Exit>,
     /// The incarnation that etcd was last seen to be part of, if it has been running ever since.
     pub incarnation: Option<u64>,
     /// The stamp with which that incarnation would go on, if etcd were not too full to take it.
     pub unwritten_stamp: Option<Stamp>,
+    /// Whether it is starting a cluster of one, beside which no other member may start.
+    #[serde(default)]
+    pub is_rebuilding: bool,
 }
 
 impl Report {
@@ -26,10 +35,26 @@ impl Report {
         self.stage == Stage::Waiting && self.log.is_none()
     }
 
+    pub fn runs_with_a_vote(self) -> bool {
+        matches!(self.stage, Stage::Seeking | Stage::Serving)
+    }
+
+    /// Whether the cluster may have a voter fewer for it. That is not so for a member that has only lost its disk.
+    pub fn has_left(self) -> bool {
+        matches!(self.vote, Some(Vote::GivenUp(_))) || self.exit == Some(Exit::Removed)
+    }
+
     /// Whether etcd has got as far as talking to its peers.
     pub fn has_shown_a_sound_disk(self) -> bool {
         self.log.is_some() && self.exit.map_or(self.stage == Stage::Seeking, |exit| exit == Exit::Removed)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Vote {
+    Kept,
+    /// The member has asked to be removed, and has not been part of a quorum since. A log that goes this far has all its writes.
+    GivenUp(Position),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,7 +56,7 @@ async fn until_found<F: Future<Output = Result<Option<Damage>, Failure>>>(
 
 /// With every member present, the launchers make a quorum of whatever disks are left.
 async fn can_be_spared(peers: &Peers) -> bool {
-    let reports = join_all(peers.others().map(|other| peers.report(other))).await;
+    let reports = peers.reports_of_others().await;
     let serving = reports.iter().flatten().filter(|report| report.stage == Stage::Serving).count();
     serving > peers.len() / 2 || reports.iter().all(Option::is_some)
 }

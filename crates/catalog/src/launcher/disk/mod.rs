@@ -4,6 +4,7 @@
 //! journal/returning-catalog-members.md). That is why `release::installed` refuses every untested release.
 
 mod database;
+mod history;
 mod wal;
 
 use std::{
@@ -11,16 +12,20 @@ use std::{
     io,
     os::unix::fs::DirBuilderExt,
     path::PathBuf,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, ensure};
 
-pub(super) use self::wal::Position;
 use self::{database::Records, wal::Log};
+pub(super) use self::{history::History, wal::Position};
+use super::report::Vote;
 
 /// A file that says that the data beside it began as a learner's, and has not been seen in a quorum. Unless its log
 /// holds the promotion, it has never voted and has promised nothing.
 const LEARNER_MARK: &str = "learner";
+/// A file that holds a [`Vote::GivenUp`]. It lies beside the data directory, which it must outlast.
+const GIVEN_UP_MARK: &str = "etcd.left";
 const DATABASE: &str = "member/snap/db";
 /// A restored log skips at least so many terms, which is more than there are ever elections.
 const LEAST_SKIPPED_TERMS: u64 = 1 << 32;
@@ -53,6 +58,7 @@ pub(super) struct Inspection {
     /// Whether the data names a peer that is none of this member's, as a copy from another cluster does, or is of
     /// another release.
     pub is_foreign: bool,
+    pub history: History,
 }
 
 impl Disk {
@@ -97,17 +103,23 @@ impl Disk {
     fn check(&self) -> anyhow::Result<Inspection> {
         let database::Summary { applied, peer_urls } =
             database::check(&self.data().join(DATABASE), None).context("the database")?;
-        let position = self.position()?;
+        let log = self.log()?;
+        let position = log.last;
         // Zeros within the log look like its end. etcd would start, and ignore new entries as having been applied.
         ensure!(applied <= position.index, "the log ends at entry {}, and the database has {applied}", position.index);
         let is_own = |url: &String| self.peers.iter().any(|peer| url.split_once("://").is_some_and(|it| it.1 == peer));
         let is_foreign = !peer_urls.iter().all(is_own) || super::release::of_data(&self.data()) != self.release;
-        Ok(Inspection { log: Some(position), is_foreign })
+        Ok(Inspection { log: Some(position), is_foreign, history: log.history(applied) })
     }
 
     /// How far the log goes. etcd may be running.
     pub fn position(&self) -> anyhow::Result<Position> {
         Ok(self.log()?.last)
+    }
+
+    /// What the log has committed, given that the entry `applied` is. etcd may be running.
+    pub fn history(&self, applied: u64) -> anyhow::Result<History> {
+        Ok(self.log()?.history(applied))
     }
 
     /// Whether etcd has taken or been sent a snapshot.
@@ -129,6 +141,14 @@ impl Disk {
             log.skip_terms(LEAST_SKIPPED_TERMS + (rand::random::<u64>() >> 16))?;
         }
         Ok(())
+    }
+
+    /// An absent member may have entries of terms that an old disk has forgotten, and Raft would take new entries of such a term
+    /// for the same. So the log goes on from the number of seconds on the clock, which grows faster than elections are held.
+    pub fn skip_forgotten_terms(&self) -> anyhow::Result<()> {
+        let log = self.log()?;
+        let terms = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(log.term());
+        if terms > 0 { log.skip_terms(terms) } else { Ok(()) }
     }
 
     fn log(&self) -> anyhow::Result<Log> {
@@ -153,6 +173,26 @@ impl Disk {
         let bin = self.root.join("etcd.deleted");
         let _ = fs::remove_dir_all(&bin);
         if folder.exists() { fs::rename(folder, &bin).and_then(|()| fs::remove_dir_all(&bin)) } else { Ok(()) }
+    }
+
+    pub fn vote(&self) -> Vote {
+        let mark = fs::read(self.root.join(GIVEN_UP_MARK)).unwrap_or_default();
+        serde_json::from_slice(&mark).map_or(Vote::Kept, Vote::GivenUp)
+    }
+
+    pub fn mark_vote(&self, vote: Vote) -> io::Result<()> {
+        let mark = self.root.join(GIVEN_UP_MARK);
+        match vote {
+            _ if vote == self.vote() => return Ok(()),
+            Vote::GivenUp(position) => {
+                let draft = mark.with_extension("leaving");
+                fs::write(&draft, serde_json::to_vec(&position)?)?;
+                File::open(&draft)?.sync_all()?;
+                fs::rename(draft, mark)?;
+            }
+            Vote::Kept => fs::remove_file(mark)?,
+        }
+        File::open(&self.root)?.sync_all()
     }
 
     pub fn mark_learner(&self, is_learner: bool) -> io::Result<()> {

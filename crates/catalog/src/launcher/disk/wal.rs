@@ -13,6 +13,8 @@ use anyhow::{Context, bail, ensure};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use super::History;
+
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
 const HARD_STATE: i64 = 3;
@@ -90,6 +92,8 @@ pub(super) struct Log {
     pub promoted_at: Option<u64>,
     /// Whether it has a snapshot of term 1, which only `etcdctl snapshot restore` writes, as that term has no leader.
     pub is_restored: bool,
+    /// The first entry of each term, as far as the files tell.
+    beginnings: Vec<Position>,
     member: u64,
     state: HardState,
     checksum: u32,
@@ -144,13 +148,21 @@ impl Log {
                 // An entry replaces any at or after its index.
                 let Entry { changes_members, term, index, data } = Entry::decode(&*record.data)?;
                 self.last = Position { term, index };
+                self.beginnings.truncate(self.beginnings.partition_point(|first| first.index < index));
+                if self.beginnings.last().is_none_or(|first| first.term != term) {
+                    self.beginnings.push(self.last);
+                }
                 let change = changes_members.then(|| ChangeOfMembers::decode(&*data)).transpose()?;
                 let promotes = change.is_some_and(|change| change.kind == ADD_VOTER && change.member == self.member);
                 self.promoted_at = self.promoted_at.filter(|&at| at < index).or(promotes.then_some(index));
             }
             SNAPSHOT => {
                 let Snapshot { term, index } = Snapshot::decode(&*record.data)?;
-                self.last = self.last.max(Position { term, index });
+                // One that the leader has sent replaces the log.
+                if self.last < (Position { term, index }) {
+                    self.last = Position { term, index };
+                    self.beginnings = vec![self.last];
+                }
                 self.is_restored |= term == 1;
             }
             HARD_STATE => self.state = HardState::decode(&*record.data)?,
@@ -162,6 +174,11 @@ impl Log {
     /// The latest term that it has seen.
     pub fn term(&self) -> u64 {
         self.state.term.max(self.last.term)
+    }
+
+    /// The mark of what is committed lags, so it takes the index of an entry that has been `applied`.
+    pub fn history(&self, applied: u64) -> History {
+        History::new(&self.beginnings, self.state.commit.max(applied).min(self.last.index))
     }
 
     /// Marks every entry as committed, as a new leader would. A follower's mark lags behind what clients were told,
