@@ -34,7 +34,7 @@ An independent check found a hole in the first design. A broker lost the end of 
 Digests covered each slice, but nothing tied a slice to the one before. Now each names the last record before it, and every reader and every new cutter begins there: it must find that record, unless it has expired, and no other.
 Leader epochs would not do, as a restored disk repeats them.
 
-A partition is never taken to be idle because nothing arrives. After the grace the brokers are asked for its last stable offset, and it is read up to there. So a broker that is down delays a cut, and does not move it.
+A partition is never taken to be idle because nothing arrives. After the grace the brokers are asked for its high watermark, and it is read up to there. So a broker that is down, or an open transaction, delays a cut, and does not move it.
 
 ## Recording it
 

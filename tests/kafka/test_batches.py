@@ -44,15 +44,18 @@ def test_only_committed_records_count(cluster, broker, topic):
     first.abort_transaction(TIMEOUT_S)
     topic.send((0, 220), (2, 230))
     broker.await_stable(topic.name, {0: 6, 1: 1})
-    before = topic.by_timestamps()
-    cluster.wait_for_phase(run := topic.submit(cluster, 10), "finished")
-    assert topic.output(cluster, run) == rows_of(before)
+    topic.send((1, 140))
+    run = topic.submit(cluster, 10)
+    assert cluster.wait_for_status(run, "a wait", has_settled)["saved_version"] == 0
 
     second.commit_transaction(TIMEOUT_S)
-    broker.await_stable(topic.name, {1: 4})
-    fork = cluster.command("fork", run, "--at", 1, "--file", topic.workflow(12)).stdout.strip()
-    cluster.wait_for_phase(fork, "finished")
-    assert topic.output(cluster, fork) == rows_of(before | {undecided[0].id: 11}, after=1)
+    topic.committed += undecided
+    cluster.wait_for_phase(run, "finished")
+    assert topic.output(cluster, run) == rows_of(topic.by_timestamps())
+
+
+def has_settled(status):
+    return status["saved_version"] or "transaction" in (status["reason"] or "")
 
 
 def test_idle_and_added_partitions_late_records_and_what_a_fork_makes_of_them(cluster, broker, topic):

@@ -105,6 +105,7 @@ impl Topics {
                 input: name.clone(),
                 topic: topic.clone(),
                 pinned: submission.definition.inputs[input].topic.clone().expect("a topic is pinned at submission"),
+                submitted_at_ms: lease.record().facts.submitted_at_ms as i64,
                 version,
                 previous: self.newest.iter().find(|cut| cut.input == *name).cloned(),
             })?,
@@ -120,7 +121,8 @@ impl Topics {
             match timeout(time_left + SLOW_CUT, &mut next).await {
                 Ok(cut) => cut,
                 Err(_) => {
-                    *reason.lock() = Some(format!("waiting for the brokers of {topic}"));
+                    *reason.lock() =
+                        Some(format!("waiting for the brokers of {topic}, or for a transaction that is open there"));
                     next.await
                 }
             }

@@ -39,8 +39,7 @@ const DEFAULTS: [(&str, &str); 9] = [
 ];
 
 /// The rows depend on these.
-const FIXED: [(&str, &str); 6] = [
-    ("isolation.level", "read_committed"),
+const FIXED: [(&str, &str); 5] = [
     ("auto.offset.reset", "error"),
     ("allow.auto.create.topics", "false"),
     ("enable.partition.eof", "true"),
@@ -64,6 +63,15 @@ pub(super) struct Client {
 impl Client {
     /// This does not wait for the brokers.
     pub fn new(topic: &Topic, tuning: &[(&str, &str)]) -> Result<Self> {
+        Self::with_isolation(topic, tuning, "read_committed")
+    }
+
+    /// One that is only for questions. For it, a partition does not end where an open transaction begins.
+    pub fn inquirer(topic: &Topic) -> Result<Self> {
+        Self::with_isolation(topic, &[], "read_uncommitted")
+    }
+
+    fn with_isolation(topic: &Topic, tuning: &[(&str, &str)], isolation: &str) -> Result<Self> {
         let (path, variable) =
             (topic.to_string(), format!("{KAFKA_VARIABLES}{}", topic.connection.to_ascii_uppercase()));
         let Some(connection) = CONNECTIONS.get().and_then(|all| all.get(&variable)) else {
@@ -72,7 +80,10 @@ impl Client {
         };
         let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
         let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(connection)).chain(FIXED.iter().map(owned));
-        let consumer = ClientConfig::from_iter(all).set_log_level(RDKafkaLogLevel::Emerg).create();
+        let consumer = ClientConfig::from_iter(all)
+            .set("isolation.level", isolation)
+            .set_log_level(RDKafkaLogLevel::Emerg)
+            .create();
         let handle = consumer.and_then(|consumer| Handle::new(consumer, &topic.name)).map_err(|error| {
             let cause = match error {
                 KafkaError::ClientConfig(_, _, key, _) if key.contains('.') => format!("`{key}` is unknown or invalid"),
@@ -97,17 +108,17 @@ impl Client {
         (found == id).then_some(partitions).ok_or_else(|| InputError::changed(&self.path, 0, how))
     }
 
-    /// The topic's configuration, unless that lets the brokers compact it.
-    pub fn uncompacted_settings(&self) -> Result<HashMap<String, String>> {
+    /// Refuses a topic whose configuration lets the brokers compact it.
+    pub fn check_uncompacted(&self) -> Result<()> {
         let settings = patiently(|limit| self.handle.settings(limit)).map_err(|code| self.explain(code))?;
         if settings.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
             let problem = "is compacted, so its batches would depend on when they are read; use a topic with cleanup.policy=delete";
             return Err(InputError::unsupported(&self.path, problem));
         }
-        Ok(settings)
+        Ok(())
     }
 
-    /// For each of so many partitions: its beginning, the end of what is committed, or its first offset with at least some
+    /// For each of so many partitions: its beginning, its end, or its first offset with at least some
     /// timestamp, if it has one.
     pub fn offsets(&self, partitions: usize, at: Offset) -> Result<Vec<Option<i64>>> {
         let ask = |limit| {

@@ -66,7 +66,7 @@ impl Approach {
             }
         }
         if cursor.position < start || expected.is_some() {
-            client.partitions_of(topic_id).and_then(|_| client.uncompacted_settings())?;
+            client.partitions_of(topic_id).and_then(|_| client.check_uncompacted())?;
             let how = format!(
                 "the brokers have lost records before offset {start} of partition {partition}, and others have their place"
             );

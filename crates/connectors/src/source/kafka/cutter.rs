@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::{
     PinnedTopic,
+    ahead::{Dated, Evidence},
     connection::Client,
     continuity::{Approach, landmark},
     native::{Cursor, GLANCE, Record},
@@ -28,8 +29,6 @@ use super::{
 };
 use crate::{InputError, error::Result, parallel};
 
-/// A record that is dated further ahead of the clock ends no batch.
-const MOST_AHEAD_MS: i64 = 60 * 60 * 1000;
 /// So many offsets before the first batch are read, to find a landmark for it.
 const LEAD_OFFSETS: i64 = 64;
 const CUTS_AHEAD: usize = 4;
@@ -47,6 +46,8 @@ pub struct Cutting {
     pub topic: Topic,
     /// What its submission has fixed.
     pub pinned: PinnedTopic,
+    /// When that was, in milliseconds since 1970.
+    pub submitted_at_ms: i64,
     /// The first version to cut a batch for.
     pub version: Version,
     /// The cut of the version before, if that had the input.
@@ -81,8 +82,7 @@ impl Cutter {
 struct Following<'a> {
     cutting: Cutting,
     cuts: &'a mpsc::Sender<Result<TopicCut>>,
-    /// Each with the beginning of its next slice.
-    cursors: Vec<Mutex<(Cursor, Slice)>>,
+    cursors: Vec<Mutex<Partition>>,
     /// How many the last batch had.
     records: u64,
     fetcher: Arc<Client>,
@@ -94,10 +94,19 @@ struct Following<'a> {
     ends: Mutex<(i64, Result<Vec<i64>>)>,
 }
 
+struct Partition {
+    cursor: Cursor,
+    /// The beginning of its next slice.
+    next: Slice,
+    /// The same, if the last slice had left it the records dated ahead that it ended with.
+    with_ahead: Slice,
+    evidence: Evidence,
+}
+
 impl<'a> Following<'a> {
     fn begin(cutting: Cutting, cuts: &'a mpsc::Sender<Result<TopicCut>>) -> Result<Self> {
         let (topic, pinned) = (&cutting.topic, &cutting.pinned);
-        let inquirer = Client::new(topic, &[])?;
+        let inquirer = Client::inquirer(topic)?;
         let partitions = inquirer.partitions_of(&pinned.id)?;
         let bytes = (FETCH_BYTES / partitions.max(1)).clamp(32 << 10, 1 << 20);
         // An idle partition's fetch holds up those of the busy ones for as long as it waits.
@@ -113,13 +122,18 @@ impl<'a> Following<'a> {
         let fetcher = Arc::new(Client::new(topic, &tuning)?);
         let starts = match &cutting.previous {
             Some(cut) => cut.partitions.iter().map(Slice::next).collect(),
-            None => first_slices(&inquirer, &cutting, partitions)?,
+            None => first_slices(&fetcher, &cutting, partitions)?,
         };
         let (cursors, ends) = (Vec::new(), Mutex::new((-1, Ok(Vec::new()))));
         let mut this = Self { cutting, cuts, cursors, records: 0, fetcher, inquirer, described_ms: -1, ends };
         this.follow(starts)?;
         if this.cutting.previous.is_none() {
-            this.cut(this.cutting.version - 1)?;
+            // This cut is thrown away. A fork's parent may not have come to the records dated ahead that it ends with.
+            let cut = this.cut(this.cutting.version - 1)?;
+            if cut.partitions.iter().any(|slice| slice.dated_ahead > 0) {
+                let starts = this.cursors.drain(..).map(|partition| partition.into_inner().with_ahead).collect();
+                this.follow(starts)?;
+            }
         }
         Ok(this)
     }
@@ -136,7 +150,8 @@ impl<'a> Following<'a> {
         let approach = |(partition, slice)| Approach::new(&self.fetcher, partition, slice);
         let approaches: Vec<_> = (self.cursors.len()..).zip(&slices).map(approach).collect::<Result<_>>()?;
         for (approach, slice) in approaches.into_iter().zip(slices) {
-            self.cursors.push((approach.finish(&self.cutting.pinned.id)?, slice).into());
+            let cursor = approach.finish(&self.cutting.pinned.id)?;
+            self.cursors.push(Partition { cursor, next: slice, with_ahead: slice, evidence: Evidence::None }.into());
         }
         Ok(())
     }
@@ -165,17 +180,19 @@ impl<'a> Following<'a> {
         self.records = partitions.iter().map(|slice| slice.records).sum();
         // Transactions leave gaps too.
         if partitions.iter().any(|slice| slice.records as i64 != slice.end - slice.start) {
-            self.inquirer.uncompacted_settings()?;
+            self.inquirer.check_uncompacted()?;
         }
         let (input, topic_id) = (self.cutting.input.clone(), self.cutting.pinned.id.clone());
         Ok(TopicCut { input, version, topic_id, until_ms, at_ms: now_ms(), partitions })
     }
 
     /// Up to the first record of a later batch, or else up to where the partition ended once the batch was due. The brokers
-    /// must say where that is: silence is not taken for an idle partition.
+    /// must say where that is: silence is not taken for an idle partition. A transaction that is open before that end is waited for.
     fn slice(&self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
-        let (cursor, next) = &mut *self.cursors[partition].lock();
+        let Partition { cursor, next, with_ahead, evidence } = &mut *self.cursors[partition].lock();
         let mut slice = *next;
+        // No run has read what comes before the first batch.
+        let may_reject = until_ms > self.cutting.topic.from_ms;
         let mut moved_ms = now_ms();
         while !self.cuts.is_closed() {
             let now_ms = now_ms();
@@ -183,24 +200,45 @@ impl<'a> Following<'a> {
             let wait =
                 if now_ms < due_ms { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) } else { GLANCE };
             let before = cursor.position;
-            let ends_it = |record: &Record| (until_ms..=now_ms + MOST_AHEAD_MS).contains(&record.timestamp_ms);
-            let code = match extend(&mut slice, cursor, (end, until_ms), wait, ends_it) {
-                Ok(true) => {
+            let (records, stop) = (slice.records, extend(&mut slice, cursor, (end, until_ms), wait));
+            if let Some(last) = slice.last.filter(|_| slice.records > records) {
+                *with_ahead = Slice::empty(last.offset + 1, Some(last));
+            }
+            let code = match stop {
+                Ok(Stop::Later(record))
+                    if may_reject && evidence.is_ahead(&self.cutting, partition, record, until_ms)? =>
+                {
+                    add(&mut slice, &cursor.peek(GLANCE).ok().flatten().expect("it has just been seen"), until_ms);
+                    cursor.advance();
+                    moved_ms = super::now_ms();
+                    continue;
+                }
+                Ok(Stop::Later(_) | Stop::End) => {
                     slice.end = cursor.position;
                     *next = slice.next();
                     return Ok(slice);
                 }
-                Ok(false) if cursor.position > before || now_ms < due_ms => {
+                Ok(Stop::Pause) if cursor.position > before || now_ms < due_ms => {
                     moved_ms = now_ms;
                     continue;
                 }
-                Ok(false) if now_ms - moved_ms < PATIENCE.as_millis() as i64 => continue,
-                Ok(false) => Code::OperationTimedOut,
+                Ok(Stop::Pause) if now_ms - moved_ms < PATIENCE.as_millis() as i64 => continue,
+                Ok(Stop::Pause) if self.awaits_transaction(partition, cursor.position, end)? => {
+                    moved_ms = now_ms;
+                    continue;
+                }
+                Ok(Stop::Pause) => Code::OperationTimedOut,
                 Err(code) => code,
             };
             return Err(self.inquirer.explain_fetch(code, &self.cutting.pinned.id, (partition, cursor.position)));
         }
         Err(InputError::unsettled(&self.inquirer.path, "its cuts are no longer wanted"))
+    }
+
+    /// Whether the brokers have the records from `position` to `end`, and may not give any of them yet.
+    fn awaits_transaction(&self, partition: usize, position: i64, end: i64) -> Result<bool> {
+        let end_for = |client: &Client| client.edges(partition + 1, Offset::End).map(|ends| ends[partition]);
+        Ok(end_for(&self.fetcher)? <= position && end_for(&self.inquirer)? >= end)
     }
 
     fn end_since(&self, due_ms: i64, partition: usize) -> Result<i64> {
@@ -232,26 +270,36 @@ fn first_slices(
     Ok((0..partitions).map(slice).collect())
 }
 
-/// Adds some records to the slice, and gives whether it is complete.
+/// Why [`extend`] has stopped.
+enum Stop {
+    End,
+    /// The next record is dated after the batch.
+    Later(Dated),
+    /// There may be more.
+    Pause,
+}
+
+/// Adds some records that are dated before `until_ms` to the slice.
 fn extend(
     slice: &mut Slice,
     cursor: &mut Cursor,
     (end, until_ms): (i64, i64),
     mut wait: Duration,
-    ends_it: impl Fn(&Record) -> bool,
-) -> Result<bool, Code> {
+) -> Result<Stop, Code> {
     for _ in 0..crate::BATCH_ROWS {
         if cursor.position >= end {
-            return Ok(true);
+            return Ok(Stop::End);
         }
         let Some(record) = cursor.peek(std::mem::take(&mut wait))? else { break };
-        if record.offset >= end || ends_it(&record) {
-            return Ok(true);
+        if record.offset >= end {
+            return Ok(Stop::End);
+        } else if record.timestamp_ms >= until_ms {
+            return Ok(Stop::Later(Dated { offset: record.offset, timestamp_ms: record.timestamp_ms }));
         }
         add(slice, &record, until_ms);
         cursor.advance();
     }
-    Ok(false)
+    Ok(Stop::Pause)
 }
 
 /// Counts a record of a batch that ends at `until_ms`.

@@ -10,9 +10,10 @@
 //! | `retries` | how long the brokers are waited for |
 //! | `survey` | what a submission fixes |
 //! | `continuity` | going on in a partition only if it still has the last record that was read |
-//! | `cutter` | finding the end of each batch |
+//! | `cutter`, `ahead` | finding the end of each batch, and the records that are dated too far ahead to be one |
 //! | `reader`, `json` | a slice's records, and the rows that they make |
 
+mod ahead;
 mod connection;
 mod continuity;
 mod cutter;

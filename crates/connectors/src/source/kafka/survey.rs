@@ -1,7 +1,5 @@
 //! What a submission fixes of a topic: which one it is, and where its records begin.
 
-use std::collections::HashMap;
-
 use arrow::datatypes::{Field, Schema};
 use baton_protocol::cuts::Timetable;
 use baton_types::Topic;
@@ -35,7 +33,7 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
     }
     let (client, now_ms) = (Client::new(topic, &[])?, now_ms());
     let (id, partitions) = client.describe()?;
-    let settings = client.uncompacted_settings()?;
+    client.check_uncompacted()?;
     // This comes first, so that no record which arrives meanwhile is passed over.
     let ends = client.edges(partitions, Offset::End)?;
     let offsets_at = |time_ms: i64| -> Result<Vec<i64>> {
@@ -43,13 +41,14 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
         Ok(found.into_iter().zip(&ends).map(|(found, end)| found.unwrap_or(*end)).collect())
     };
     let (first, oldest) = (offsets_at(topic.from_ms)?, client.edges(partitions, Offset::Beginning)?);
+    // The topic's retention proves nothing: it may have been shorter, and records can be deleted on request.
     if let Some(partition) = (0..partitions).find(|&it| oldest[it] > 0 && first[it] <= oldest[it])
         && !topic.begins_later
-        && may_have_expired(now_ms - topic.from_ms, &settings)
+        && topic.from_ms < now_ms
     {
         let problem = format!(
             "may no longer have all records since `from`: those before offset {} of partition {partition} have expired; \
-             give a later `from`",
+             give a later `from`: after that partition's oldest record, or one that has yet to come",
             oldest[partition]
         );
         return Err(InputError::path(&client.path, problem));
@@ -66,11 +65,4 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
     let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: topic.from_ms as u64 };
     let fields = Vec::from_iter(spec.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone(), true)));
     Ok((Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)), Some(PinnedTopic { id, first, timetable })))
-}
-
-/// Whether records that are gone may have been younger than this. If the topic drops them by their age alone, they were older
-/// than it keeps them.
-fn may_have_expired(age_ms: i64, settings: &HashMap<String, String>) -> bool {
-    let limit = |name: &str| settings.get(name)?.parse::<i64>().ok().filter(|limit| *limit >= 0);
-    age_ms > limit("retention.ms").filter(|_| limit("retention.bytes").is_none()).unwrap_or(0)
 }
