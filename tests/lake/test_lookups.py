@@ -219,3 +219,10 @@ def test_a_delta_partition_value_is_found_in_any_case_and_from_before_a_widening
 
     (table / FIRST_COMMIT).write_text((table / FIRST_COMMIT).read_text().replace('"Day"', '"other"'))
     assert "a file is partitioned by `other`" in folder_lake.refusal("t/")
+
+
+def test_two_spellings_in_a_plain_folder_are_refused_beyond_ascii_too(folder_lake, tmp_path):
+    (folder := tmp_path / "data/t").mkdir(parents=True)
+    for number, name in enumerate(["Prämie", "PRÄMIE"]):
+        pq.write_table(pa.table({"id": [number], name: [100]}), folder / f"{number}.parquet")
+    assert "use one spelling" in folder_lake.refusal("t/")

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Snapshot, source::parse_as_delta};
+
 /// By default every file has each column, under its own name. It may have others too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ColumnMapping {
@@ -29,7 +31,32 @@ pub(crate) struct StoredColumn {
     pub children: Vec<StoredColumn>,
 }
 
-/// How Delta compares the names of columns.
+impl StoredColumn {
+    fn has_one_plain_name(&self) -> bool {
+        let is_plain = self.name.is_ascii() && !self.name.is_empty() && self.aliases.is_empty();
+        is_plain && self.default.is_none() && self.children.iter().all(Self::has_one_plain_name)
+    }
+}
+
+impl Snapshot {
+    /// Of a lake table: whether it has none of the names, defaults and partition values that editions 1 and 2 read differently.
+    pub fn is_plain_table(&self) -> bool {
+        let (schema, is_iceberg) = (self.schema(), self.table.as_ref().is_some_and(|it| it.format == "iceberg"));
+        let is_plain = |(name, value): &(String, Option<String>)| match (value, schema.field_with_name(name)) {
+            // It may stand for a value that was not found.
+            (None, _) => !is_iceberg || is_avro_name(name),
+            (Some(value), field) => field.is_ok_and(|field| parse_as_delta(value, field.data_type()).is_some()),
+        };
+        let values = BTreeSet::from_iter(self.files.iter().flat_map(|file| &file.part.partition));
+        self.mapping.stored.iter().flatten().all(StoredColumn::has_one_plain_name) && values.into_iter().all(is_plain)
+    }
+}
+
+fn is_avro_name(name: &str) -> bool {
+    !name.starts_with(|it: char| it.is_ascii_digit()) && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
+}
+
+/// Whether two names of columns differ at most in their capitals.
 pub(crate) fn is_same_in_any_case(one: &str, other: &str) -> bool {
     one.chars().flat_map(char::to_lowercase).eq(other.chars().flat_map(char::to_lowercase))
 }

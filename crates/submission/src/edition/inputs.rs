@@ -12,6 +12,7 @@ pub(super) fn admit(edition: Edition, input: &InputPath, pinned: &Snapshot) -> R
         Some(Service::Kafka(_)) => (1, "the topic"),
         Some(Service::Postgres(_)) => (1, "the PostgreSQL table"),
         Some(Service::Run { .. }) => (1, "the run's table"),
+        Some(Service::Iceberg(_)) | None if pinned.table.is_some() && !pinned.is_plain_table() => (2, "the lake table"),
         Some(Service::Iceberg(_)) => (1, "the lake table"),
         None if pinned.table.is_some() => (1, "the lake table"),
         None if let Some(model) = &pinned.model => (if model.is_plain() { 1 } else { 2 }, "the model"),

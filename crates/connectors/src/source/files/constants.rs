@@ -14,10 +14,7 @@ use percent_encoding::percent_decode_str;
 /// types that only Iceberg has, a time is its number of ticks, and bytes of a fixed length are percent-encoded.
 pub(crate) fn parse_constant(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     use DataType::*;
-    let as_delta = |data_type: &DataType| {
-        let data_type = delta_kernel::schema::DataType::try_from_arrow(data_type).ok()?;
-        data_type.as_primitive_opt()?.parse_scalar(text).ok().filter(|it| !it.is_null())?.to_array(1).ok()
-    };
+    let as_delta = |data_type: &DataType| parse_as_delta(text, data_type);
     let written: ArrayRef = match data_type {
         Utf8 => Arc::new(StringArray::from(vec![text])),
         Binary => Arc::new(BinaryArray::from(vec![text.as_bytes()])),
@@ -30,4 +27,10 @@ pub(crate) fn parse_constant(text: &str, data_type: &DataType) -> Option<ArrayRe
         _ => as_delta(data_type)?,
     };
     cast_with_options(&written, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
+}
+
+/// The same, only as Delta writes that very type.
+pub(crate) fn parse_as_delta(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    let data_type = delta_kernel::schema::DataType::try_from_arrow(data_type).ok()?;
+    data_type.as_primitive_opt()?.parse_scalar(text).ok().filter(|it| !it.is_null())?.to_array(1).ok()
 }
