@@ -41,6 +41,9 @@ struct Member {
     entry: Entry,
 }
 
+/// One of its runs that exists, and the [number of its pins](baton_submission::Inheritance::sweep).
+type Pins<'a> = (&'a RunRecord, Option<u64>);
+
 impl Worker {
     /// Returns once every run is durable. None begins unless all pass their checks, and a repeated request adds those that
     /// are lacking. The `quote` counts the orders of all the runs that had their ids before. `confined_to` is as in
@@ -79,14 +82,14 @@ impl Sweeping<'_> {
     /// Enters the runs that are lacking. Gives false, and has entered none, if another copy of the request has stored its pins first.
     async fn complete(&self, members: &[Member]) -> Result<bool, Refusal> {
         let &Self { worker, sweep, quote, .. } = self;
-        let (mut first, mut lacking, mut deleted, mut orders) = (None::<LoadedRun>, Vec::new(), None, 0);
+        let (mut first, mut lacking, mut deleted, mut orders) = (None::<Pins>, Vec::new(), None, 0);
         for member in members {
             let entry = &member.entry;
             orders += entry.live().map_or(entry.orders(), |record| record.first_order.saturating_sub(1));
             if let Some(record) = entry.live() {
-                self.check_member(member, record, first.as_ref()).await?;
+                self.check_member(member, record, first).await?;
                 if first.is_none() {
-                    first = Some(worker.load_run(&record.run.id, &mut Some(record.status().uid)).await?);
+                    first = Some((record, self.pins_of(record).await?));
                 }
             } else if entry.record.as_ref().is_some_and(|tombstone| quote.is_carried_out(tombstone)) {
                 deleted = Some(member);
@@ -108,12 +111,13 @@ impl Sweeping<'_> {
     }
 
     /// Enters the `lacking` runs, with the pins of one that `exists`, if any does.
-    async fn enter(&self, exists: Option<LoadedRun>, lacking: &[&Member]) -> Result<bool, Refusal> {
+    async fn enter(&self, exists: Option<Pins<'_>>, lacking: &[&Member]) -> Result<bool, Refusal> {
         let (&Self { worker, sweep, quote, .. }, is_new) = (self, exists.is_none());
         let (first, others) = match exists {
-            Some(first) => (first, lacking),
+            Some((record, _)) => (worker.load_run(&record.run.id, &mut Some(record.status().uid)).await?, lacking),
             None => (self.pin(lacking).await?, &lacking[1..]),
         };
+        let pins = first.submission.inheritance.sweep;
         let descent = Descent { kinship: Kinship::Sibling, base: 0, refresh: Vec::new() };
         let checks =
             Vec::from_iter(others.iter().map(|it| worker.conceive(&first, it.request.clone(), descent.clone())));
@@ -122,7 +126,7 @@ impl Sweeping<'_> {
             let (record, submission) = (first.record.clone(), (*first.submission).clone());
             let record = worker.enter(lacking[0].entry.clone(), record, submission, quote).await?;
             self.check_member(lacking[0], &record, None).await?;
-            if !self.has_pins_of(&record, &first).await? {
+            if self.pins_of(&record).await? != pins {
                 return Ok(false);
             }
         }
@@ -131,7 +135,7 @@ impl Sweeping<'_> {
             let (mut record, submission) = worker.inherit(&first, child, (&member.entry, quote)).await?;
             record.facts.request = member.digest;
             let record = worker.enter(member.entry.clone(), record, submission, quote).await?;
-            self.check_member(member, &record, Some(&first)).await?;
+            self.check_member(member, &record, Some((&first.record, pins))).await?;
         }
         Ok(true)
     }
@@ -153,25 +157,20 @@ impl Sweeping<'_> {
     }
 
     /// Returns once the run that has the `member`'s id is durable, unless it is another, or has other pins than the `first`.
-    async fn check_member(
-        &self,
-        member: &Member,
-        record: &RunRecord,
-        first: Option<&LoadedRun>,
-    ) -> Result<(), Refusal> {
+    async fn check_member(&self, member: &Member, record: &RunRecord, first: Option<Pins<'_>>) -> Result<(), Refusal> {
         self.worker.show_as_asked(record, member.digest).await.and(check_owner(record, self.confined_to))?;
         match first {
-            Some(first) if !self.has_pins_of(record, first).await? => Err(Refusal::Invalid(format!(
+            Some((first, pins)) if self.pins_of(record).await? != pins => Err(Refusal::Invalid(format!(
                 "the id {} is taken by a run whose inputs were not pinned together with those of {}; \
                  choose another id, or delete that run",
-                record.run.id, first.record.run.id
+                record.run.id, first.run.id
             ))),
             _ => Ok(()),
         }
     }
 
-    async fn has_pins_of(&self, record: &RunRecord, first: &LoadedRun) -> Result<bool, Refusal> {
+    async fn pins_of(&self, record: &RunRecord) -> Result<Option<u64>, Refusal> {
         let submission = self.worker.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        Ok(submission.inheritance.sweep == first.submission.inheritance.sweep)
+        Ok(submission.inheritance.sweep)
     }
 }

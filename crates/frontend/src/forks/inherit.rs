@@ -238,9 +238,11 @@ impl Worker {
         }
         // If it needs more of one than can still be pinned, it would pause there for good.
         for old in &recent {
-            let position = graph.inputs.iter().position(|input| input.name == old.shown.input);
-            let position = position.expect("a fork keeps its parent's inputs");
-            if !parent.submission.inputs[old.position].covers(&submission.inputs[position]) {
+            let [in_parent, position] = [&*parent.graph, graph].map(|graph| {
+                let position = graph.inputs.iter().position(|input| input.name == old.shown.input);
+                position.expect("a fork keeps its parent's inputs")
+            });
+            if !parent.submission.inputs[in_parent].covers(&submission.inputs[position]) {
                 let mut basis = submission.clone();
                 self.take_over_refresh((&mut basis, position), from, old).await?;
                 self.derive_refreshed(record, (&basis, graph), &[], old.shown.version).await?;
