@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Schema, SchemaRef},
+};
 use async_trait::async_trait;
 use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
@@ -11,7 +14,7 @@ use baton_protocol::{
     view::{Read, Refusal},
 };
 use baton_submission::Captor;
-use baton_types::{ConnectedTable, Service};
+use baton_types::{ConnectedTable, Doubt, Service};
 
 use crate::{Worker, decode_sink_rows, decode_table, deliveries, schema_of, unavailable};
 
@@ -23,15 +26,15 @@ const MOST_BYTES: u64 = 1 << 30;
 /// A database that inputs can be read from.
 #[async_trait]
 pub trait Readable: Send + Sync {
-    /// All that is read through the result is as it was at one moment.
-    async fn begin(&self) -> Result<Box<dyn Reading>, Refusal>;
+    /// All that is read through the result is as it was at one moment. That will be these `tables`.
+    async fn begin(&self, tables: &[&str]) -> Result<Box<dyn Reading>, Refusal>;
 }
 
 /// A transaction that only reads, one table after another.
 #[async_trait]
 pub trait Reading: Send {
-    /// Begins to read a table, and gives its columns.
-    async fn open(&mut self, table: &str) -> Result<SchemaRef, Refusal>;
+    /// Begins to read a table, and gives its columns. Where the database leaves a type open, the `earlier` one is kept if it can be.
+    async fn open(&mut self, table: &str, earlier: Option<&Schema>) -> Result<(SchemaRef, Vec<Doubt>), Refusal>;
 
     /// Its next rows.
     async fn next_batch(&mut self) -> Result<Option<Decode>, Refusal>;
@@ -43,6 +46,8 @@ pub type Decode = Box<dyn FnOnce() -> Result<RecordBatch, String> + Send>;
 /// Reads for one submission, with its client's rights.
 pub(crate) struct Capturing<'a> {
     worker: &'a Worker,
+    /// All that will be read from databases, with the columns that each had before a refresh.
+    tables: Vec<(ConnectedTable, Option<SchemaRef>)>,
     /// By connection.
     readings: BTreeMap<String, Box<dyn Reading>>,
     bytes_left: u64,
@@ -56,7 +61,7 @@ impl Worker {
 
     pub(crate) fn capturing(&self) -> Capturing<'_> {
         let bytes_left = (self.parts.fleet.me.table_bytes / TABLES_DIVISOR).clamp(LEAST_BYTES, MOST_BYTES);
-        Capturing { worker: self, readings: BTreeMap::new(), bytes_left }
+        Capturing { worker: self, tables: Vec::new(), readings: BTreeMap::new(), bytes_left }
     }
 
     async fn readable(&self, connection: &str) -> Result<Arc<dyn Readable>, Refusal> {
@@ -88,25 +93,45 @@ impl Captor for Capturing<'_> {
         Ok(baton_submission::EDITION - u32::from(!is_upgraded))
     }
 
+    fn announce(&mut self, spec: &InputSpec, earlier: Option<&Snapshot>) {
+        if let Some(Service::Postgres(table)) = &spec.service {
+            self.tables.push((table.clone(), earlier.map(|snapshot| snapshot.schema().clone())));
+        }
+    }
+
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal> {
-        let (capture, version) = match &spec.service {
-            Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),
-            Some(Service::Run { id, table }) => self.of_run(spec, id, table, sources).await?,
+        let (capture, version, doubts) = match &spec.service {
+            Some(Service::Postgres(table)) => {
+                self.of_database(spec, table).await.map(|(rows, doubts)| (rows, None, doubts))?
+            }
+            Some(Service::Run { id, table }) => {
+                self.of_run(spec, id, table, sources).await.map(|(rows, version)| (rows, version, Vec::new()))?
+            }
             Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
         };
-        let captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
+        let mut captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
+        captured.doubts.extend(doubts);
         self.bytes_left = self.bytes_left.saturating_sub(captured.files[0].bytes);
         Ok(captured)
     }
 }
 
 impl Capturing<'_> {
-    async fn of_database(&mut self, spec: &InputSpec, table: &ConnectedTable) -> Result<Capture, Refusal> {
+    async fn of_database(
+        &mut self,
+        spec: &InputSpec,
+        table: &ConnectedTable,
+    ) -> Result<(Capture, Vec<Doubt>), Refusal> {
         let mut reading = match self.readings.remove(&table.connection) {
             Some(reading) => reading,
-            None => self.worker.readable(&table.connection).await?.begin().await?,
+            None => {
+                let beside = self.tables.iter().filter(|(other, _)| other.connection == table.connection);
+                let names = Vec::from_iter(beside.map(|(other, _)| other.table.as_str()));
+                self.worker.readable(&table.connection).await?.begin(&names).await?
+            }
         };
-        let columns = reading.open(&table.table).await?;
+        let earlier = self.tables.iter().find(|(other, _)| other == table).and_then(|(_, earlier)| earlier.as_deref());
+        let (columns, doubts) = reading.open(&table.table, earlier).await?;
         let is_delivered_to = ADDED_COLUMNS.iter().all(|name| columns.index_of(name).is_ok());
         if is_delivered_to && self.worker.clearance.is_limited() {
             let cause =
@@ -119,7 +144,7 @@ impl Capturing<'_> {
             (capture, next) = tokio::try_join!(self.worker.add_rows(capture, rows), reading.next_batch())?;
         }
         self.readings.insert(table.connection.clone(), reading);
-        Ok(capture)
+        Ok((capture, doubts))
     }
 
     /// Whoever may not read that run may not read the new one, so its `sources` take in those of the other.

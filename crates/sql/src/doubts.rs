@@ -7,7 +7,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, Expr, ExprKind, Graph, Node, NodeId, Relation, ScopeColumn, WindowFunction};
-use baton_types::{Comparison, Doubt};
+use baton_types::{Comparison, Doubt, Suspicion};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
@@ -65,6 +65,7 @@ impl Tracker {
                 // The further columns only break ties.
                 let keys = if sink.order_by.is_empty() { &[0] } else { &sink.order_by[..] };
                 let doubts = keys.iter().filter_map(|&key| known[sink.from].get(key));
+                let doubts = doubts.filter(|doubt| !(sink.order_by.is_empty() && is_certain(doubt)));
                 doubts.for_each(|doubt| tracker.note(doubt, Comparison::Order));
             }
             return tracker;
@@ -173,9 +174,26 @@ impl Tracker {
             (_, Some(comparison)) => _ = self.compared(expr, columns, comparison),
             (_, None) => {
                 let doubt = self.expr(expr, columns);
-                self.examined.extend(doubt);
+                self.examine(doubt);
             }
         }
+    }
+
+    /// One side of an equality with constants that [have one spelling](has_one_spelling) in a file.
+    fn matched(&mut self, expr: &mut Expr, columns: &Doubts) {
+        if matches!(expr.kind, ExprKind::Cast(_)) {
+            return self.operand(expr, columns, None);
+        }
+        let doubt = self.expr(expr, columns);
+        if is_certain(&doubt) {
+            self.note(&doubt, Comparison::Equality);
+        }
+        self.examine(doubt);
+    }
+
+    fn examine(&mut self, doubt: Option<Arc<Doubt>>) {
+        self.note(&doubt.clone().filter(|it| it.suspicion == Suspicion::Caseless), Comparison::Equality);
+        self.examined.extend(doubt);
     }
 
     fn exprs<'a>(&mut self, exprs: impl IntoIterator<Item = &'a mut Expr>, columns: &Doubts) -> Option<Arc<Doubt>> {
@@ -186,28 +204,34 @@ impl Tracker {
     fn expr(&mut self, expr: &mut Expr, columns: &Doubts) -> Option<Arc<Doubt>> {
         match &mut expr.kind {
             ExprKind::Column(column) => return columns[*column].clone(),
+            ExprKind::Binary(Operator::StringConcat, left, right) => {
+                let doubts = [left, right].map(|side| self.expr(side, columns));
+                self.examined.extend(doubts.into_iter().flatten());
+            }
             ExprKind::Binary(operator, left, right) => {
                 use Operator::*;
                 let is_safe = |it: &Expr| matches!(&it.kind, ExprKind::Literal(value) if has_one_spelling(value));
                 let comparison = match operator {
                     Lt | LtEq | Gt | GtEq => Some(Comparison::Order),
-                    _ if is_safe(left) || is_safe(right) => None,
+                    Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom if is_safe(left) || is_safe(right) => {
+                        [left, right].into_iter().for_each(|side| self.matched(side, columns));
+                        return None;
+                    }
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Comparison::Equality),
                     _ => None,
                 };
                 self.operand(left, columns, comparison);
                 self.operand(right, columns, comparison);
             }
-            ExprKind::InList(value, list) => {
-                self.operand(value, columns, (!list.iter().all(has_one_spelling)).then_some(Comparison::Equality));
-            }
+            ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns),
+            ExprKind::InList(value, _) => self.operand(value, columns, Some(Comparison::Equality)),
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
                 return self.exprs(arms.iter_mut().map(|(_, then)| then).chain([&mut **otherwise]), columns);
             }
             ExprKind::Function(function, arguments) => {
                 let doubt = self.exprs(arguments, columns);
-                self.examined.extend(doubt.clone());
+                self.examine(doubt.clone());
                 if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max")
                     || function.name().starts_with("packed[")
                 {
@@ -237,6 +261,10 @@ fn has_one_spelling(constant: &ScalarValue) -> bool {
             !is_date && !text.parse::<f64>().is_ok_and(f64::is_finite)
         }),
     }
+}
+
+fn is_certain(doubt: &Option<Arc<Doubt>>) -> bool {
+    doubt.as_ref().is_some_and(|doubt| doubt.is_certain())
 }
 
 /// Of two doubts that meet in one column, the graver stays.

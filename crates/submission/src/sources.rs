@@ -17,6 +17,9 @@ pub trait Captor: Send {
     /// The newest edition that every worker of the cluster can compute.
     async fn edition(&mut self) -> Result<u32, Refusal>;
 
+    /// Tells of an input that will be captured, before any is. If it is being refreshed, it was `earlier` until now.
+    fn announce(&mut self, spec: &InputSpec, earlier: Option<&Snapshot>);
+
     /// All rows of an input that [is captured](InputSpec::is_captured). If they come from other `sources`, it adds those.
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal>;
 }

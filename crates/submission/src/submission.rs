@@ -312,6 +312,11 @@ impl Submission {
                 topic.begins_later = basis.as_ref().is_some_and(|basis| basis.base > 0);
             }
         }
+        let parent = basis.as_ref().map(|basis| &basis.parent.definition).filter(|it| it.workflow == request.workflow);
+        for (at, input) in paths.iter().enumerate().filter(|(at, it)| it.spec.is_captured() && inherited[*at].is_none())
+        {
+            captor.announce(&input.spec, parent.and_then(|parent| parent.inputs.get(at)));
+        }
         let edition = captor.edition().await?;
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut sources).await?;

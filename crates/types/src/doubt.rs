@@ -1,4 +1,4 @@
-//! A column whose type was inferred from texts, and may not be the one that is meant.
+//! A column whose type was inferred from texts, or stands in for a database's, and may not be the one that is meant.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub struct Doubt {
     /// The column's name.
     pub column: String,
-    /// The first file that gives cause for it.
+    /// The first file that gives cause for it, or else its type in a database.
     pub file: String,
     /// What else the column may hold.
     pub suspicion: Suspicion,
@@ -30,6 +30,10 @@ pub enum Suspicion {
     Codes,
     /// It has the label of a row that sums up the others.
     Totals,
+    /// It has the texts of a database's type that compares in a way of its own, such as an enum.
+    OwnOrder,
+    /// It has a database's texts in which capitals or accents do not count, not even for patterns and functions.
+    Caseless,
 }
 
 /// The ways in which a query may compare a column's values.
@@ -53,6 +57,11 @@ impl Doubt {
             && (self.suspicion != Suspicion::Codes || comparison <= Comparison::Equality)
     }
 
+    /// Whether it comes from a database's type, and not from a guess.
+    pub fn is_certain(&self) -> bool {
+        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless)
+    }
+
     /// The reason, as a clause.
     pub fn cause(&self) -> String {
         let Self { column, file, .. } = self;
@@ -70,6 +79,9 @@ impl Doubt {
                 format!("`{column}` is read as numbers, but `{file}` has {value} among other spellings, as codes do")
             }
             Suspicion::Totals => format!("`{file}` seems to have a row of totals, with {value} in `{column}`"),
+            Suspicion::OwnOrder | Suspicion::Caseless => {
+                format!("`{column}` is read as text, which does not compare as its type {file} does in PostgreSQL")
+            }
         }
     }
 
@@ -80,6 +92,9 @@ impl Doubt {
         let option = match (self.suspicion, &self.quoted) {
             (Suspicion::Totals, _) => {
                 return format!("remove that row, or leave it out with WHERE; to keep it, give the input {text}");
+            }
+            (Suspicion::OwnOrder | Suspicion::Caseless, _) => {
+                return format!("write `{} || ''` if its text is meant, or read a view that converts it", self.column);
             }
             (Suspicion::Codes, _) | (Suspicion::NoValue, None) => number,
             (Suspicion::NoValue, Some((_, option))) => format!("{number} and {option}"),

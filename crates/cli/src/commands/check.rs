@@ -50,8 +50,10 @@ fn without_rows(spec: &InputSpec, ConnectedTable { connection, table }: &Connect
     let url = url.with_context(|| format!("set {} here too, or submit the workflow", variable(connection)))?;
     let database = Connection::new(connection, url)?.readable();
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let ask = || anyhow::Ok(runtime()?.block_on(async { database.begin().await?.open(table).await })?);
+    let ask = || anyhow::Ok(runtime()?.block_on(async { database.begin(&[table]).await?.open(table, None).await })?);
     // This thread may be in a runtime already.
-    let columns = std::thread::scope(|scope| scope.spawn(ask).join().expect("it does not panic"))?;
-    Ok(Capture::new(spec, &columns, 0)?.finish(None)?)
+    let (columns, doubts) = std::thread::scope(|scope| scope.spawn(ask).join().expect("it does not panic"))?;
+    let mut snapshot = Capture::new(spec, &columns, 0)?.finish(None)?;
+    snapshot.doubts.extend(doubts);
+    Ok(snapshot)
 }

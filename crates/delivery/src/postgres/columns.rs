@@ -11,6 +11,7 @@ use arrow::{
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit::Microsecond},
 };
+use baton_types::{Comparison, Suspicion};
 use tokio_postgres::types::{FromSql, Type};
 
 /// From 1970 to 2000, where PostgreSQL begins to count.
@@ -60,6 +61,16 @@ pub fn read_as(name: &str, digits: (i32, i32)) -> Option<(DataType, &str)> {
     Some((data_type, name))
 }
 
+/// The first comparison that the texts of the type with this `name` do not answer as PostgreSQL does.
+pub fn unlike_text(name: &str) -> Option<(Suspicion, Comparison)> {
+    match name {
+        "anyenum" | "inet" | "cidr" | "tsvector" => Some((Suspicion::OwnOrder, Comparison::Order)),
+        "jsonb" => Some((Suspicion::OwnOrder, Comparison::Grouping)),
+        "citext" => Some((Suspicion::Caseless, Comparison::Grouping)),
+        _ => None,
+    }
+}
+
 /// The `values` are of the type that [`read_as`] asks for. An error may quote one.
 pub fn array(values: &[Option<Raw>], data_type: &DataType) -> Result<ArrayRef> {
     Ok(match data_type {
@@ -95,7 +106,11 @@ pub fn array(values: &[Option<Raw>], data_type: &DataType) -> Result<ArrayRef> {
         }
         _ => {
             let exactly = CastOptions { safe: false, ..CastOptions::default() };
-            cast_with_options(&StringArray::from(each::<&str>(values, Some)?), data_type, &exactly)?
+            let places = |text: &str| text.split_once('.').map_or(0, |(_, end)| end.trim_end_matches('0').len());
+            let is_rounded =
+                |text: &str| matches!(data_type, DataType::Decimal128(_, scale) if places(text) > *scale as usize);
+            let texts = each::<&str>(values, |text| (!is_rounded(text)).then_some(text))?;
+            cast_with_options(&StringArray::from(texts), data_type, &exactly)?
         }
     })
 }

@@ -1,5 +1,5 @@
-//! Adds rows with `INSERT`, where `COPY` will not do: it refuses row-level security and an updatable view, and counts the
-//! rows that a view's trigger drops.
+//! Adds rows with `INSERT`, where `COPY` will not do: it refuses row-level security and an updatable view, skips rules,
+//! and counts the rows that a view's trigger drops.
 
 use std::error::Error;
 
@@ -9,8 +9,8 @@ use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 use super::{errors::promptly, rows::value_of, session::PostgresSession};
 use crate::sink::Result;
 
-const IS_NEEDED: &str =
-    "SELECT 1 FROM pg_class WHERE oid = to_regclass($1) AND (relkind = 'v' OR row_security_active(oid))";
+const IS_NEEDED: &str = "SELECT 1 FROM pg_class WHERE oid = to_regclass($1) AND (relkind = 'v' OR row_security_active(oid) \
+     OR oid IN (SELECT ev_class FROM pg_rewrite WHERE ev_type = '3'))";
 /// The protocol counts a statement's parameters in 16 bits.
 const MAX_PARAMETERS: usize = i16::MAX as usize;
 /// The database shows no work on a statement until it has all of it, so one must pass a slow link soon.

@@ -8,10 +8,12 @@ mod exactness;
 mod hosts;
 mod insert;
 mod logins;
+mod moment;
 mod patience;
 mod reading;
 mod receipts;
 mod rows;
+mod servers;
 mod session;
 mod tls;
 mod types;
@@ -45,6 +47,7 @@ pub const KIND: Kind = Kind {
 struct Postgres {
     /// One for each host, in the order in which they are tried.
     hosts: Vec<Config>,
+    read_from: servers::Wanted,
     tls: Tls,
 }
 

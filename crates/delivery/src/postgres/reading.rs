@@ -9,13 +9,15 @@ use arrow::{
 use async_trait::async_trait;
 use baton_frontend::{Decode, Readable, Reading};
 use baton_protocol::view::Refusal;
+use baton_types::{Comparison, Doubt, Suspicion};
 use futures::TryStreamExt;
 use tokio::time::timeout;
-use tokio_postgres::{Row, RowStream, config::TargetSessionAttrs, types::Type};
+use tokio_postgres::{Client, Row, RowStream, types::Type};
 
 use super::{
     Postgres,
     columns::{self, Raw},
+    moment,
     session::PostgresSession,
 };
 use crate::sink::RetryableFailure;
@@ -25,9 +27,19 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 4 << 20;
 
-const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '5s'";
-/// Each column's name, that name and its table's for a query, its type as a user writes it, whether it is an array, and
-/// the type and the modifier of its values below all domains.
+/// The places of a `numeric` without a scale. They leave room for the product of any two.
+const USUAL_PLACES: i32 = 12;
+/// Those of one that has more, as PostgreSQL's quotients do.
+const QUOTIENT_PLACES: i32 = 20;
+
+/// No row if there is no such name. Otherwise, whether row security hides every row for want of a policy.
+const IS_HIDDEN: &str = "\
+    SELECT row_security_active(id) AND NOT EXISTS ( \
+        SELECT FROM pg_policy, unnest(polroles) grantee WHERE polrelid = id AND polpermissive AND polcmd IN ('r', '*') \
+        AND CASE grantee WHEN 0 THEN true ELSE pg_has_role(grantee, 'USAGE') END) \
+    FROM to_regclass($1) id WHERE id IS NOT NULL";
+/// Each column's name, that name and its table's for a query, its type as a user writes it, whether it is an array,
+/// the type and the modifier of its values below all domains, and any collation of its own that does not go by bytes.
 const COLUMNS: &str = "\
     WITH RECURSIVE layer(attnum, oid, modifier, arrays, depth) AS ( \
         SELECT attnum, atttypid, atttypmod, 0, 0 FROM pg_attribute \
@@ -37,8 +49,11 @@ const COLUMNS: &str = "\
         FROM layer JOIN pg_type USING (oid) WHERE typtype = 'd' OR typcategory = 'A') \
     SELECT DISTINCT ON (attnum) attname::text, quote_ident(attname), attrelid::regclass::text, \
            format_type(atttypid, atttypmod), arrays > 0, \
-           CASE WHEN arrays > 1 THEN '' WHEN typtype = 'e' THEN 'anyenum' ELSE typname::text END, modifier \
+           CASE WHEN arrays > 1 THEN '' WHEN typtype = 'e' THEN 'anyenum' ELSE typname::text END, modifier, \
+           collname::text, collisdeterministic \
     FROM layer JOIN pg_type USING (oid) JOIN pg_attribute USING (attnum) \
+    LEFT JOIN pg_collation ON pg_collation.oid = attcollation \
+         AND collname !~ '^(default|C([.].*)?|POSIX|ucs_basic|pg_c_utf8|pg_unicode_fast)$' \
     WHERE attrelid = to_regclass($1) ORDER BY attnum, depth DESC";
 
 struct Transaction {
@@ -48,25 +63,19 @@ struct Transaction {
 
 #[async_trait]
 impl Readable for Postgres {
-    /// A standby will do.
-    async fn begin(&self) -> Result<Box<dyn Reading>, Refusal> {
-        let mut any = self.clone();
-        any.hosts.iter_mut().for_each(|host| _ = host.target_session_attrs(TargetSessionAttrs::Any));
-        let session = any.open().await.map_err(|failure| Refusal::Unavailable(failure.to_string()))?;
-        answer(session.client.batch_execute(BEGIN)).await?;
+    async fn begin(&self, tables: &[&str]) -> Result<Box<dyn Reading>, Refusal> {
+        let session = self.open_for_reading().await.map_err(|failure| Refusal::Unavailable(failure.to_string()))?;
+        moment::begin(&session.client, &Vec::from_iter(tables.iter().copied().map(in_quotes))).await?;
         Ok(Box::new(Transaction { session, table: None }))
     }
 }
 
 #[async_trait]
 impl Reading for Transaction {
-    async fn open(&mut self, table: &str) -> Result<SchemaRef, Refusal> {
+    async fn open(&mut self, table: &str, earlier: Option<&Schema>) -> Result<(SchemaRef, Vec<Doubt>), Refusal> {
         let client = &self.session.client;
-        let quoted =
-            Vec::from_iter(table.split('.').map(|part| format!("\"{}\"", part.replace('"', "\"\"")))).join(".");
-        let described = answer(client.query_typed(COLUMNS, &[(&quoted, Type::TEXT)])).await?;
-        let missing = || Refusal::Invalid(format!("the database has no table or view {quoted} with any column"));
-        let table: &str = described.first().ok_or_else(missing)?.get(2);
+        let described = describe(client, &in_quotes(table)).await?;
+        let table: &str = described[0].get(2);
         let (mut fields, mut selected) = (Vec::new(), Vec::new());
         for column in &described {
             let [name, quoted, written, base] = [0, 1, 3, 5].map(|place| column.get::<_, &str>(place));
@@ -75,20 +84,27 @@ impl Reading for Transaction {
             let mut digits = (modifier >> 16, (modifier << 21) >> 21);
             if base == "numeric" && modifier < 0 {
                 let values = if is_array { format!("unnest({quoted})") } else { quoted.into() };
-                let longest = format!("SELECT coalesce(max(min_scale(n)), 0) FROM (SELECT {values} FROM {table}) t(n)");
-                digits = (i32::MAX, answer(client.query_typed_one(&longest, &[])).await?.get(0));
+                let earlier = earlier.and_then(|schema| scale_of(schema.field_with_name(name).ok()?.data_type()));
+                digits = (i32::MAX, places_for(client, &values, table).await?.max(earlier.unwrap_or(0)));
             }
             let unsupported = || {
                 let advice = "read a view that casts it or leaves it out";
                 Refusal::Invalid(format!("its column `{name}` has the type {written}, which cannot be read; {advice}"))
             };
             let (data_type, sent) = columns::read_as(base, digits).ok_or_else(unsupported)?;
-            selected.push(format!("{quoted}::{sent}{}", if is_array { "[]" } else { "" }));
+            selected.push(match (base, is_array) {
+                // Its cast to text adds a mask that it is not written with.
+                ("inet", false) => format!("abbrev({quoted}::inet)"),
+                ("inet", true) => format!("{quoted}::text::text[]"),
+                (_, false) => format!("{quoted}::{sent}"),
+                (_, true) => format!("{quoted}::{sent}[]"),
+            });
             fields.push(Field::new(name, if is_array { DataType::new_list(data_type, true) } else { data_type }, true));
         }
         let query = format!("SELECT {} FROM {table}", selected.join(", "));
         let rows = answer(client.query_typed_raw(&query, Vec::<(i32, Type)>::new())).await?;
-        Ok(self.table.insert((Arc::new(Schema::new(fields)), Box::pin(rows))).0.clone())
+        let (schema, _) = self.table.insert((Arc::new(Schema::new(fields)), Box::pin(rows)));
+        Ok((schema.clone(), described.iter().filter_map(doubt_about).collect()))
     }
 
     async fn next_batch(&mut self) -> Result<Option<Decode>, Refusal> {
@@ -104,9 +120,59 @@ impl Reading for Transaction {
         });
         if !has_more.await? {
             self.table = None;
+            moment::confirm(&self.session.client).await?;
         }
         Ok(Some(Box::new(move || decode(schema, &rows))))
     }
+}
+
+fn in_quotes(table: &str) -> String {
+    Vec::from_iter(table.split('.').map(|part| format!("\"{}\"", part.replace('"', "\"\"")))).join(".")
+}
+
+/// Its [`COLUMNS`], of which there is at least one.
+async fn describe(client: &Client, table: &str) -> Result<Vec<Row>, Refusal> {
+    let missing = || Refusal::Invalid(format!("the database has no table or view {table} with any column"));
+    let found = answer(client.query_typed_opt(IS_HIDDEN, &[(&table, Type::TEXT)])).await?.ok_or_else(missing)?;
+    answer(client.batch_execute(&format!("SELECT FROM {table} LIMIT 0"))).await?;
+    moment::confirm(client).await?;
+    if found.get(0) {
+        return Err(Refusal::Invalid(format!(
+            "{table} has row-level security, and no policy lets the connection's role read any row"
+        )));
+    }
+    let columns = answer(client.query_typed(COLUMNS, &[(&table, Type::TEXT)])).await?;
+    if columns.is_empty() { Err(missing()) } else { Ok(columns) }
+}
+
+/// The scale for these `values` of a `numeric` that has none.
+async fn places_for(client: &Client, values: &str, table: &str) -> Result<i32, Refusal> {
+    let query = format!(
+        "SELECT coalesce(max(greatest(min_scale(n), {QUOTIENT_PLACES})) FILTER (WHERE scale(n) > {USUAL_PLACES}), \
+         {USUAL_PLACES}) FROM (SELECT {values} FROM {table}) t(n)"
+    );
+    Ok(answer(client.query_typed_one(&query, &[])).await?.get(0))
+}
+
+fn scale_of(data_type: &DataType) -> Option<i32> {
+    match data_type {
+        DataType::Decimal128(_, scale) => Some((*scale).into()),
+        DataType::List(item) => scale_of(item.data_type()),
+        _ => None,
+    }
+}
+
+/// For one of the [`COLUMNS`] that becomes text, but does not compare as text does.
+fn doubt_about(column: &Row) -> Option<Doubt> {
+    let [name, written, base] = [0, 3, 5].map(|place| column.get::<_, &str>(place));
+    let (suspicion, first) = columns::unlike_text(base).or(match column.get(8) {
+        Some(true) => Some((Suspicion::OwnOrder, Comparison::Order)),
+        Some(false) => Some((Suspicion::Caseless, Comparison::Grouping)),
+        None => None,
+    })?;
+    let collation = column.get::<_, Option<&str>>(7).map(|name| format!(" COLLATE \"{name}\"")).unwrap_or_default();
+    let file = format!("{written}{collation}");
+    Some(Doubt { column: name.into(), file, suspicion, refused: Some(first), quoted: None })
 }
 
 fn decode(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch, String> {
@@ -114,8 +180,8 @@ fn decode(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch, String> {
         let values = Vec::from_iter(rows.iter().map(|row| row.get::<_, Option<Raw>>(place)));
         columns::array(&values, field.data_type()).map_err(|_| {
             format!(
-                "its column `{}` has a value that {} cannot hold, such as an infinity, a NaN or an array of arrays; \
-                 read a view that replaces it",
+                "its column `{}` has a value that {} cannot hold, such as an infinity, a NaN, a longer number or an \
+                 array of arrays; read a view that casts or replaces it",
                 field.name(),
                 field.data_type()
             )
@@ -126,7 +192,7 @@ fn decode(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch, String> {
 }
 
 /// Another attempt is made unless the database has found fault with the query itself.
-async fn answer<T>(answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T, Refusal> {
+pub async fn answer<T>(answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T, Refusal> {
     const PASSING: [&str; 5] = ["08", "40", "53", "55P", "57P"];
     let silent = |_| Refusal::Unavailable(RetryableFailure::Timeout.to_string());
     timeout(LONGEST_SILENCE, answer).await.map_err(silent)?.map_err(|error| {

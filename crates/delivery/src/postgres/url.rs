@@ -5,18 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use tokio_postgres::{Config, config::TargetSessionAttrs};
 
-use super::{KIND, Postgres, errors::TIMEOUT, hosts::one_by_one, tls::Tls};
+use super::{KIND, Postgres, errors::TIMEOUT, hosts::one_by_one, servers, tls::Tls};
 
-/// They make no difference to a client that speaks UTF-8, has no GSSAPI and needs a server that takes writes.
-const WITHOUT_EFFECT: [&str; 7] = [
-    "client_encoding",
-    "fallback_application_name",
-    "gssdelegation",
-    "gsslib",
-    "krbsrvname",
-    "sslcompression",
-    "target_session_attrs",
-];
+/// They make no difference to a client that speaks UTF-8 and has no GSSAPI.
+const WITHOUT_EFFECT: [&str; 6] =
+    ["client_encoding", "fallback_application_name", "gssdelegation", "gsslib", "krbsrvname", "sslcompression"];
 
 /// By name. Whoever acts on one removes it.
 pub(super) type Options = BTreeMap<String, String>;
@@ -33,6 +26,8 @@ pub(super) fn parse(url: &str) -> Result<Postgres, String> {
     if options.remove("gssencmode").is_some_and(|mode| !matches!(&*mode, "disable" | "prefer")) {
         return Err("`gssencmode` must be `disable` or `prefer`, as Baton encrypts only with TLS".into());
     }
+    let read_from = servers::wanted(options.remove("target_session_attrs").as_deref())
+        .ok_or("`target_session_attrs` has none of the values that `psql` takes")?;
     options.retain(|name, _| !WITHOUT_EFFECT.contains(&name.as_str()));
 
     let mut config = with_options(base, &options)?;
@@ -44,7 +39,7 @@ pub(super) fn parse(url: &str) -> Result<Postgres, String> {
     // So that a silent address leaves time for the next one of the same name.
     config.connect_timeout(TIMEOUT - Duration::from_secs(1));
     let (hosts, ports) = (last(config.get_hosts(), address.get_hosts()), last(config.get_ports(), address.get_ports()));
-    Ok(Postgres { hosts: one_by_one(&config, hosts, ports)?, tls })
+    Ok(Postgres { hosts: one_by_one(&config, hosts, ports)?, read_from, tls })
 }
 
 fn malformed() -> String {

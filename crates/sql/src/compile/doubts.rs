@@ -66,7 +66,9 @@ impl Compiler<'_> {
     /// If a query fails for want of a number or a date, a column that it or another query names may not be meant as text.
     pub(super) fn with_likely_cause(&self, sql: &Text, sql_error: SqlError) -> SqlError {
         let is_about_text = ["VARCHAR", "Utf8", "String"].iter().any(|name| sql_error.cause.contains(name));
-        let suspects = || self.doubts().filter(|doubt| is_about_text && doubt.suspicion != Suspicion::Codes);
+        let suspects = || {
+            self.doubts().filter(|doubt| is_about_text && !doubt.is_certain() && doubt.suspicion != Suspicion::Codes)
+        };
         let renamed =
             |doubt: &&Doubt| doubt.refused.is_some() && self.sources.values().any(|it| names(&it.value, &doubt.column));
         match suspects().find(|doubt| names(&sql.value, &doubt.column)).or_else(|| suspects().find(renamed)) {
