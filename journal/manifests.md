@@ -18,7 +18,8 @@ of the allowed roots. The kernel's Arrow support brings aws-lc. Without it we wo
 **Deleted rows are in the manifest**, and not a reference to their vector. A vacuum may remove the vector's file in mid-run, and each split would fetch it again.
 The price is up to 2 bytes a deleted row.
 
-**A table's files are not hashed.** Delta never writes a name twice. A reader checks the size and the count of rows, and a vacuumed file is a clear stop.
+**In a bucket, a table's files are not hashed.** Delta never writes a name twice. A reader checks the size and the count of rows, and a vacuumed file is a clear stop.
+The same was first thought enough in a folder, but a machine's copy may be [stale](bugs/R2-A7-one-stale-machine-decided-a-tables-version.md) or [damaged](bugs/R2-A8-a-bad-bit-in-a-tables-file-changed-the-answer.md).
 
 **Statistics are not in it.** They are values of rows, which the catalog must not hold, and about ten times the size of the rest.
 

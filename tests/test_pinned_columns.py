@@ -121,11 +121,10 @@ def test_shares_of_equal_tables_that_were_scattered_apart_are_not_mixed(tmp_path
             filler = [random.bytes((400_000 - 8 * rows) // rows) for _ in range(rows)]
             desk.put(path, {"id": range(first, first := first + rows), "filler": filler})
         inputs = {f"{name}_{n}": f"{name}/" for n in range(4) for name in ("t", "late")}
-        for attempt in range(8):
-            both = "SELECT id + {attempt} AS id FROM t_{n} UNION ALL SELECT id FROM late_{n}".format
-            counts = [
-                f"(SELECT count(*) FROM ({both(attempt=attempt, n=n)}) WHERE id > -{n + 1} * $iteration) AS n{n}"
-                for n in range(4)
-            ]
+        both = "SELECT id + 1 AS id FROM t_{0} UNION ALL SELECT id FROM late_{0}".format
+        counts = [f"(SELECT count(*) FROM ({both(n)}) WHERE id > -{n + 1} * $iteration) AS n{n}" for n in range(4)]
+        for attempt in range(10):
+            # No split is stolen whose columns are cached, and another data root has none.
+            desk.data = desk.data.rename(tmp_path / f"data-{attempt}")
             for _ in range(2):
                 assert desk.answer(desk.run("SELECT " + ", ".join(counts), inputs=inputs)) == (first,) * 4

@@ -10,6 +10,7 @@ use baton_net::PROTOCOL_VERSION;
 use tokio::time::sleep;
 
 use crate::{
+    Fleet,
     membership::Membership,
     message::{Reply, Request},
     mirrors::layout::LEVEL,
@@ -17,6 +18,15 @@ use crate::{
 };
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
+
+impl Fleet {
+    /// Whether the cluster has reached this `level`. Unlike [`Membership::feature_level`] it asks the catalog, so it is
+    /// also right on a worker that has just started.
+    pub async fn has_reached(&self, level: u16) -> Result<bool, Unavailable> {
+        let entry = self.catalog.get(LEVEL).await?;
+        Ok(entry.map_or(Ok(PROTOCOL_VERSION), |entry| parse(LEVEL, &entry.value))? >= level)
+    }
+}
 
 impl Membership {
     /// The cluster's level, or the one before this release's until that is known.

@@ -124,7 +124,7 @@ impl File {
     }
 
     /// What its path is relative to, in a run with this data `root`.
-    pub(crate) fn root_or<'a>(&'a self, root: &'a str) -> &'a str {
+    pub fn root_or<'a>(&'a self, root: &'a str) -> &'a str {
         self.part.root.as_deref().unwrap_or(root)
     }
 
@@ -183,7 +183,18 @@ impl File {
     }
 
     pub(crate) fn digests(&self) -> Option<&Digests> {
-        if let Revision::Contents(digests) = &self.revision { Some(digests) } else { None }
+        match &self.revision {
+            Revision::Contents(digests) | Revision::LoggedContents { digests, .. } => Some(digests),
+            _ => None,
+        }
+    }
+
+    /// If it is a table's: a number that tells the commit which added it. Mostly a later one has a greater.
+    pub(crate) fn commit(&self) -> Option<i64> {
+        match self.revision {
+            Revision::Logged { modified_ms, .. } | Revision::LoggedContents { modified_ms, .. } => Some(modified_ms),
+            _ => None,
+        }
     }
 
     pub(crate) fn by_column(&self) -> Option<&ByColumn> {
@@ -191,7 +202,7 @@ impl File {
     }
 
     pub(crate) fn by_column_mut(&mut self) -> Option<&mut ByColumn> {
-        if let Revision::Contents(digests) = &mut self.revision { digests.by_column.as_deref_mut() } else { None }
+        self.revision.digests_mut()?.by_column.as_deref_mut()
     }
 
     /// All that its rows depend on, but for the bytes of [single columns](Self::names_of_columns).
@@ -213,7 +224,7 @@ pub fn identity(files: &[File]) -> u128 {
     for file in files {
         let contents: &[u8] = match &file.revision {
             Revision::Slice(pinned) => &pinned.slice.digest.0.to_le_bytes(),
-            Revision::Contents(digests) => digests.as_bytes(),
+            Revision::Contents(digests) | Revision::LoggedContents { digests, .. } => digests.as_bytes(),
             Revision::Object { tag, .. } => tag.as_bytes(),
             Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } | Revision::Captured(_) => &[],
         };
@@ -247,12 +258,23 @@ pub(crate) enum Revision {
     Object { tag: String, version: Option<String> },
     /// Its data root says all there is to say.
     Synthetic,
-    /// In a table with a log, whose writers never use a name twice. A reader checks its size and its count of rows.
+    /// As a table's log names it. One that is pruned or in a bucket stays so, and a reader checks its size and its count of rows.
     Logged { modified_ms: i64, is_object: bool },
     /// It exists only as the run's own copy, and has this digest.
     Captured(u128),
     /// It is no file, but records of a Kafka topic.
     Slice(Box<PinnedSlice>),
+    /// In a table in a folder, once it is pinned.
+    LoggedContents { modified_ms: i64, digests: Digests },
+}
+
+impl Revision {
+    pub fn digests_mut(&mut self) -> Option<&mut Digests> {
+        match self {
+            Self::Contents(digests) | Self::LoggedContents { digests, .. } => Some(digests),
+            _ => None,
+        }
+    }
 }
 
 /// What the file system says about a file's last change. Stamps are compared for equality, and never put in order.

@@ -53,7 +53,7 @@ pub use listing::{ListedBytes, limit_listings};
 pub use mapping::ColumnMapping;
 pub use probe::Probe;
 pub use prune::prune;
-pub use reader::{Reader, read};
+pub use reader::{Reader, read, read_pruned};
 pub use root::{answers, is_bucket, is_folder, needs_confirmation, poll_gap, resolve_root};
 pub use snapshot::{
     Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, look_at,
@@ -64,6 +64,7 @@ pub use source::{
     delta::DELTA_LOG_TASK,
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, use_iceberg_catalogs},
     kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, rest_of_cut, use_kafka_clusters},
+    table::pins::{files_stamp, list_logged, log_stamp},
 };
 pub use split::{Cut, Split, split, split_like};
 pub use store::{

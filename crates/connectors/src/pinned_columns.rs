@@ -31,17 +31,33 @@ impl File {
     }
 
     /// For a run that inherits it. If its pin lacks any of the `columns`, or of the row groups that are read, it is again
-    /// as it was listed, so that [`crate::digest`] takes it only if it has not been written since.
-    pub fn unpin_if_too_narrow(&mut self, columns: &[String]) -> Result<(), InputError> {
-        let Some(pinned) = self.by_column().filter(|_| self.is_pinned_in_part()) else { return Ok(()) };
+    /// as its table's log names it, or else as it was listed, so that [`crate::digest`] takes it only if it has not been
+    /// written since. This then gives the old pin.
+    pub fn unpin_if_too_narrow(&mut self, columns: &[String]) -> Result<Option<Self>, InputError> {
+        let Some(pinned) = self.by_column().filter(|_| self.is_pinned_in_part()) else { return Ok(None) };
         let lacks_group = pinned.groups.as_ref().is_some_and(|pinned| {
             self.part.kept_groups().is_none_or(|kept| kept.iter().any(|group| pinned.binary_search(group).is_err()))
         });
-        if lacks_group || self.unnamed(columns).next().is_some() {
-            let stamp = pinned.stamp.ok_or_else(|| InputError::path(&self.path, "was pinned in part"))?;
-            self.revision = Revision::Listed(stamp);
+        if !lacks_group && self.unnamed(columns).next().is_none() {
+            return Ok(None);
         }
-        Ok(())
+        let revision = match (self.commit(), pinned.stamp) {
+            (Some(modified_ms), _) => Revision::Logged { modified_ms, is_object: false },
+            (None, Some(stamp)) => Revision::Listed(stamp),
+            (None, None) => return Err(InputError::path(&self.path, "was pinned in part")),
+        };
+        Ok(Some(Self { revision: std::mem::replace(&mut self.revision, revision), ..self.clone() }))
+    }
+
+    /// Leaves what a table's log would say of a file in a folder, so that any machine can pin its own copy.
+    pub fn forget_pin(&mut self) {
+        self.revision = Revision::Logged { modified_ms: self.commit().unwrap_or(0), is_object: false };
+    }
+
+    /// It is an error if it differs from an `earlier` pin of the same file, in a block that both have.
+    pub fn check_against(&self, earlier: &Self) -> Result<(), InputError> {
+        let agrees = self.digests().zip(earlier.digests()).is_some_and(|(own, earlier)| own.agrees_with(earlier));
+        agrees.then_some(()).ok_or_else(|| InputError::changed(&self.path, 0, "its contents differ"))
     }
 
     /// Whether it is read, and some of its blocks were left out.

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     File, InputError, Split,
-    file::Revision,
     root::inside,
     source,
     store::{OpenFile, Store},
@@ -81,7 +80,7 @@ impl Probe {
     }
 
     fn is_removed(&self, store: &dyn Store) -> Result<bool, InputError> {
-        if let Revision::Logged { .. } = self.file.revision {
+        if self.file.commit().is_some() {
             // A vacuum may leave none of the files, but it leaves the log.
             let mut folders = Path::new(&self.file.path).ancestors().skip(1).filter_map(Path::to_str);
             return Ok(folders.any(|folder| matches!(source::table::kind_at(store, folder), Ok(Some(_)))));

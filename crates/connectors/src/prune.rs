@@ -10,8 +10,9 @@ use baton_types::{Bounds, ColumnBounds, Filter, Pruned};
 use crate::{
     File, InputError, InputSpec, Snapshot,
     error::Result,
-    file::{KeptGroups, Layout, Revision, Selection, fingerprint},
+    file::{KeptGroups, Layout, Selection, fingerprint},
     format::{Opener, parquet, parquet::Footer},
+    parallel,
     source::{self, Source},
     split::scale,
 };
@@ -31,6 +32,9 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
         if kept.iter().any(|known| known.len() < pruning.columns.len()) {
             pruning.by_log(&mut files)?;
             kept.extend(pruning.by_footers(&mut files)?);
+            if pruning.has_used_statistics(&files) {
+                pruning.columns.iter().for_each(|&column| _ = bounds.entry(column).or_default());
+            }
         }
     }
     for file in &files {
@@ -63,8 +67,7 @@ fn guess_again(root: &str, spec: &InputSpec, snapshot: &mut Snapshot, files: &[F
     let place = |file: &&File| {
         // So that day 999 comes before day 1000.
         let values = file.part.partition.iter().map(|(_, value)| (value.as_ref().map(String::len), value.clone()));
-        let age = if let Revision::Logged { modified_ms, .. } = file.revision { modified_ms } else { 0 };
-        (Vec::from_iter(values), age)
+        (Vec::from_iter(values), file.commit())
     };
     let left = files.iter().filter(|file| !file.is_pruned() && matches!(file.layout, Layout::RowGroups { .. }));
     let mut ends = vec![left.clone().min_by_key(place)?.clone(), left.max_by_key(place)?.clone()];
@@ -97,6 +100,14 @@ impl Pruning<'_> {
         kept
     }
 
+    /// Whether anything is excluded of a partition that is left.
+    fn has_used_statistics(&self, files: &[File]) -> bool {
+        files.chunk_by(|one, other| one.part.partition == other.part.partition).any(|partition| {
+            partition.iter().any(|file| file.part.selection != Selection::All)
+                && self.spec.filter.may_pass(&self.of_partition(&partition[0]))
+        })
+    }
+
     fn of_partition(&self, file: &File) -> ColumnBounds {
         let schema = self.snapshot.schema();
         let of_column = |&column: &usize| {
@@ -116,10 +127,27 @@ impl Pruning<'_> {
             |again: &source::Survey| again.mapping == *self.snapshot.mapping && again.schema == *self.snapshot.schema();
         if again.is_some_and(|again| again.table.as_ref() == Some(table) && has_same_columns(&again)) {
             let excluded = BTreeSet::from_iter(marked.iter().filter(|file| file.is_pruned()).map(|file| &file.path));
-            let files = files.iter_mut().filter(|file| excluded.contains(&file.path));
-            files.for_each(|file| file.part.selection = Selection::Nothing);
+            let files = Vec::from_iter(files.iter_mut().filter(|it| !it.is_pruned() && excluded.contains(&it.path)));
+            let contradicted = parallel::map(&files, 32, |file| self.footer_contradicts_log(file));
+            for (file, is_contradicted) in files.into_iter().zip(contradicted) {
+                if !is_contradicted? {
+                    file.part.selection = Selection::Nothing;
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Whether a file that the log excludes has statistics of its own which let rows pass. In a bucket it is not looked at.
+    fn footer_contradicts_log(&self, file: &File) -> Result<bool> {
+        let Some(store) = self.source.store().filter(|store| !store.is_remote()) else { return Ok(false) };
+        let (_, passing) = unless_lasting(self.judge(&Opener::Store(store), file))?.unwrap_or_default();
+        let is_told = |known: &ColumnBounds| {
+            self.columns
+                .iter()
+                .all(|column| known.get(column).is_some_and(|it| it.least.is_some() || !it.may_have_values))
+        };
+        Ok(passing.iter().any(is_told))
     }
 
     /// Gives what is known of the row groups that are left, as far as they have been looked at.

@@ -61,11 +61,26 @@ pub fn read(
     schema: &SchemaRef,
     columns: &[usize],
 ) -> Result<Reader, InputError> {
+    read_pruned(root, split, spec, mapping, schema, columns, &[])
+}
+
+/// The same, of an input that was [`pruned_by`](crate::Snapshot::pruned_by) the statistics of some columns. A value in
+/// one of those that contradicts its own statistics is an error.
+pub fn read_pruned(
+    root: &str,
+    split: &Split,
+    spec: &Arc<InputSpec>,
+    mapping: &Arc<ColumnMapping>,
+    schema: &SchemaRef,
+    columns: &[usize],
+    pruned_by: &[usize],
+) -> Result<Reader, InputError> {
     let wanted = Wanted {
         spec: spec.clone(),
         mapping: mapping.clone(),
         schema: schema.clone(),
         columns: columns.into(),
+        pruned_by: (0..columns.len()).filter(|&place| pruned_by.contains(&columns[place])).collect(),
         batch_rows: BATCH_ROWS,
     };
     let (source, pieces) = (source::open(root)?.into(), split.pieces.clone().into());

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use baton_digest::{Digest, Digester};
-use baton_types::{ColumnBounds, CsvOptions, Doubt, Pruned, map_leaves};
+use baton_types::{Bounds, ColumnBounds, CsvOptions, Doubt, Pruned, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -37,6 +37,7 @@ pub struct Snapshot {
     #[serde(default)]
     pub pruned: Pruned,
     /// Of the partitions that are left, in the columns that its filter tests. Their paths tell as much.
+    /// Each column that it was [pruned by](Self::pruned_by) is here too, with bounds that say nothing.
     #[serde(default)]
     pub partition_bounds: ColumnBounds,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
@@ -103,6 +104,11 @@ impl Snapshot {
     /// Covers all that decides what rows a file gives, and no file. So it stays as files come and go.
     pub fn lineage(&self) -> u128 {
         if self.lineage == 0 { self.fingerprint } else { self.lineage }
+    }
+
+    /// The columns whose statistics may have excluded some of its rows.
+    pub fn pruned_by(&self) -> Vec<usize> {
+        self.partition_bounds.iter().filter(|(_, known)| **known == Bounds::default()).map(|(at, _)| *at).collect()
     }
 
     /// Puts its affinity in the place of its fingerprints.

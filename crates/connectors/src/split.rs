@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     File,
-    file::{Layout, Revision, Selection},
+    file::{Layout, Selection},
 };
 
 /// A known cut is not followed if its splits are more than so many times the size that is wanted.
@@ -100,10 +100,7 @@ pub fn split_like(files: &[File], target_bytes: u64, known: &[Vec<Cut>]) -> Vec<
     let (known, target_bytes) = (Vec::from_iter(known.iter().map(|cuts| Known::of(cuts))), target_bytes.max(1));
     let mut files = Vec::from_iter(files.iter().filter(|file| !file.is_pruned()));
     // A table's files have random names. In the order of their age, new ones do not come between those of a split.
-    files.sort_by_key(|file| match file.revision {
-        Revision::Logged { modified_ms, .. } => Some((&file.part.partition, modified_ms)),
-        _ => None,
-    });
+    files.sort_by_key(|file| Some((&file.part.partition, file.commit()?)));
     let known_cut = |files: &[&File]| known.iter().find_map(|known| known.best(files, target_bytes));
     let (mut splits, mut rest) = (Vec::new(), &files[..]);
     while let Some(first) = rest.first() {

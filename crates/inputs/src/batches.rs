@@ -58,8 +58,12 @@ pub async fn pin_batches(
     version: Version,
     asking: Asking,
 ) -> Vec<Result<Arrival, InputError>> {
-    let source =
-        |it: &InputScope| Source { spec: it.path.as_str().into(), batch: Some(version), omitted: it.omitted.clone() };
+    let source = |it: &InputScope| Source {
+        spec: it.path.as_str().into(),
+        batch: Some(version),
+        omitted: it.omitted.clone(),
+        table: None,
+    };
     let sources = Vec::from_iter(streams.iter().map(source));
     if asking == Asking::Never || baton_connectors::is_folder(root.name) == Ok(false) {
         return within_limit(&sources, Vec::from_iter(sources.iter().map(|source| pin_as_seen(root, source)))).await;

@@ -5,7 +5,8 @@
 //!
 //! | file | what it holds |
 //! | --- | --- |
-//! | `pin`, `batches` | pinning an input, or a version's batches: one worker lists, and for a plain folder others confirm |
+//! | `pin`, `batches` | pinning an input, or a version's batches: one worker lists, and for a folder others confirm |
+//! | `tables`, `widening` | the same for a table with a log, and for what a fork reads beyond its parent's pins |
 //! | `references`, `view` | which machines confirm, and what one of them sees |
 //! | `vote`, `tally` | asking them, and how many it takes |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
@@ -20,9 +21,11 @@ mod inquiry;
 mod outages;
 mod pin;
 mod references;
+mod tables;
 mod tally;
 mod view;
 mod vote;
+mod widening;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -39,6 +42,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     pin::Pinned,
+    tables::TablePart,
     view::{Look, Source},
 };
 
@@ -114,6 +118,26 @@ pub(crate) enum Question {
     Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String> },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
     Check { probe: Probe, scope: Option<String> },
+    /// [`Self::Look`], at this part of a table.
+    LookAtTable(Source, TablePart, Digest),
+    /// [`Self::Pin`], of this part of a table.
+    PinTable(Source, TablePart, Digest),
+}
+
+impl Question {
+    fn look(sources: Vec<Source>, listings: Vec<Digest>) -> Self {
+        match &sources[..] {
+            [source @ Source { table: Some(part), .. }] => Self::LookAtTable(source.clone(), part.clone(), listings[0]),
+            _ => Self::Look { sources, listings },
+        }
+    }
+
+    fn pin(source: Source, listing: Digest) -> Self {
+        match source.table.clone() {
+            Some(part) => Self::PinTable(source, part, listing),
+            None => Self::Pin(source, listing),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +182,12 @@ impl DataRoot<'_> {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)
             }
             Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
+            Question::LookAtTable(source, part, listing) => {
+                Answer::Looked(view::look(self, &[Source { table: Some(part), ..source }], &[listing]).await)
+            }
+            Question::PinTable(source, part, voted) => {
+                pin::pin_as_voted(self, &Source { table: Some(part), ..source }, voted).await
+            }
         }
     }
 }

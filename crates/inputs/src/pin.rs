@@ -1,12 +1,12 @@
 //! Pins an input.
 //!
-//! One worker lists it. That is enough in a bucket, and for a table with a log. Of a plain folder this worker may have
+//! One worker lists it. That is enough in a bucket. Of a folder this worker may have
 //! a partial or stale copy, or none. So a worker pins it whose view most reference machines have.
 //!
 //! Only the compiled workflow can tell what is read of an input, and compiling takes the input's columns. So there are two steps:
 //! [`survey_input`] reads little more than footers, and [`pin_input`] prunes the input and digests what is left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_protocol::{Digest, copies::DURABLE_COPIES};
@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Answer, DataRoot, Question, digests,
     references::References,
+    tables::{self, TablePart},
     view::{Listing, Source, View, list},
     vote::{self, Vote},
+    widening,
 };
 
 const CHANGED: &str = "it changed while it was being pinned";
@@ -66,7 +68,7 @@ pub(crate) enum Pinned {
 pub async fn survey_input(root: DataRoot<'_>, spec: &InputSpec) -> Result<Surveyed, InputError> {
     // A root that this worker may not read is refused here, whatever others may.
     baton_connectors::is_folder(root.name)?;
-    let mut source = Source { spec: spec.clone(), batch: None, omitted: Vec::new() };
+    let mut source = Source { spec: spec.clone(), batch: None, omitted: Vec::new(), table: None };
     let own = list_one(root, &source).await;
     if let Ok(Some(files)) = &own.files
         && let Some(largest) = files.iter().filter(|file| file.may_omit_columns()).max_by_key(|file| file.bytes)
@@ -74,7 +76,16 @@ pub async fn survey_input(root: DataRoot<'_>, spec: &InputSpec) -> Result<Survey
         let largest = [largest.clone()];
         source.omitted = root.with(move |root| baton_connectors::omissible_columns(root, &largest)).await;
     }
-    confirm(root, &source, own).await
+    let is_folder = baton_connectors::needs_confirmation(root.name, spec);
+    if is_folder && own.files == Ok(Some(Vec::new())) && tables::can_vote(root, &source).await? {
+        return tables::survey(root, source).await;
+    }
+    let surveyed = confirm(root, &source, own).await?;
+    // Others may see a table where this worker sees none.
+    match is_folder && surveyed.0.table.is_some() && tables::can_vote(root, &source).await? {
+        true => tables::survey(root, source).await,
+        false => Ok(surveyed),
+    }
 }
 
 /// Prunes a snapshot by the `spec`'s filter, and pins all of the rest but the `unread` columns.
@@ -86,37 +97,54 @@ pub async fn pin_input(
 ) -> Result<(Snapshot, InputScope), InputError> {
     let more_columns = !scope.omitted.iter().all(|column| unread.contains(column));
     let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
-    let mut source = Source { spec, batch: None, omitted: unread.into() };
-    match origin {
-        _ if source.spec.is_captured() || scope.is_topic => return Ok((snapshot, scope)),
-        Origin::Copies | Origin::Inherited if !more_columns && wanted.filter == scope.filter => {
+    let mut source = Source { spec, batch: None, omitted: unread.into(), table: None };
+    let is_pinned = !more_columns && wanted.filter == scope.filter;
+    if source.spec.is_captured() || scope.is_topic {
+        return Ok((snapshot, scope));
+    } else if origin == Origin::Inherited {
+        if is_pinned {
             return Ok((snapshot, wanted));
+        } else if !wanted.filter.implies(&scope.filter) {
+            snapshot.files.iter_mut().for_each(File::unprune);
         }
-        Origin::Inherited => {
-            if !wanted.filter.implies(&scope.filter) {
-                snapshot.files.iter_mut().for_each(File::unprune);
-            }
-            // A pin never gets narrower. A stream's scope goes on naming all that its parent has pinned.
-            source.omitted.retain(|column| scope.omitted.contains(column));
+        // A pin never gets narrower. A stream's scope goes on naming all that its parent has pinned.
+        source.omitted.retain(|column| scope.omitted.contains(column));
+    }
+    if snapshot.is_table_in_folder() && tables::can_vote(root, &source).await? {
+        return Ok((tables::pin(root, source, snapshot, origin).await?, wanted));
+    }
+    match origin {
+        Origin::Inherited
+            if snapshot.table.is_none() && baton_connectors::needs_confirmation(root.name, &source.spec) =>
+        {
+            return Ok((widening::pin(root, source, snapshot).await?, wanted));
+        }
+        // There are no contents to compare, and a table must keep the version that was surveyed.
+        _ if origin == Origin::Inherited || snapshot.table.is_some() => {
             return Ok((narrow(root, &source, snapshot).await?, wanted));
         }
+        Origin::Copies if is_pinned => return Ok((snapshot, wanted)),
         Origin::Here => match narrow(root, &source, snapshot).await {
             // A file may have been replaced meanwhile, or only this machine may fail to read it.
             Err(error) if error.is_local() && baton_connectors::needs_confirmation(root.name, &source.spec) => {}
             pinned => return Ok((pinned?, wanted)),
         },
-        Origin::Copies => {}
+        Origin::Copies | Origin::Inherited => {}
     }
     let (snapshot, scope, origin) = confirm(root, &source, list_one(root, &source).await).await?;
+    if snapshot.table.is_some() {
+        return Err(InputError::unsettled(&source.spec.path, CHANGED));
+    }
     let snapshot = if origin == Origin::Here { narrow(root, &source, snapshot).await? } else { snapshot };
     Ok((snapshot, InputScope { is_provisional: scope.is_provisional, ..wanted }))
 }
 
-async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -> Result<Surveyed, InputError> {
+pub(crate) async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -> Result<Surveyed, InputError> {
     let (path, omitted, filter) = (source.spec.path.clone(), source.omitted.clone(), source.spec.filter.clone());
     let scope = InputScope { path, omitted, filter, is_provisional: false, is_topic: source.spec.topic().is_some() };
     let spec = source.spec.clone();
-    let needs_confirmation = root.with(move |root| baton_connectors::needs_confirmation(root, &spec)).await;
+    let needs_confirmation =
+        source.table.is_some() || root.with(move |root| baton_connectors::needs_confirmation(root, &spec)).await;
     if !needs_confirmation && own.is_view(root) {
         return Ok((survey(root, source, own.files?.unwrap_or_default()).await?, scope, Origin::Here));
     }
@@ -129,7 +157,11 @@ async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -> Result<Su
     }
     vote::hold(root, &references, std::slice::from_mut(&mut vote)).await;
     if let (true, Ok(Some(files))) = (vote.is_shared(root), &mut vote.own.files) {
-        match survey(root, source, std::mem::take(files)).await {
+        let surveyed = match source.table {
+            Some(_) => pin_listed(root, source, std::mem::take(files)).await,
+            None => survey(root, source, std::mem::take(files)).await,
+        };
+        match surveyed {
             Err(error) if error.is_local() => {}
             surveyed => return Ok((surveyed?, scope, Origin::Here)),
         }
@@ -161,7 +193,7 @@ pub(crate) async fn pin(root: DataRoot<'_>, vote: &Vote<'_>) -> Result<Pinned, I
     for (member, listing) in vote.winners(root) {
         let answer = match member.name == root.inputs.fleet.me.name {
             true => Some(pin_as_voted(root, source, listing).await),
-            false => root.ask(member, Question::Pin(source.clone(), listing)).await,
+            false => root.ask(member, Question::pin(source.clone(), listing)).await,
         };
         let pinned = match answer {
             Some(Answer::Pinned(pinned)) => pinned,
@@ -183,7 +215,7 @@ pub(crate) async fn pin_as_voted(root: DataRoot<'_>, source: &Source, voted: Dig
     if listing.digest == voted { Answer::Pinned(complete(root, source, listing).await) } else { Answer::Changed }
 }
 
-async fn list_one(root: DataRoot<'_>, source: &Source) -> Listing {
+pub(crate) async fn list_one(root: DataRoot<'_>, source: &Source) -> Listing {
     list(root, std::slice::from_ref(source)).await.pop().expect("each source has a listing")
 }
 
@@ -195,9 +227,13 @@ async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Resu
     })
 }
 
-/// Both steps at once.
+/// Both steps at once, or of a table the one that is voted on.
 pub(crate) async fn pin_listed(root: DataRoot<'_>, source: &Source, listed: Vec<File>) -> Result<Snapshot, InputError> {
-    narrow(root, source, survey(root, source, listed).await?).await
+    match &source.table {
+        None => narrow(root, source, survey(root, source, listed).await?).await,
+        Some(TablePart::Log) => survey(root, source, listed).await,
+        Some(TablePart::Files(snapshot)) => narrow(root, source, Snapshot::clone(snapshot)).await,
+    }
 }
 
 async fn survey(root: DataRoot<'_>, source: &Source, mut files: Vec<File>) -> Result<Snapshot, InputError> {
@@ -212,20 +248,36 @@ async fn survey(root: DataRoot<'_>, source: &Source, mut files: Vec<File>) -> Re
 }
 
 /// Prunes the snapshot, and pins whatever the source reads of it and its files' own pins lack.
-async fn narrow(root: DataRoot<'_>, source: &Source, mut snapshot: Snapshot) -> Result<Snapshot, InputError> {
-    let (schema, omitted) = (snapshot.schema(), BTreeSet::from_iter(&source.omitted));
+pub(crate) async fn narrow(
+    root: DataRoot<'_>,
+    source: &Source,
+    mut snapshot: Snapshot,
+) -> Result<Snapshot, InputError> {
+    let omitted = if snapshot.stores_columns_by_name() { &source.omitted[..] } else { &[] };
+    let (schema, unread) = (snapshot.schema(), BTreeSet::from_iter(omitted));
     let names = schema.fields().iter().map(|field| field.name());
-    let columns = Vec::from_iter(names.filter(|name| !omitted.contains(name)).cloned());
-    let (spec, read) = (source.spec.clone(), columns.clone());
+    let columns = Vec::from_iter(names.filter(|name| !unread.contains(name)).cloned());
+    let (spec, read, is_table) = (source.spec.clone(), columns.clone(), source.table.is_some());
     let prune = move |root: &str| {
         baton_connectors::prune(root, &spec, &mut snapshot)?;
-        snapshot.files.iter_mut().try_for_each(|file| file.unpin_if_too_narrow(&read)).map(|()| snapshot)
+        let unpin = |file: &mut File| file.unpin_if_too_narrow(&read).transpose();
+        let earlier: Vec<_> = snapshot.files.iter_mut().filter_map(unpin).collect::<Result<_, _>>()?;
+        let listed = match is_table {
+            true => baton_connectors::list_logged(root, &snapshot.files)?,
+            false => std::mem::take(&mut snapshot.files),
+        };
+        Ok::<_, InputError>((snapshot, listed, earlier))
     };
-    let mut snapshot = root.with(prune).await?;
-    let mut files = digests::digest(root, std::mem::take(&mut snapshot.files), &source.omitted).await?;
+    let (snapshot, listed, earlier) = root.with(prune).await?;
+    let files = digests::digest(root, listed, omitted).await?;
     let name = move |_: &str| {
-        files.iter_mut().for_each(|file| file.note_pinned(&columns));
-        snapshot.with_files(files)
+        let mut files = if is_table { snapshot.logged_with(files) } else { files };
+        let earlier = BTreeMap::from_iter(earlier.iter().map(|file| (&file.path, file)));
+        for file in &mut files {
+            earlier.get(&file.path).map_or(Ok(()), |earlier| file.check_against(earlier))?;
+            file.note_pinned(&columns);
+        }
+        Ok(snapshot.with_files(files))
     };
-    Ok(root.with(name).await)
+    root.with(name).await
 }

@@ -1,4 +1,4 @@
-//! The reference machines: those that say what a plain folder holds.
+//! The reference machines: those that say what a folder holds.
 
 use std::collections::BTreeSet;
 

@@ -6,7 +6,7 @@ use baton_types::Filter;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{DataRoot, digests, pin::pin_listed, tally::Lack};
+use crate::{DataRoot, digests, pin::pin_listed, tables::TablePart, tally::Lack};
 
 const COPIES_READ_AT_ONCE: usize = 8;
 
@@ -17,6 +17,9 @@ pub(crate) struct Source {
     pub batch: Option<Version>,
     /// The columns that need not be pinned.
     pub omitted: Vec<String>,
+    /// Set once it is known to be a table with a log. A question has this beside the source.
+    #[serde(skip)]
+    pub table: Option<TablePart>,
 }
 
 impl Source {
@@ -52,6 +55,18 @@ impl Listing {
         Self { digest: Digest::of(&codec::encode(&files)), files }
     }
 
+    /// A table's listing has no files, so a stamp tells it from a copy's.
+    fn of_input(root: &str, Source { spec, table, .. }: &Source) -> Self {
+        let stamp = match table {
+            Some(TablePart::Files(snapshot)) => baton_connectors::files_stamp(root, &snapshot.files),
+            _ => match baton_connectors::list(root, spec) {
+                Ok(files) if files.is_empty() && table.is_some() => baton_connectors::log_stamp(root, spec),
+                files => return Self::new(files.map(Some)),
+            },
+        };
+        stamp.map_or_else(|error| Self::new(Err(error)), |it| Self { files: Ok(Some(Vec::new())), digest: Digest(it) })
+    }
+
     /// Whether it says something about the data, and not only about this machine.
     pub fn is_view(&self, root: DataRoot<'_>) -> bool {
         match &self.files {
@@ -65,6 +80,11 @@ impl Listing {
     pub async fn view(&self, root: DataRoot<'_>, source: &Source, theirs: Digest) -> Result<View, Lack> {
         match &self.files {
             _ if self.is_view(root) && self.digest == theirs => Ok(View::Same),
+            Ok(Some(files)) if source.table.is_some() => match pin_listed(root, source, files.clone()).await {
+                Ok(snapshot) => Ok(View::Files(root.with(move |_| snapshot.manifest_digest()).await)),
+                Err(error) if error.is_transient() => Err(Lack::Unable),
+                Err(error) => Ok(View::Refused(error)),
+            },
             Ok(Some(files)) => {
                 let pinned = match source.spec.filter == Filter::ALWAYS || !files.iter().any(File::needs_digest) {
                     true => digests::digest(root, files.clone(), &source.omitted).await,
@@ -90,14 +110,13 @@ impl Listing {
 
 /// Lists `sources`, which are all inputs of a submission, or all batches of one version.
 pub(crate) async fn list(root: DataRoot<'_>, sources: &[Source]) -> Vec<Listing> {
-    let specs = Vec::from_iter(sources.iter().map(|source| source.spec.clone()));
-    let batch = sources.first().and_then(|source| source.batch);
+    let (batch, sources) = (sources.first().and_then(|source| source.batch), sources.to_vec());
     root.with(move |root| match batch {
         Some(version) => {
-            let paths = Vec::from_iter(specs.into_iter().map(|spec| spec.path));
+            let paths = Vec::from_iter(sources.into_iter().map(|source| source.spec.path));
             baton_connectors::list_batches(root, &paths, version).into_iter().map(Listing::new).collect()
         }
-        None => specs.iter().map(|spec| Listing::new(baton_connectors::list(root, spec).map(Some))).collect(),
+        None => sources.iter().map(|source| Listing::of_input(root, source)).collect(),
     })
     .await
 }

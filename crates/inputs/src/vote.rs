@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use crate::{
     Answer, DataRoot, Question,
     references::References,
+    tables::TablePart,
     tally::{Lack, Tally},
     view::{Listing, Look, Source, View},
 };
@@ -66,6 +67,13 @@ impl<'a> Vote<'a> {
         self.own.files == Ok(None) && self.tally.support() == 0
     }
 
+    fn file_count(&self) -> usize {
+        match &self.source.table {
+            Some(TablePart::Files(snapshot)) => snapshot.files.len(),
+            _ => self.own.files.iter().flatten().map(Vec::len).sum(),
+        }
+    }
+
     async fn count(&mut self, root: DataRoot<'_>, voter: &'a Member, (mut view, listing): Look) {
         if matches!(view, Ok(View::Files(_))) {
             if self.own_contents.is_none() {
@@ -83,10 +91,10 @@ impl<'a> Vote<'a> {
 /// Asks until each of the `votes` is decided, or every machine has answered or failed to. A machine gets one call for all.
 pub(crate) async fn hold<'a>(root: DataRoot<'_>, references: &'a References, votes: &mut [Vote<'a>]) {
     let (sources, listings): (Vec<_>, Vec<_>) = votes.iter().map(|it| (it.source.clone(), it.own.digest)).unzip();
-    let question = Question::Look { sources, listings };
+    let question = Question::look(sources, listings);
     let ask = async |voter: &'a Member| (voter, root.ask(voter, question.clone()).await);
     let (mut unasked, mut calls) = (references.others.iter(), FuturesUnordered::new());
-    let files: usize = votes.iter().filter_map(|vote| vote.own.files.as_ref().ok()?.as_ref()).map(Vec::len).sum();
+    let files: usize = votes.iter().map(Vote::file_count).sum();
     let (mut hedges, mut spare, mut heard) = (&HEDGES[..], 0, 0);
     loop {
         let wanted = |vote: &Vote| match (vote.is_early(), vote.tally.shortfall()) {

@@ -137,7 +137,11 @@ impl<'a> Printer<'a> {
     ) -> Print {
         let inputs = Vec::from_iter(inputs.iter().map(|&input| &self.plan.graph.inputs[input]));
         let files = each(&inputs, |input| hash((contents(input, None), input.is_stream)));
-        let fields = |&at: &usize| each(&inputs, |input| hash((at, input.schema.field(at), contents(input, Some(at)))));
+        let fields = |&at: &usize| {
+            each(&inputs, |input| {
+                hash((at, input.schema.field(at), contents(input, Some(at)), input.pruned_by.contains(&at)))
+            })
+        };
         // No row depends on the checked columns. But a run that finds the table does not decode them, so the
         // table must also stand for their being sound.
         let checked = Vec::from_iter(checked.iter().map(fields));
@@ -163,6 +167,7 @@ impl<'a> Printer<'a> {
                     ranges: _,
                     sorted_columns: _,
                     checked_columns: _,
+                    pruned_by: _,
                 } = input;
                 column.map_or(*fingerprint, |column| hash(column_fingerprints.get(column)))
             }),

@@ -64,6 +64,8 @@ pub struct Input {
     pub sorted_columns: Vec<usize>,
     /// The columns that a scan decodes even if no operator reads them, because damage in them must fail the run.
     pub checked_columns: Vec<usize>,
+    /// The columns whose statistics have excluded rows. A scan compares the values that it decodes with theirs.
+    pub pruned_by: Vec<usize>,
     /// What its constant filters have excluded. Nothing else here covers that.
     pub pruned: baton_types::Pruned,
     /// Inputs with the same lineage get the same rows from the same file, whichever other files they have.

@@ -133,12 +133,12 @@ fn filtered(paths: &[InputPath], position: usize, summary: &Summary) -> InputSpe
 
 fn refusal(input: &InputPath, error: &InputError, origin: Origin, data: &str) -> Refusal {
     match error {
+        InputError::Io { transient: true, .. } => Refusal::Unavailable(error.to_string()),
         _ if origin == Origin::Inherited && !baton_connectors::is_bucket(data) => Refusal::Invalid(format!(
             "this reads more of the input `{name}` than its parent has fixed, and that may have changed since ({error}); \
              `--refresh {name}` reads it as it is now",
             name = input.name
         )),
-        InputError::Io { transient: true, .. } => Refusal::Unavailable(error.to_string()),
         _ => Refusal::Diagnostics(vec![diagnostic(input, error, data)]),
     }
 }

@@ -255,7 +255,7 @@ impl Definition {
         self.check_edition(&workflow, &graph)?;
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             Arc::make_mut(&mut input.spec).is_literal = !pinned.knows_writers;
-            (input.lineage, input.pruned) = (pinned.lineage(), pinned.pruned);
+            (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
         Ok(Arc::new(Graph {

@@ -10,11 +10,7 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{
-    File,
-    file::{Layout, Revision},
-    store::folder::DIGEST_BYTES,
-};
+use crate::{File, file::Layout, store::folder::DIGEST_BYTES};
 
 /// The first and the last column that have bytes in a block. In a usual file, that tells which others do.
 pub(crate) type BlockColumns = (u16, u16);
@@ -73,12 +69,8 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Fil
 
 /// A file's list of digests, and the columns of its blocks.
 fn parts(file: &mut File) -> Option<(&mut Bytes, &[BlockColumns])> {
-    match (&mut file.revision, &file.layout) {
-        (Revision::Contents(digests), Layout::RowGroups { block_columns, .. }) => {
-            Some((&mut digests.list, block_columns))
-        }
-        _ => None,
-    }
+    let Layout::RowGroups { block_columns, .. } = &file.layout else { return None };
+    Some((&mut file.revision.digests_mut()?.list, block_columns))
 }
 
 #[cfg(test)]

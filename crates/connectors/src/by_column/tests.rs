@@ -1,7 +1,7 @@
 use proptest::{collection::vec, prelude::*};
 
 use super::*;
-use crate::store::folder::Digests;
+use crate::{file::Revision, store::folder::Digests};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Stored(#[serde(with = "super")] Vec<File>);

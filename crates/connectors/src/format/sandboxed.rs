@@ -195,7 +195,12 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
         })),
         Work::Decode { schema, columns, mapping, batch_rows, part, skip } => {
             let rows = guarded(&path, || {
-                format.resume(open, &part, skip, Wanted { spec: spec.into(), schema, columns, mapping, batch_rows })
+                format.resume(
+                    open,
+                    &part,
+                    skip,
+                    Wanted { spec: spec.into(), schema, columns, pruned_by: Vec::new(), mapping, batch_rows },
+                )
             });
             encode(&rows.and_then(|mut rows| {
                 while let Some(batch) = guarded(&path, || rows.next_batch())? {
@@ -275,6 +280,7 @@ fn a_second_attempt_goes_on_where_the_first_ended() {
             mapping: Arc::default(),
             schema: schema.clone(),
             columns: [0].into(),
+            pruned_by: Vec::new(),
             batch_rows: 2,
         };
         let (mut rows, mut found) = (format.resume(open.clone(), &piece, skip, wanted).unwrap(), Vec::<i64>::new());

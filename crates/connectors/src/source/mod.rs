@@ -84,6 +84,8 @@ pub(crate) struct Wanted {
     pub schema: SchemaRef,
     /// Positions in `schema`, in the order in which a batch must have them.
     pub columns: std::sync::Arc<[usize]>,
+    /// The places in a batch of the columns that the input was [pruned by](crate::Snapshot::pruned_by).
+    pub pruned_by: Vec<usize>,
     pub mapping: std::sync::Arc<ColumnMapping>,
     /// The most rows in a batch.
     pub batch_rows: usize,

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 
 use super::{Handle, OpenFile, REQUESTS_AT_ONCE, Store, TAIL_BYTES};
-use crate::{File, InputError, error::Result, file::Revision, parallel, root::inside, source};
+use crate::{File, InputError, error::Result, parallel, root::inside, source};
 
 /// A copy of an input's files, as [`read_pinned`] gave them.
 pub trait InputCopy: Send + Sync {
@@ -67,7 +67,7 @@ fn tail_of(file: &File) -> Range<u64> {
 
 /// The stretches of `range` that were not left out of the file's pin.
 fn pinned_parts(file: &File, range: Range<u64>) -> Vec<Range<u64>> {
-    let Revision::Contents(digests) = &file.revision else { return vec![range] };
+    let Some(digests) = file.digests() else { return vec![range] };
     let (size, mut parts) = (digests.block_bytes(), Vec::<Range<u64>>::new());
     for block in (range.start / size * size..range.end).step_by(size as usize).filter(|&it| !digests.omits_block(it)) {
         let part = block.max(range.start)..range.end.min(block + size);

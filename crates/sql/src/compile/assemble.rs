@@ -59,6 +59,7 @@ impl Compiler<'_> {
             ranges: facts.ranges.clone(),
             sorted_columns: facts.sorted_columns.clone(),
             checked_columns: Vec::new(),
+            pruned_by: Vec::new(),
             pruned: Default::default(),
             lineage: facts.fingerprint,
             fingerprint: facts.fingerprint,

@@ -16,7 +16,7 @@ use super::{
     nesting,
     types::{self, Columns},
 };
-use crate::{InputError, error::Result, format::guarded, store::OpenFile};
+use crate::{InputError, error::Result, format::guarded, source::Wanted, store::OpenFile};
 
 /// Decoded, a footer takes up to twenty times as much.
 const MAX_FOOTER_BYTES: u64 = 32 << 20;
@@ -37,6 +37,15 @@ pub(crate) struct Footer {
 impl Footer {
     pub fn read(file: &OpenFile) -> Result<Self> {
         Self::read_keeping(file, ParquetStatisticsPolicy::SkipAll)
+    }
+
+    /// With its statistics, if some of the `wanted` values are compared with them.
+    pub fn read_for(file: &OpenFile, wanted: &Wanted) -> Result<Self> {
+        if wanted.pruned_by.is_empty() {
+            Self::read(file)
+        } else {
+            Self::read_keeping(file, ParquetStatisticsPolicy::KeepAll)
+        }
     }
 
     pub fn read_keeping(file: &OpenFile, statistics: ParquetStatisticsPolicy) -> Result<Self> {

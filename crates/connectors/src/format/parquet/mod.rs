@@ -63,7 +63,7 @@ impl Format for Parquet {
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        let footer = Footer::read(&file)?;
+        let footer = Footer::read_for(&file, &wanted)?;
         Ok(Box::new(Rows::new(file, footer, piece, wanted)?))
     }
 

@@ -7,11 +7,13 @@ use arrow::{
     datatypes::DataType,
     error::ArrowError,
 };
+use baton_types::Bounds;
 
 use super::{
     fastparquet,
     footer::Footer,
     group::{Decoded, Group, Reading, Span},
+    statistics::contradict,
     values::convert,
 };
 use crate::{
@@ -47,6 +49,8 @@ pub(crate) struct Rows {
     order: Vec<Option<usize>>,
     /// Whether a column is declared to have another type than in the file. Our own decoder's integers would not tell theirs.
     is_retyped: bool,
+    /// For each place in [`Wanted::pruned_by`], what the statistics say of each row group.
+    bounds: Vec<(usize, Vec<Bounds>)>,
     spans: VecDeque<Span>,
     /// The spans that come before those, each with its reading unless it is for a sandbox.
     next: VecDeque<(Span, Option<Reading>)>,
@@ -88,8 +92,13 @@ impl Rows {
         decoded.dedup();
         let order = wanted.columns.iter().map(|&column| decoded.binary_search(&positions[column]?).ok()).collect();
         let sizes = footer.metadata.row_groups().iter().map(|group| group.num_rows() as u64);
+        let bounds = |&place: &usize| {
+            let column = wanted.columns[place];
+            Some((place, footer.bounds(positions[column]?, wanted.schema.field(column).data_type())?))
+        };
         Ok(Self {
             end_row: 0,
+            bounds: wanted.pruned_by.iter().filter_map(bounds).collect(),
             first_rows: sizes.scan(0, |next, rows| Some(std::mem::replace(next, *next + rows))).collect(),
             is_retyped: decoded.iter().any(|&at| declared.field(at) != footer.schema.field(at)),
             file,
@@ -158,6 +167,21 @@ impl Rows {
         }
     }
 
+    /// Only the statistics of what is read can be checked. If those are false, others from the same writer may be too.
+    fn check_statistics(&self, batch: &RecordBatch) -> Result<()> {
+        let group = self.first_rows.partition_point(|&first| first <= self.end_row) - 1;
+        let mut columns = self.bounds.iter();
+        let Some((place, _)) = columns.find(|(place, bounds)| contradict(batch.column(*place), &bounds[group])) else {
+            return Ok(());
+        };
+        let name = batch.schema_ref().field(*place).name();
+        let cause = format!(
+            "in row group {group}, the values of `{name}` contradict their statistics, and rows of this input were \
+             skipped by such statistics; write its files again"
+        );
+        Err(InputError::damaged(&self.file.path, cause))
+    }
+
     fn fetch_ahead(&mut self) -> Result<()> {
         // Even a row group of few bytes takes a request.
         const LEAST_BYTES: u64 = AHEAD_BYTES / 16;
@@ -186,6 +210,7 @@ impl Decoder for Rows {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         let file = self.file.clone();
         let batch = guarded(&file.path, || self.advance())?;
+        batch.iter().try_for_each(|batch| self.check_statistics(batch))?;
         self.end_row += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
         Ok(batch)
     }

@@ -1,6 +1,10 @@
 //! What a footer's statistics prove about the values in a row group. Where writers are known to differ, they prove nothing.
 
-use arrow::datatypes::DataType;
+use arrow::{
+    array::{Array, AsArray},
+    compute::{cast, max, max_string_view, min, min_string_view},
+    datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int64Type, UInt64Type},
+};
 use baton_types::{Bounds, Value};
 use parquet::{
     basic::ColumnOrder,
@@ -61,6 +65,44 @@ impl Footer {
         // Above zero, the signed and the unsigned order agree, and so do the old calendar and the new.
         let is_odd_below_zero = data_type.is_unsigned_integer() || (data_type.is_temporal() && self.calendar.is_some());
         (!is_odd_below_zero || least >= Value::Number(0)).then_some((least, greatest))
+    }
+}
+
+/// Whether the `values` show that these `bounds` on them are false.
+pub(super) fn contradict(values: &dyn Array, bounds: &Bounds) -> bool {
+    let nulls = values.logical_null_count();
+    let is_outside = |(least, greatest): (Value, Value)| {
+        bounds.least.as_ref().is_some_and(|it| least < *it) || bounds.greatest.as_ref().is_some_and(|it| greatest > *it)
+    };
+    (nulls > 0 && !bounds.may_have_nulls)
+        || (nulls < values.len() && !bounds.may_have_values)
+        || extremes(values).is_some_and(is_outside)
+}
+
+/// The least and the greatest, but for NaN.
+fn extremes(values: &dyn Array) -> Option<(Value, Value)> {
+    fn of_numbers<T: ArrowPrimitiveType<Native: Into<i128>>>(values: &dyn Array) -> Option<(Value, Value)> {
+        let values = values.as_primitive::<T>();
+        Some((Value::Number(min(values)?.into()), Value::Number(max(values)?.into())))
+    }
+    use DataType::*;
+    match values.data_type() {
+        Dictionary(_, items) if !items.is_string() => extremes(&cast(values, items).ok()?),
+        Utf8 | Utf8View | Dictionary(..) => {
+            let (texts, text) = (cast(values, &Utf8View).ok()?, |text: &str| Value::Text(text.into()));
+            Some((text(min_string_view(texts.as_string_view())?), text(max_string_view(texts.as_string_view())?)))
+        }
+        Float32 | Float64 => {
+            let floats = cast(values, &Float64).ok()?;
+            let floats = || floats.as_primitive::<Float64Type>().iter().flatten();
+            float(floats().reduce(f64::min)?).zip(float(floats().reduce(f64::max)?))
+        }
+        Decimal128(..) => of_numbers::<Decimal128Type>(values),
+        UInt64 => of_numbers::<UInt64Type>(values),
+        Boolean | Int8 | Int16 | Int32 | Int64 | UInt8 | UInt16 | UInt32 | Date32 | Timestamp(..) => {
+            of_numbers::<Int64Type>(&cast(values, &Int64).ok()?)
+        }
+        _ => None,
     }
 }
 

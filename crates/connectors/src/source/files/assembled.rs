@@ -81,14 +81,15 @@ fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn De
             Column::Decoded(decoded.len() - 1, None)
         }
     };
-    let columns = wanted.columns.iter().map(column).collect();
-    let of_file = Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), ..wanted.clone() };
+    let columns = Vec::from_iter(wanted.columns.iter().map(column));
+    let pruned_by = decoded_places(&columns, &wanted.pruned_by);
+    let of_file = Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), pruned_by, ..wanted.clone() };
     let (path, rows) = (piece.file.path.clone(), format::decode(format, file, piece, of_file)?);
     Ok(Box::new(Assembled { path, rows, columns, wanted }))
 }
 
 fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Wanted) -> Result<Box<dyn Decoder>> {
-    let (File { path, part, .. }, footer) = (&piece.file, Footer::read(&file)?);
+    let (File { path, part, .. }, footer) = (&piece.file, Footer::read_for(&file, &wanted)?);
     let deleted = part.deleted.as_ref().map_or(Some(RoaringTreemap::new()), Deleted::positions);
     let fits = |deleted: &RoaringTreemap| {
         part.rows.is_none_or(|rows| rows == footer.rows) && deleted.max() < Some(footer.rows)
@@ -118,9 +119,18 @@ fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Want
         }
     }
     let (schema, mapping) = (footer.schema.clone().into(), Arc::default());
-    let of_file = Wanted { schema, mapping, columns: decoded.into(), ..wanted.clone() };
+    let pruned_by = decoded_places(&columns, &wanted.pruned_by);
+    let of_file = Wanted { schema, mapping, columns: decoded.into(), pruned_by, ..wanted.clone() };
     let rows = Live { path: path.clone(), rows: Rows::new(file.into(), footer, piece, of_file)?, deleted };
     Ok(Box::new(Assembled { path: path.clone(), rows: Box::new(rows), columns, wanted }))
+}
+
+/// Where the format's batches have those of the `columns` that are at these `places`.
+fn decoded_places(columns: &[Column], places: &[usize]) -> Vec<usize> {
+    places
+        .iter()
+        .filter_map(|&at| if let Column::Decoded(place, _) = columns[at] { Some(place) } else { None })
+        .collect()
 }
 
 /// Where a file has the input's `field`, which is at position `column` there.

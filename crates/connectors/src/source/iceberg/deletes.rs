@@ -132,7 +132,8 @@ pub(super) fn each_batch(
 ) -> Result<()> {
     let (schema, mapping) = (columns.schema.clone(), columns.mapping.clone());
     let columns = (0..schema.fields().len()).collect();
-    let wanted = Wanted { spec: Arc::default(), schema, mapping, columns, batch_rows: BATCH_ROWS };
+    let wanted =
+        Wanted { spec: Arc::default(), schema, mapping, columns, pruned_by: Vec::new(), batch_rows: BATCH_ROWS };
     for piece in split(std::slice::from_ref(file), file.bytes).iter().flat_map(|split| &split.pieces) {
         let mut rows = source::decode(OpenFile::open(store, file)?, piece, wanted.clone())?;
         while let Some(batch) = rows.next_batch()? {

@@ -32,6 +32,9 @@ pub(super) struct PartitionField {
 #[derive(Deserialize)]
 pub(super) struct Entry {
     status: i32,
+    /// A number. It is optional only from version 2 on, and an `Option` would demand a union.
+    #[serde(default)]
+    pub snapshot_id: serde_json::Value,
     pub sequence_number: Option<i64>,
     pub file_sequence_number: Option<i64>,
     pub data_file: DataFile,

@@ -189,7 +189,11 @@ impl Reading<'_> {
         let bytes = bytes.ok_or_else(|| format!("it gives `{path}` an impossible size"))?;
         let sequence = entry.sequence_number.unwrap_or(listed.sequence_number);
         // It stands in for a time: it orders the files, and is another if a file of that name is added again.
-        let modified_ms = entry.file_sequence_number.unwrap_or(sequence);
+        let modified_ms = match entry.file_sequence_number.unwrap_or(sequence) {
+            // Version 1 of the format has no sequence numbers.
+            0 => entry.snapshot_id.as_i64().unwrap_or(listed.added_snapshot_id),
+            number => number,
+        };
         let mut file = File::new(
             path,
             bytes,

@@ -1,5 +1,6 @@
 //! What Delta and Iceberg tables share. The format's own library replays a log in a sandbox, and that gives a manifest.
 
+pub(crate) mod pins;
 mod sandboxed;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};

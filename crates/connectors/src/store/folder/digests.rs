@@ -83,6 +83,13 @@ impl Digests {
         self.list.as_chunks().0.contains(&OMITTED)
     }
 
+    /// Whether the two are equal but for blocks that one has left out.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let mut pairs = self.list.as_chunks().0.iter().zip(other.list.as_chunks().0);
+        self.list.len() == other.list.len()
+            && pairs.all(|(one, other)| one == other || [one, other].contains(&&OMITTED))
+    }
+
     /// Tells the bytes in these ranges from any others, by the blocks that they touch.
     fn of_ranges(&self, ranges: &[Range<u64>]) -> Digest {
         let blocks = self.list.as_chunks::<DIGEST_BYTES>().0.split_last().map_or(&[][..], |(_tail, blocks)| blocks);

@@ -1,6 +1,6 @@
 //! Reads a pinned file in a folder. No byte is handed on before its block has matched the pinned digest, so a reader
 //! gets the pinned contents or an error, whatever the file's times say and whichever machine's copy it is.
-//! Only a table's file has no digests, as it is never written twice.
+//! A table's files have no digests while it is surveyed, nor in a run that was submitted below feature level 12.
 
 use std::{
     collections::VecDeque,
@@ -38,7 +38,7 @@ impl LocalFile {
     pub fn open(root: &Path, file: &File) -> Result<Self> {
         let path = &file.path;
         let digests = match &file.revision {
-            Revision::Contents(digests) => Some(digests.clone()),
+            Revision::Contents(digests) | Revision::LoggedContents { digests, .. } => Some(digests.clone()),
             Revision::Logged { .. } => None,
             _ => return Err(InputError::path(path, "was not pinned in a folder")),
         };

@@ -86,7 +86,9 @@ impl Key {
     /// `key` is that [of](SplitKey::of) the `split`.
     pub fn column(plan: &Plan, input: usize, (key, split): (SplitKey, &Split), column: usize) -> Self {
         let (input, field) = (&plan.graph.inputs[input], plan.graph.inputs[input].schema.field(column));
-        let contents = Digest::of_value((field, Vec::from_iter(split.column_digests(field.name()))));
+        // A run that finds the column does not compare it with its statistics, so it also stands for that check.
+        let is_checked = input.pruned_by.contains(&column);
+        let contents = Digest::of_value((field, is_checked, Vec::from_iter(split.column_digests(field.name()))));
         Self { fingerprint: input.lineage, extent: Extent::Column(key, column, contents) }
     }
 

@@ -1,0 +1,73 @@
+//! Pins a Delta or Iceberg table in a folder, by the rule for plain files.
+//!
+//! There is a vote in each of the two steps. The first is on the manifest that the log gives. The second is on what is left
+//! of that manifest after pruning, and on the contents of those files, so no later commit disturbs it.
+
+use std::{path::Path, sync::Arc};
+
+use baton_connectors::{InputError, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DataRoot, Origin, Surveyed,
+    pin::{confirm, list_one, narrow},
+    view::Source,
+};
+
+/// Workers of an earlier release neither answer these questions nor read such pins.
+const FEATURE_LEVEL: u16 = 12;
+/// The client tries again after these.
+const MOST_VOTES: usize = 8;
+
+/// What a vote on a table is about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum TablePart {
+    Log,
+    /// The files of this manifest.
+    Files(Arc<Snapshot>),
+}
+
+/// Whether the cluster can vote on the table of this `source`.
+pub(crate) async fn can_vote(root: DataRoot<'_>, source: &Source) -> Result<bool, InputError> {
+    root.inputs.fleet.has_reached(FEATURE_LEVEL).await.map_err(|error| InputError::unsettled(&source.spec.path, error))
+}
+
+/// The manifest that most machines' logs give. A vote is repeated if a commit may have come between their looks.
+pub(crate) async fn survey(root: DataRoot<'_>, source: Source) -> Result<Surveyed, InputError> {
+    let source = Source { table: Some(TablePart::Log), ..source };
+    let mut own = list_one(root, &source).await;
+    for _ in 1..MOST_VOTES {
+        let voted = own.digest;
+        match confirm(root, &source, own).await {
+            Err(error) if error.is_transient() => {
+                own = list_one(root, &source).await;
+                if own.digest == voted {
+                    return Err(error);
+                }
+            }
+            surveyed => return surveyed,
+        }
+    }
+    confirm(root, &source, own).await
+}
+
+/// Prunes and pins the `snapshot` as most machines do.
+pub(crate) async fn pin(
+    root: DataRoot<'_>,
+    source: Source,
+    snapshot: Snapshot,
+    origin: Origin,
+) -> Result<Snapshot, InputError> {
+    let snapshot = Arc::new(snapshot);
+    let root = DataRoot { name: snapshot.files[0].root_or(root.name), ..root };
+    let source = Source { table: Some(TablePart::Files(snapshot.clone())), ..source };
+    // Machines that see the very same log also share the folder that it is in.
+    let is_beside_log = snapshot.files.iter().all(|file| Path::new(&file.path).starts_with(&source.spec.path));
+    if origin == Origin::Here && source.spec.service.is_none() && is_beside_log {
+        match narrow(root, &source, Snapshot::clone(&snapshot)).await {
+            Err(error) if error.is_local() => {}
+            pinned => return pinned,
+        }
+    }
+    Ok(confirm(root, &source, list_one(root, &source).await).await?.0)
+}

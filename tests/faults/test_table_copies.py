@@ -1,0 +1,206 @@
+"""Each machine has a copy of its own of a Delta or Iceberg table, and a minority of them decides nothing."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from pyiceberg.catalog.sql import SqlCatalog
+
+import harness
+import oracle
+from harness.client import Client
+from harness.data import damage
+
+from .fleet import kill, start
+from .test_inputs import ROOT, mount, mounted_fleet, refusal, totals
+
+pytestmark = pytest.mark.on_disk
+
+# Each file has so many, and is pinned column by column.
+ROWS = 100_000
+CENTS, FEES = np.random.default_rng(1).integers(0, 1 << 40, (2, 2 * ROWS))
+
+
+class Table:
+    """`t/` in `source`. Its two files have the ids below `ROWS`, and the others."""
+
+    def __init__(self, kind, tmp_path):
+        self.kind, self.folder = kind, tmp_path / "source/t"
+        self.rows = pa.table({"id": range(2 * ROWS), "cents": CENTS, "fees": FEES})
+        if kind == "iceberg":
+            catalog = SqlCatalog("lake", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=f"file://{tmp_path}")
+            catalog.create_namespace("core")
+            self.iceberg = catalog.create_table("core.t", self.rows.schema, location=f"file://{self.folder}")
+
+    def append(self, half):
+        rows = self.rows.slice(half * ROWS, ROWS)
+        if self.kind == "delta":
+            write_deltalake(self.folder, rows, mode="append")
+            return
+        self.iceberg.append(rows)
+        (self.folder / "metadata/version-hint.text").write_text(self.iceberg.metadata_location.rpartition("/")[2])
+
+
+def give_copies(workers, tmp_path):
+    for worker in workers:
+        shutil.copytree(tmp_path / "source", copy_of(worker))
+        mount(worker, copy_of(worker))
+
+
+def copy_of(worker):
+    return worker.dir.with_suffix(".data")
+
+
+def flip(worker, column):
+    """Changes one value in each file. The dictionaries of such numbers are hardly compressed, so it stays readable."""
+    for file in copy_of(worker).glob("t/**/*.parquet"):
+        sound, contents = pq.read_table(file), bytearray(file.read_bytes())
+        chunk = pq.read_metadata(file).row_group(0).column(sound.column_names.index(column))
+        for offset in range(chunk.dictionary_page_offset + 200_000, chunk.data_page_offset):
+            contents[offset] ^= 1
+            try:
+                if pq.read_table(pa.BufferReader(contents)) != sound:
+                    break
+            except (OSError, pa.ArrowInvalid):
+                pass
+            contents[offset] ^= 1
+        file.write_bytes(contents)
+
+
+def workflow(tmp_path, total, condition="true", iterations=2):
+    (tmp_path / "workflow.yaml").write_text(
+        f"inputs: {{t: t/}}\nloop: {{iterations: {iterations}}}\nsinks: {{total: {{from: total}}}}\n"
+        f"steps:\n  total: SELECT {total} AS total FROM t WHERE {condition}\n"
+    )
+    return tmp_path / "workflow.yaml"
+
+
+def total_of(fleet, run):
+    fleet.command("results", run, "--out", fleet.folder / run, "--follow")
+    return totals(fleet.folder / run)[-1]
+
+
+@pytest.mark.parametrize("kind", ["delta", "iceberg"])
+def test_neither_a_stale_nor_a_damaged_copy_decides_a_run_or_its_fork(kind, tmp_path):
+    table = Table(kind, tmp_path)
+    with mounted_fleet(tmp_path, 5) as fleet:
+        stale, damaged, sound, *_ = fleet.workers
+        table.append(0)
+        give_copies([stale], tmp_path)
+        table.append(1)
+        give_copies(fleet.workers[1:], tmp_path)
+        for column in ("cents", "fees"):
+            flip(damaged, column)
+        for worker in (stale, damaged, sound):
+            client = Client(worker.address, 5)
+            run = client.submit(workflow(tmp_path, "sum(cents)", f"id >= {ROWS}"), ROOT)
+            assert total_of(fleet, run) == CENTS[ROWS:].sum()
+            fork = client.command("fork", run, "--at", 1, "--file", workflow(tmp_path, "sum(fees)")).stdout.strip()
+            assert total_of(fleet, fork) == FEES.sum()
+        mount(stale, tmp_path / "empty")
+        assert total_of(fleet, Client(stale.address, 5).submit(workflow(tmp_path, "sum(cents)"), ROOT)) == CENTS.sum()
+        kill([fleet.workers[-1]])
+        file = workflow(tmp_path, "sum(cents)")
+        harness.wait_for("the reason", lambda: "too few workers confirm what is in `t/`" in refusal(sound, file))
+
+
+def test_nor_does_a_plain_copy_that_is_damaged_only_where_the_parent_never_read(tmp_path):
+    (tmp_path / "source/t").mkdir(parents=True)
+    pq.write_table(pa.table({"cents": CENTS, "fees": FEES}), tmp_path / "source/t/0.parquet")
+    with mounted_fleet(tmp_path, 3) as fleet:
+        give_copies(fleet.workers, tmp_path)
+        flip(fleet.workers[0], "fees")
+
+        def fork_at(worker):
+            client = Client(worker.address, 3)
+            assert total_of(fleet, run := client.submit(workflow(tmp_path, "sum(cents)"), ROOT)) == CENTS.sum()
+            return client.command("fork", run, "--at", 1, "--file", workflow(tmp_path, "sum(fees)"), check=False)
+
+        assert "most machines see other files" in fork_at(fleet.workers[0]).stderr
+        assert total_of(fleet, fork_at(fleet.workers[1]).stdout.strip()) == FEES.sum()
+
+
+def test_one_machines_damaged_statistics_prune_nothing(tmp_path):
+    table = Table("delta", tmp_path)
+    for half in (0, 1):
+        table.append(half)
+    with mounted_fleet(tmp_path, 3) as fleet:
+        give_copies(fleet.workers, tmp_path)
+        commit = copy_of(fleet.workers[0]) / f"t/_delta_log/{0:020}.json"
+        assert ":99999" in commit.read_text()
+        commit.write_text(commit.read_text().replace(":99999", ":19999"))
+        run = Client(fleet.workers[0].address, 3).submit(workflow(tmp_path, "count(*)", "id >= 50000"), ROOT)
+        assert total_of(fleet, run) == 2 * ROWS - 50_000
+
+
+@pytest.mark.parametrize("kind", ["delta", "iceberg"])
+def test_a_bit_that_flips_in_mid_run_changes_neither_that_run_nor_one_after_the_mend(kind, tmp_path):
+    table = Table(kind, tmp_path)
+    for half in (0, 1):
+        table.append(half)
+    with mounted_fleet(tmp_path, 4) as fleet:
+        give_copies(fleet.workers, tmp_path)
+        run = fleet.submit(workflow(tmp_path, "sum(cents)", "cents > -$iteration", 10**6), ROOT)
+        fleet.wait_for_version(run, 1)
+        fleet.command("pause", run)
+        saved = fleet.wait_for_phase(run, "paused")["saved_version"]
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            shutil.rmtree(worker.dir / "cache", ignore_errors=True)
+        for worker in fleet.workers[:2]:
+            flip(worker, "cents")
+        start(fleet.workers)
+        fleet.wait_for_workers()
+        fleet.command("resume", run)
+        fleet.wait_for_version(run, saved + 1)
+        fleet.command("cancel", run)
+        with fleet.stream("table", run, "sinks/total", "--from", saved, "--to", saved + 1) as command:
+            assert pa.ipc.open_stream(command.stdout).read_all()["total"].to_pylist() == [CENTS.sum()] * 2
+        for worker in fleet.workers[:2]:
+            shutil.copytree(tmp_path / "source", copy_of(worker), dirs_exist_ok=True)
+        assert total_of(fleet, fleet.submit(workflow(tmp_path, "sum(cents)"), ROOT)) == CENTS.sum()
+
+
+def test_a_shared_table_is_submitted_while_commits_keep_coming(tmp_path):
+    folder, is_over = tmp_path / "run/data/t", Event()
+
+    def keep_appending():
+        while not is_over.wait(0.05):
+            write_deltalake(folder, pa.table({"id": [1]}), mode="append")
+
+    write_deltalake(folder, pa.table({"id": [1]}))
+    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
+        writer = pool.submit(keep_appending)
+        try:
+            for _ in range(10):
+                before = DeltaTable(folder).version()
+                total = total_of(fleet, fleet.submit(workflow(tmp_path, "sum(id)"), ROOT))
+                assert before < total <= DeltaTable(folder).version() + 1
+        finally:
+            is_over.set()
+        writer.result()
+
+
+def test_the_main_job_over_a_stale_and_a_damaged_copy_outlasts_a_kill(claims, tmp_path):
+    main_job, rows = harness.ROOT / "examples/calibrate.yaml", pq.read_table(claims / "claims")
+    oracle.run(oracle.Workflow.parse(main_job.read_text()), claims, tmp_path / "want")
+    for name in ("policies", "providers"):
+        shutil.copytree(claims / name, tmp_path / "source" / name)
+    with mounted_fleet(tmp_path, 5) as fleet:
+        stale, damaged, *sound = fleet.workers
+        write_deltalake(tmp_path / "source/claims", rows.slice(0, len(rows) // 2))
+        give_copies([stale], tmp_path)
+        write_deltalake(tmp_path / "source/claims", rows.slice(len(rows) // 2), mode="append")
+        give_copies([damaged, *sound], tmp_path)
+        for file in copy_of(damaged).glob("claims/*.parquet"):
+            damage(file, "amount_cents")
+        run = Client(stale.address, 5).submit(main_job, ROOT)
+        used = fleet.wait_for_version(run, 1)["workers"]
+        kill([max(sound, key=lambda worker: worker.name in used)])
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+    oracle.compare(tmp_path / "want", tmp_path / "got")
