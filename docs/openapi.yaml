@@ -323,6 +323,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/meant"
+        - {name: orders, in: query, schema: {type: integer}, description: "The run's `orders`, as last seen. If another has come since, the answer is 409."}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amend"}}}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}}

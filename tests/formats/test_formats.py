@@ -17,7 +17,8 @@ from harness.command import assert_no_panic
 
 from .host import DATA, HOME, KINDS, TOKEN_DAYS, Host
 
-ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+HERE = Path(__file__).parent
+ARCHIVES = sorted(HERE.glob("*.tar.xz"))
 CERTIFICATE_DAYS = 800
 
 pytestmark = [pytest.mark.on_disk, pytest.mark.parametrize("kind", KINDS), pytest.mark.parametrize("archive", ARCHIVES)]

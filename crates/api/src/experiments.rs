@@ -40,7 +40,7 @@ async fn amend(
     Order(caller, terms): Order,
     body: Result<Json<Amend>, JsonRejection>,
 ) -> Answer<Json<Amended>> {
-    let (amend, terms) = (body?.0, Terms { quote: Default::default(), ..terms });
+    let amend = body?.0;
     let amend = Amend { by: caller.name_or(amend.by), ..amend };
     Ok(Json(worker.amend(&id, amend, terms).await?))
 }

@@ -23,10 +23,15 @@ pub type Cursor = (u64, String);
 impl Registry {
     /// The records of the runs that have not ended, or are being computed again.
     pub async fn active(&self) -> Result<Vec<RunRecord>, Unavailable> {
-        let (_, slots) = self.gate.read_slots(&[Range::prefix(ACTIVE)]).await?;
-        let mut records = self.get_many(&Vec::from_iter(slots.keys().map(|key| id_in(key).to_owned()))).await?;
+        let mut records = self.active_or_being_deleted().await?;
         records.retain(|record| !record.is_deleted());
         Ok(records)
+    }
+
+    /// The same, with the tombstones that are not yet confirmed.
+    pub async fn active_or_being_deleted(&self) -> Result<Vec<RunRecord>, Unavailable> {
+        let (_, slots) = self.gate.read_slots(&[Range::prefix(ACTIVE)]).await?;
+        self.get_many(&Vec::from_iter(slots.keys().map(|key| id_in(key).to_owned()))).await
     }
 
     /// Waits until some run needs a coordinator, or has one.

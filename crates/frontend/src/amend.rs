@@ -26,9 +26,10 @@ use crate::{
 const MOST_WAIT: Duration = Duration::from_millis(400);
 
 impl Worker {
-    /// Returns once the amendment is durable. Its id makes it safe to repeat, so the `terms` need quote nothing.
+    /// Returns once the amendment is durable. Its id makes it safe to repeat, so the `terms` need quote nothing. If they
+    /// quote a count of orders, any other order voids it.
     pub async fn amend(&self, id: &str, request: Amend, mut terms: Terms) -> Result<Amended, Refusal> {
-        let parts = &self.parts;
+        let (parts, quoted) = (&self.parts, std::mem::take(&mut terms.quote).orders);
         if !is_valid_id(&request.id) {
             return Err(Refusal::Invalid(format!("an amendment's id is like a run's: {ID_RULE}")));
         }
@@ -53,6 +54,9 @@ impl Worker {
                 let taken = || format!("run {id} has an amendment {} with other rows; choose another id", new.id);
                 return if is_same { Ok(Amended { version: made.version }) } else { Err(Refusal::Invalid(taken())) };
             }
+            if quoted.is_some_and(|orders| orders != seen.orders) {
+                return Err(Refusal::Outdated(seen.orders));
+            }
             let mut earlier = seen.amendments.clone();
             if !seen.phase.has_ended() {
                 for newest in newest.clone()? {
@@ -67,7 +71,7 @@ impl Worker {
                 }
             }
             let add = |record: &mut RunRecord| {
-                if record.amendments != seen.amendments {
+                if record.orders != seen.orders + 1 || record.amendments != seen.amendments {
                     return Err(Refusal::Outdated(record.orders));
                 } else if record.phase.has_ended() || record.facts.stops_after.is_some() {
                     return Err(Refusal::Invalid(format!("run {id} has ended; `baton fork --state` goes on from it")));

@@ -31,7 +31,9 @@ impl Worker {
         }
         let (after, limit) = (query.after.as_deref().map(parse_cursor).transpose()?, query.limit.unwrap_or(usize::MAX));
         let mut runs = match query.is_of_active_runs() {
-            true => self.shown(self.parts.registry.active().await.map_err(unavailable)?, query).await?,
+            true => {
+                self.shown(self.parts.registry.active_or_being_deleted().await.map_err(unavailable)?, query).await?
+            }
             false => self.while_it_fits(self.search(query, after.clone(), limit)).await??,
         };
         let place = |run: &RunStatus| (Reverse(run.submitted_at_ms), run.id.clone());
@@ -72,6 +74,11 @@ impl Worker {
 
     /// Those that are wanted, each as far as [`Worker::status`] would show it.
     async fn shown(&self, mut records: Vec<RunRecord>, query: &RunQuery) -> Result<Vec<RunStatus>, Refusal> {
+        let registry = &self.parts.registry;
+        // A restart of the catalog could still undo such a delete.
+        for record in records.iter_mut().filter(|record| record.is_deleted() && !registry.is_all_visible(record)) {
+            registry.seen.confirmed(&record.run.id).inspect(|confirmed| record.clone_from(confirmed));
+        }
         records.retain(|record| self.may_read(record));
         Ok(self.visible(records).await?.into_iter().filter(|run| query.wants(run)).collect())
     }

@@ -443,7 +443,9 @@ impl RunRecord {
             let ending = it.phase.has_ended().then_some(it.phase);
             (it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, it.oldest, it.refreshes, ending)
         };
-        gist(self) == gist(other) && self.batches == other.batches
+        // A catalog that has lost an order gives its number to the next, so the count alone says nothing.
+        let are_same_orders = (&self.commands, &self.amendments) == (&other.commands, &other.amendments);
+        gist(self) == gist(other) && self.batches == other.batches && are_same_orders
     }
 
     /// Whether the other lacks something of this record that must never be taken back, given that it is not the later one.
@@ -487,7 +489,10 @@ impl RunRecord {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::orders::{Quote, RECENT_COMMANDS};
+    use crate::{
+        amendments::Amendment,
+        orders::{Quote, RECENT_COMMANDS},
+    };
 
     pub(crate) fn led_under(fence: Fence) -> RunRecord {
         let (name, owner, destinations, sources) = Default::default();
@@ -508,6 +513,20 @@ pub(crate) mod tests {
         let mut record = RunRecord::new("run".into(), facts, None);
         record.claim(Coordinator { name: "a".into(), address: String::new(), fence }, vec![]);
         record
+    }
+
+    #[test]
+    fn no_order_vouches_for_another_that_had_its_number() {
+        let ordered = |command, table: Option<usize>| {
+            let (mut record, (id, by)) = (led_under(7), <(String, Name)>::default());
+            record.take_order(Quote { orders: None, command }).unwrap();
+            let amendment = |table| Amendment { id, version: 1, table, rows: Digest(3), by, at_ms: 0 };
+            record.amendments.recent.extend(table.map(amendment));
+            record
+        };
+        assert!(ordered(None, Some(0)).has_gist_of(&ordered(None, Some(0))));
+        assert!(!ordered(None, Some(0)).has_gist_of(&ordered(None, Some(1))));
+        assert!(!ordered(Some(1), None).has_gist_of(&ordered(Some(2), None)));
     }
 
     #[test]

@@ -19,7 +19,8 @@ pub struct InputSpec {
     /// How its CSV files are written.
     pub csv: CsvOptions,
     /// For a run that was stored in disk format 8, whose saved versions must stay reproducible. It takes files literally:
-    /// commas divide fields, spaces after them count, a row of commas is a row, and no date is in a legacy calendar.
+    /// commas divide fields, spaces after them count, a row of commas is a row, no date is in a legacy calendar, and
+    /// the least timestamp is no NULL.
     pub is_literal: bool,
     /// What it is pruned by. That is set only while it is being pinned, once the workflow has been compiled.
     pub filter: crate::Filter,

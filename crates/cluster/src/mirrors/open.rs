@@ -61,7 +61,8 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
             return Ok(Attempt::Waits(unheard_reason(fleet, unheard.iter()).await));
         }
         if migration::has_heard_a_witness(&witnesses) {
-            founders = Some(0);
+            // These disks may be old ones of a cluster that was upgraded long ago, and has grown since.
+            founders = founders.or(Some(0));
         }
     }
     let opened = state.control.open(&reports, founders.unwrap_or(usize::MAX));
@@ -194,6 +195,6 @@ fn founders_reason(more: Option<usize>) -> String {
         None => "Start those, or give the workers of a new cluster --bootstrap-expect with their number".into(),
     };
     format!(
-        "{TOO_FEW_WORKERS}: all that answer have empty disks, so this is a new cluster or one whose other machines have its data. {remedy}"
+        "{TOO_FEW_WORKERS}: all that answer have empty disks, or those of format 8, so this is a new cluster or one whose other machines have its data. {remedy}"
     )
 }

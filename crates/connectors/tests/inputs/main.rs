@@ -3,6 +3,7 @@
 mod changes;
 mod csv;
 mod folders;
+mod literal;
 mod parquet;
 mod partitions;
 mod synthetic;

@@ -28,6 +28,8 @@ pub(crate) struct Footer {
     /// With the types that the Parquet library is asked for.
     pub decoded: Schema,
     pub(super) calendar: Option<LegacyCalendar>,
+    /// See [`super::fastparquet::with_nulls`].
+    pub(super) marks_missing_times: bool,
     pub rows: u64,
     /// Its offset in the file.
     pub start: u64,
@@ -105,7 +107,8 @@ impl Footer {
                 rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into() || has_all_groups(&metadata, rows, start));
             let rows = rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?;
             let calendar = LegacyCalendar::of(whole);
-            Ok(Self { calendar, rows, schema, decoded, metadata, start, encoded: encoded.clone() })
+            let marks_missing_times = super::fastparquet::has_written(whole);
+            Ok(Self { calendar, marks_missing_times, rows, schema, decoded, metadata, start, encoded: encoded.clone() })
         })
     }
 

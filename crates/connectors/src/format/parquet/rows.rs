@@ -81,6 +81,7 @@ impl Rows {
 
     fn without_spans(file: Arc<OpenFile>, mut footer: Footer, wanted: Wanted) -> Result<Self> {
         footer.calendar.take_if(|_| wanted.spec.is_literal);
+        footer.marks_missing_times &= !wanted.spec.is_literal;
         let positions = columns::locate(&file.path, &wanted, &columns::names(&footer.schema))?;
         let declared = declared::as_declared(&file.path, &footer.schema, &wanted.spec)?;
         for (field, position) in wanted.schema.fields().iter().zip(&positions) {
@@ -221,7 +222,7 @@ fn finish(footer: &Footer, position: usize, array: &ArrayRef, meant: &DataType) 
     let array = convert(array, meant)?;
     match &footer.calendar {
         Some(calendar) => calendar.rebase(&array, footer.metadata.file_metadata(), position),
-        None if fastparquet::has_written(footer.metadata.file_metadata()) => fastparquet::with_nulls(array),
+        None if footer.marks_missing_times => fastparquet::with_nulls(array),
         None => Ok(array),
     }
 }
