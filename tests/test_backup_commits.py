@@ -278,3 +278,22 @@ def test_a_restored_stream_waits_for_its_data_root_to_be_allowed(place, old, tmp
         )
     with Cluster(new.folder, 2, "--allow-data", data) as new:
         new.wait_for_phase("run", "finished")
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: R2-N-backups-an-output-folder-mixed-two-clusters")
+def test_nor_does_a_copy_of_the_cluster_carry_on_after_other_rows(tmp_path):
+    results = "results", "run", "--out", tmp_path / "out"
+    feed(tmp_path, 1)
+    with Cluster(tmp_path / "old", 2) as old:
+        submit(old, tmp_path, COUNTER, "run", tmp_path)
+        old.wait_for_version("run", 1)
+    shutil.copytree(old.folder, tmp_path / "copy")
+    with Cluster(old.folder, 2) as old:
+        amend(old, tmp_path, "run")
+        feed(tmp_path, 2, 3)
+        old.wait_for_version("run", 3)
+        old.command(*results)
+    feed(tmp_path, 4)
+    with Cluster(tmp_path / "copy", 2) as copy:
+        copy.wait_for_phase("run", "finished")
+        refusal(copy, *results)

@@ -1,6 +1,6 @@
 # N: An output folder mixed a run with its restored self
 
-**State:** fixed.
+**State:** fixed for a restore; open for the two cases at the end.
 
 **Found by.** The first independent check of the operator's tools.
 
