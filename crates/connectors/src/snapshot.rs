@@ -49,7 +49,7 @@ pub struct Snapshot {
     pub sorted_columns: Vec<usize>,
     /// It is 0 in disk format 8.
     #[serde(default)]
-    lineage: u128,
+    pub(crate) lineage: u128,
     /// Inputs with the same affinity are likely to have most of their files in common, so they are best read by the same workers.
     #[serde(default)]
     pub affinity: u128,
@@ -65,8 +65,9 @@ pub struct Snapshot {
     /// Unset if it was pinned in disk format 8. See [`InputSpec::is_literal`].
     #[serde(default)]
     pub knows_writers: bool,
+    /// Its metadata has the [`Self::decimal_signs`].
     #[serde(with = "as_flatbuffer")]
-    schema: SchemaRef,
+    pub(crate) schema: SchemaRef,
     /// How its columns are found in its files.
     #[serde(default)]
     pub mapping: Arc<ColumnMapping>,
@@ -98,7 +99,7 @@ pub struct TableVersion {
 impl Snapshot {
     /// Its columns, in the order of its first file, with a plan's types.
     pub fn schema(&self) -> SchemaRef {
-        self.schema.clone()
+        Arc::new(Schema::new(self.schema.fields().clone()))
     }
 
     /// Covers all that decides what rows a file gives, and no file. So it stays as files come and go.
@@ -299,7 +300,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
 }
 
 pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: Survey) -> Snapshot {
-    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table, model } = survey;
+    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, decimal_signs, mapping, table, model } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -307,7 +308,8 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let InputSpec { path, columns, csv, version: _, service: _, is_model: _, is_literal: _, filter: _ } = spec;
+    let InputSpec { path, columns, csv, version: _, service: _, is_model: _, is_literal: _, filter: _, accepted: _ } =
+        spec;
     let (stream, table_id) = (path.contains(ITERATION).then_some(path), table.as_ref().map(|table| &table.id));
     let lineage = fingerprint((root, stream, columns, csv, &schema, &mapping, table_id));
     Snapshot {
@@ -324,7 +326,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         column_fingerprints: Vec::new(),
         doubts,
         knows_writers: true,
-        schema,
+        schema: format::kept::with_signs(schema.fields().to_vec(), &decimal_signs),
         mapping: mapping.into(),
         table,
         model,

@@ -108,13 +108,16 @@ impl Worker {
             workers: None,
         };
         let descent = Descent { kinship: Kinship::Refresh, base: version - 1, refresh: refresh.into() };
-        let (mut submission, _, sources) = self.derive((record, previous), &request, &descent).await?;
+        let (mut submission, summary, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
         pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
         if submission.columns != previous.columns || check_fit(graph, &*self.graph_of(&submission).await?, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";
             return Err(Refusal::Invalid(format!("`{}` {cause}", refresh.join("` or `"))));
+        }
+        for (at, (old, new)) in definition.inputs.iter().zip(&submission.definition.inputs).enumerate() {
+            check_types(&graph.inputs[at].name, old, new, &summary.unread_columns[at])?;
         }
         (submission.inheritance, submission.demand.workers) = (previous.inheritance.clone(), previous.demand.workers);
         submission.refreshed_for = Some(version);
@@ -166,6 +169,21 @@ impl Worker {
         let kept = self.parts.store.put(run, name, contents).await;
         kept.map_err(|error| Refusal::Unavailable(format!("too few workers: {error}")))
     }
+}
+
+/// With another type the same query means something else, whether or not that shows in the types of its result.
+fn check_types(input: &str, old: &Snapshot, new: &Snapshot, unread: &[String]) -> Result<(), Refusal> {
+    let (before, after) = (old.schema(), new.schema());
+    for field in before.fields().iter().filter(|it| !unread.contains(it.name()) && !old.lacks_type(it.name())) {
+        let (name, was) = (field.name(), field.data_type());
+        if let Some(is) = after.field_with_name(name).ok().map(|it| it.data_type()).filter(|is| *is != was) {
+            return Err(Refusal::Invalid(format!(
+                "`{input}` has other types than the run was accepted with: `{name}` is {is}, not {was}. \
+                 Mend the input, or fork the run with `--refresh {input}`"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Its cause may quote the input, and a run's reason must not.

@@ -64,6 +64,8 @@ pub(crate) struct Pinning<'a> {
     pub plans: &'a Plans,
     pub root: DataRoot<'a>,
     pub paths: &'a [InputPath],
+    /// What each has been until now, if it is being refreshed.
+    pub earlier: &'a [Option<&'a Snapshot>],
     pub reaches: &'a [Reach],
     pub table_bytes: u64,
 }
@@ -87,7 +89,13 @@ impl Pinning<'_> {
             let (path, Reach { filter, unread }) = (&self.paths[position], &self.reaches[position]);
             let spec = InputSpec { filter: filter.clone(), ..path.spec.clone() };
             let pin = pin_input(self.root, spec, unread, (snapshot, scope, origin));
-            pins.push(async move { pin.await.map_err(|error| refusal(path, &error, origin, self.root.name)) });
+            // Another machine may have surveyed it anew.
+            let follow = move |(pinned, scope): (Snapshot, _)| {
+                Ok((pinned.following(self.earlier[position], &path.spec)?, scope))
+            };
+            pins.push(async move {
+                pin.await.and_then(follow).map_err(|error| refusal(path, &error, origin, self.root.name))
+            });
         }
         let (mut pins, mut room) =
             (stream::iter(pins).buffered(INPUTS_AT_ONCE).enumerate(), Room::new(self.table_bytes));

@@ -254,7 +254,8 @@ impl Definition {
             workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
         self.check_edition(&workflow, &graph)?;
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
-            Arc::make_mut(&mut input.spec).is_literal = !pinned.knows_writers;
+            let spec = Arc::make_mut(&mut input.spec);
+            (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());
             (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
@@ -320,6 +321,9 @@ impl Submission {
         let edition = captor.edition().await?;
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut sources).await?;
+        let earlier =
+            Vec::from_iter((0..paths.len()).map(|at| parent?.inputs.get(at).filter(|_| inherited[at].is_none())));
+        let pins = pins.into_iter().enumerate().map(|(at, pin)| pin?.following(earlier[at], &paths[at].spec)).collect();
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
@@ -332,7 +336,7 @@ impl Submission {
             reaches.iter_mut().zip(Reach::of_inputs(&other)).for_each(|(reach, other)| reach.widen(other));
         }
         basis.iter().for_each(|basis| basis.keep_pins(&mut reaches, &summary, &inherited));
-        let pinning = Pinning { plans, root, paths: &paths, reaches: &reaches, table_bytes };
+        let pinning = Pinning { plans, root, paths: &paths, earlier: &earlier, reaches: &reaches, table_bytes };
         let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary).await?;
         definition.drop_values(&summary);
 

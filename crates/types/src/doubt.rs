@@ -28,7 +28,7 @@ pub enum Suspicion {
     NoValue,
     /// It has numbers that are spelt in several ways, so different codes may have become equal.
     Codes,
-    /// It has the label of a row that sums up the others.
+    /// It has the label of a row that sums up the others, or its own name in a repeated header.
     Totals,
     /// It has the texts of a database's type that compares in a way of its own, such as an enum.
     OwnOrder,
@@ -71,6 +71,9 @@ impl Doubt {
             Suspicion::Dates => {
                 format!("`{column}` seems to hold dates or times, but is text because `{file}` has {value}")
             }
+            Suspicion::Totals if self.quoted.is_some() => {
+                format!("`{file}` {}", odd_row(value.trim_matches('`'), column))
+            }
             Suspicion::NoValue if self.quoted.is_some() => {
                 format!("`{column}` has only {value} in `{file}`, so its type is not known")
             }
@@ -91,7 +94,9 @@ impl Doubt {
         let (text, number) = (declared("VARCHAR"), declared("DOUBLE"));
         let option = match (self.suspicion, &self.quoted) {
             (Suspicion::Totals, _) => {
-                return format!("remove that row, or leave it out with WHERE; to keep it, give the input {text}");
+                return format!(
+                    "remove that row, or leave it out with WHERE; to keep it, name its label in a query, or if it is no sum give the input {text}"
+                );
             }
             (Suspicion::OwnOrder | Suspicion::Caseless, _) => {
                 return format!("write `{} || ''` if its text is meant, or read a view that converts it", self.column);
@@ -104,4 +109,23 @@ impl Doubt {
         };
         format!("beside the input's `path`, give {option}; or {text} if it is text")
     }
+}
+
+/// Whether a query with this constant or pattern singles out the rows with the `label`.
+pub fn names_label(constant: &str, label: &str) -> bool {
+    let (word, label) = (constant.trim_matches('%').trim().to_lowercase(), label.to_lowercase());
+    !word.is_empty()
+        && match (constant.starts_with('%'), constant.ends_with('%')) {
+            (true, true) => label.contains(&word),
+            (true, false) => label.ends_with(&word),
+            (false, true) => label.starts_with(&word),
+            (false, false) => label == word,
+        }
+}
+
+/// What is said of a file that has a row with this `label`. See [`Suspicion::Totals`].
+pub fn odd_row(label: &str, column: &str) -> String {
+    let is_header = label.trim_matches(['\u{feff}', '"']) == column;
+    let what = if is_header { "repeat its header" } else { "have a row of totals" };
+    format!("seems to {what}, with `{label}` in `{column}`")
 }

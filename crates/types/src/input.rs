@@ -1,5 +1,10 @@
 //! What a workflow file says of an input, on its way to the code that reads the files.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +29,18 @@ pub struct InputSpec {
     pub is_literal: bool,
     /// What it is pruned by. That is set only while it is being pinned, once the workflow has been compiled.
     pub filter: crate::Filter,
+    /// Of a stream. Each worker sets it as it compiles the workflow, so it is in no message.
+    #[serde(skip)]
+    pub accepted: Accepted,
+}
+
+/// What a run was accepted with, and its stream's later CSV files are held to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Accepted {
+    /// By column, what the first batch shows of its decimal sign.
+    pub signs: BTreeMap<String, u8>,
+    /// The constant texts of the workflow's queries. See [`names_label`](crate::names_label).
+    pub texts: Arc<BTreeSet<String>>,
 }
 
 /// A table that is found by its name.

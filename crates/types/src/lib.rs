@@ -23,10 +23,10 @@ mod zone;
 mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
-pub use doubt::{Comparison, Doubt, Suspicion};
+pub use doubt::{Comparison, Doubt, Suspicion, names_label, odd_row};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use filter::{Bounds, ColumnBounds, Condition, Filter, Pruned, Test, Value};
-pub use input::{ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic};
+pub use input::{Accepted, ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic};
 pub use interval_texts::{is_text_to_interval, texts_to_intervals};
 pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};

@@ -11,7 +11,7 @@ use arrow::{
 };
 use baton_types::map_leaves;
 
-use crate::{ColumnMapping, InputError, error::Result, mapping::is_same_in_any_case, source::Wanted};
+use crate::{ColumnMapping, InputError, error::Result, source::Wanted};
 
 /// In one file, counting the fields of structs.
 pub(super) const MAX_COLUMNS: usize = 10_000;
@@ -42,7 +42,11 @@ fn by_name<'a>(path: &str, found: &[&'a str]) -> Result<HashMap<&'a str, usize>>
 
 /// `Paid` in one file and `paid` in another are hardly meant as two columns, each of which is NULL in half of the rows.
 pub(crate) fn check_spelling<'a>(path: &str, name: &str, others: impl Iterator<Item = &'a str>) -> Result<()> {
-    let alike = Vec::from_iter(others.filter(|other| is_same_in_any_case(other.trim(), name.trim())));
+    // Unlike a table's log, people also write `STRASSE` for `Straße`.
+    fn folded(name: &str) -> impl Iterator<Item = char> {
+        name.trim().chars().flat_map(char::to_lowercase).flat_map(char::to_uppercase)
+    }
+    let alike = Vec::from_iter(others.filter(|other| folded(other).eq(folded(name))));
     match alike.first().filter(|_| !alike.contains(&name)) {
         Some(other) => Err(InputError::columns(path, format!("`{name}` is also spelt `{other}`; use one spelling"))),
         None => Ok(()),

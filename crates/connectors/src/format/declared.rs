@@ -1,11 +1,14 @@
 //! An input's `columns`: the types that its workflow declares, in place of those that its files have.
 
+use std::borrow::Cow;
+
 use arrow::{
-    array::{ArrayRef, AsArray},
+    array::{ArrayRef, AsArray, StringArray},
     compute::{CastOptions, cast_with_options},
-    datatypes::{DataType, Field, FieldRef, Schema},
+    datatypes::{DataType, Field, FieldRef, Float64Type, Schema},
     error::ArrowError,
 };
+use baton_types::Suspicion;
 
 use super::csv::parse_texts;
 use crate::{InputError, InputSpec, error::Result, source::Survey};
@@ -25,7 +28,7 @@ pub(crate) fn declare(survey: &mut Survey, spec: &InputSpec) -> Result<()> {
             survey.sorted_columns.retain(|&sorted| sorted != position);
         }
     }
-    survey.doubts.retain(|doubt| spec.declared(&doubt.column).is_none());
+    survey.doubts.retain(|doubt| spec.declared(&doubt.column).is_none() || doubt.suspicion == Suspicion::Totals);
     survey.schema = as_declared(&spec.path, &survey.schema, spec)?;
     Ok(())
 }
@@ -52,11 +55,24 @@ pub(super) fn convert(path: &str, array: &ArrayRef, column: &Field) -> Result<Ar
 
 fn converted(array: &ArrayRef, declared: &DataType) -> Result<ArrayRef, ArrowError> {
     let cast = |to| cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() });
+    let parse = |texts: &StringArray| {
+        parse_texts(texts.iter().map(Option::unwrap_or_default), declared)
+            .map_err(|text| ArrowError::CastError(format!("`{text:.60}` is no {declared}")))
+    };
     match (&baton_types::in_plan(array.data_type()), declared) {
         (own, _) if own == declared => Ok(array.clone()),
         (own, _) if own.is_integer() && (declared.is_integer() || declared.is_decimal()) => cast(declared),
         (DataType::Null, _) | (_, DataType::Utf8) => cast(declared),
-        _ => parse_texts(cast(&DataType::Utf8)?.as_string::<i32>().iter().map(Option::unwrap_or_default), declared)
-            .map_err(|text| ArrowError::CastError(format!("`{text:.60}` is no {declared}"))),
+        (own, _) if own.is_floating() => {
+            // The shortest spelling of a large whole number is another whole number.
+            let (numbers, texts) = (cast(&DataType::Float64)?, cast(&DataType::Utf8)?);
+            let pairs = numbers.as_primitive::<Float64Type>().iter().zip(texts.as_string::<i32>());
+            let exact = pairs.map(|(number, text)| match number {
+                Some(number) if number.fract() == 0.0 => Some(Cow::Owned(format!("{number:.0}"))),
+                _ => text.map(Cow::Borrowed),
+            });
+            parse(&exact.collect())
+        }
+        _ => parse(cast(&DataType::Utf8)?.as_string()),
     }
 }

@@ -4,6 +4,7 @@
 mod columns;
 mod csv;
 pub(crate) mod declared;
+pub(crate) mod kept;
 pub(crate) mod parquet;
 pub(crate) mod sandboxed;
 mod survey;

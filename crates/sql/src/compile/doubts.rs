@@ -1,15 +1,22 @@
 //! The diagnostics about input columns whose types are in doubt.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
-use baton_plan::{Expr, ExprKind, Graph, Relation, ScopeColumn};
-use baton_types::{Doubt, Suspicion};
+use baton_plan::{ExprKind, Graph, Relation, ScopeColumn};
+use baton_types::{Doubt, Suspicion, names_label};
 
 use super::Compiler;
 use crate::{doubts::Tracker, file::Text, sql_error::SqlError};
 
 impl Compiler<'_> {
     pub(super) fn check_doubts(&mut self, graph: &mut Graph) {
+        let texts = Arc::new(constant_texts(graph));
+        for stream in graph.inputs.iter_mut().filter(|input| input.is_stream && input.spec.service.is_none()) {
+            Arc::make_mut(&mut stream.spec).accepted.texts = texts.clone();
+        }
         if self.doubts().next().is_none() {
             return;
         }
@@ -25,7 +32,7 @@ impl Compiler<'_> {
         errors.extend(self.doubted_rules(graph));
         for (input, facts) in self.sections.tables.iter().filter(|table| table.kind.is_input()).zip(facts) {
             let origin = format!("{} `{}`", input.kind.noun(), input.name.value);
-            let counted = facts.doubts.iter().filter(|doubt| counts_totals(graph, doubt));
+            let counted = facts.doubts.iter().find(|doubt| counts_totals(&texts, doubt));
             errors.extend(counted.map(|doubt| (origin.as_str().into(), SqlError::new(doubt.cause(), doubt.hint()))));
         }
         for (origin, sql_error) in errors {
@@ -89,19 +96,23 @@ fn names(sql: &str, column: &str) -> bool {
         .any(|(at, _)| !sql[..at].ends_with(is_word) && !sql[at + name.len()..].starts_with(is_word))
 }
 
-/// Whether there is a row of totals that no query singles out by its label. It would double every sum.
-fn counts_totals(graph: &Graph, doubt: &Doubt) -> bool {
+/// Whether there is a row of totals that no query singles out by one of these `texts`. It would double every sum.
+fn counts_totals(texts: &BTreeSet<String>, doubt: &Doubt) -> bool {
     let (Suspicion::Totals, Some((label, _))) = (doubt.suspicion, &doubt.quoted) else { return false };
-    let names_it = |expr: &Expr| {
-        let constants = match &expr.kind {
-            ExprKind::Literal(constant) => std::slice::from_ref(constant),
-            ExprKind::InList(_, constants) => constants,
-            _ => &[],
-        };
-        constants
-            .iter()
-            .filter_map(|it| it.try_as_str()?)
-            .any(|text| text.trim_matches('%').eq_ignore_ascii_case(label))
-    };
-    !graph.nodes.iter().flat_map(|node| node.relation.exprs()).any(|expr| expr.any(&names_it))
+    !texts.iter().any(|text| names_label(text, label))
+}
+
+fn constant_texts(graph: &Graph) -> BTreeSet<String> {
+    let mut texts = BTreeSet::new();
+    for expr in graph.nodes.iter().flat_map(|node| node.relation.exprs()) {
+        expr.visit(&mut |part| {
+            let constants = match &part.kind {
+                ExprKind::Literal(constant) => std::slice::from_ref(constant),
+                ExprKind::InList(_, constants) => constants,
+                _ => &[],
+            };
+            texts.extend(constants.iter().filter_map(|it| it.try_as_str()?));
+        });
+    }
+    texts.into_iter().map(Into::into).collect()
 }

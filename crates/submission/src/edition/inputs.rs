@@ -3,11 +3,13 @@
 //! During a rolling upgrade this release submits runs of the edition before, which the release before may then compute. So
 //! an input is listed only if either release reads the other's pins alike.
 
+use arrow::datatypes::DataType;
 use baton_connectors::Snapshot;
 use baton_sql::{Changed, Edition, InputPath};
 use baton_types::Service;
 
 pub(super) fn admit(edition: Edition, input: &InputPath, pinned: &Snapshot) -> Result<(), Changed> {
+    admit_options(edition, input, pinned)?;
     let (since, kind) = match &input.spec.service {
         Some(Service::Kafka(_)) => (1, "the topic"),
         Some(Service::Postgres(_)) => (1, "the PostgreSQL table"),
@@ -19,4 +21,20 @@ pub(super) fn admit(edition: Edition, input: &InputPath, pinned: &Snapshot) -> R
         None => (0, "the input"),
     };
     edition.admit(since, format_args!("{kind} `{}`", input.name))
+}
+
+/// Any other field of a CSV file that two editions both read has the same value in both.
+fn admit_options(edition: Edition, InputPath { name, spec, .. }: &InputPath, pinned: &Snapshot) -> Result<(), Changed> {
+    let mut specifiers = spec.csv.date_format.iter().flat_map(|format| format.split('%').skip(1));
+    if specifiers.any(|it| it.trim_start_matches(['-', '0', '_']).starts_with('f')) {
+        edition.admit(2, format_args!("`%f` in the `date_format` of `{name}`"))?;
+    }
+    // Large whole numbers that are converted from or to a float. Only CSV files and topics tell nothing of their variety.
+    let may_convert_floats = |declared: &DataType| match declared {
+        DataType::Float32 => true,
+        DataType::Int8 | DataType::Int16 => false,
+        _ => declared.is_numeric() && !pinned.variety.is_empty(),
+    };
+    let mut changed = spec.columns.iter().filter(|column| may_convert_floats(&column.data_type));
+    changed.try_for_each(|column| edition.admit(2, format_args!("a declared type for `{}` of `{name}`", column.name)))
 }

@@ -76,7 +76,8 @@ impl Column {
 /// The type that a CSV column would get, and any doubt about it. Each of its fields comes with the path that has it.
 pub(crate) fn survey_texts(column: &str, fields: &[(&str, &str)], spec: &InputSpec) -> (DataType, Option<Doubt>) {
     let (mut evidence, notation) = (Evidence::default(), Notation::without_file(&spec.csv));
-    fields.iter().enumerate().for_each(|(at, (_, field))| evidence.observe(field, &notation, at, || false));
+    // A program has written them, so their spellings count as those in quotes do.
+    fields.iter().enumerate().for_each(|(at, (_, field))| evidence.observe(field, &notation, at, || true));
     let path_of = |at: usize| fields.get(at).map_or(&*spec.path, |(path, _)| path).into();
     (evidence.data_type(), evidence.doubt(column, path_of, spec.path.contains(ITERATION)))
 }

@@ -2,8 +2,8 @@
 
 use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use chrono::{
-    Datelike, NaiveDate, NaiveTime,
-    format::{Item, Parsed, StrftimeItems, parse_and_remainder},
+    Datelike, Month, NaiveDate, NaiveTime, Weekday,
+    format::{Item, Numeric, ParseResult, Parsed, StrftimeItems, parse_and_remainder},
 };
 
 use super::numbers::is_digits;
@@ -20,7 +20,7 @@ impl DateFormat {
     /// A time of day may follow the date, whether or not the format has one.
     pub fn plain(&self, text: &str) -> Option<String> {
         let mut parsed = Parsed::new();
-        let rest = parse_and_remainder(&mut parsed, text, self.0.iter());
+        let rest = self.parse(&mut parsed, text)?;
         let date = parsed.to_naive_date().ok().filter(|date| self.is_whole(text, *date))?;
         let time = match (rest, parsed.hour_mod_12()) {
             (Ok(""), Some(_)) => parsed.to_naive_time().ok()?,
@@ -32,6 +32,24 @@ impl DateFormat {
             _ => return None,
         };
         Some(format!("{date}T{time}"))
+    }
+
+    /// Gives the rest of the text. `%f` stands for the digits of a fraction, which the parser would take for nanoseconds.
+    fn parse<'a>(&self, parsed: &mut Parsed, mut rest: &'a str) -> Option<ParseResult<&'a str>> {
+        for (at, items) in self.0.split(|item| matches!(item, Item::Numeric(Numeric::Nanosecond, _))).enumerate() {
+            if at > 0 {
+                let fraction;
+                (fraction, rest) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count());
+                let nanoseconds = format!("{:0<9}", fraction.trim_end_matches('0'));
+                (!fraction.is_empty() && nanoseconds.len() == 9).then_some(())?;
+                parsed.set_nanosecond(nanoseconds.parse().ok()?).ok()?;
+            }
+            match parse_and_remainder(parsed, rest, items.iter()) {
+                Ok(after) => rest = after,
+                error => return Some(error),
+            }
+        }
+        Some(Ok(rest))
     }
 
     /// The parser would take `24` for a year in the first century, and `202411` for the first of January.
@@ -46,6 +64,36 @@ impl DateFormat {
 pub(super) fn time_of_day(text: &str) -> Option<NaiveTime> {
     let nanoseconds = text.contains(':').then(|| string_to_time_nanoseconds(text).ok())??;
     arrow::temporal_conversions::time64ns_to_time(nanoseconds)
+}
+
+/// Whether a person would take it for a month, a quarter, a day or a moment, although it has none of the [`likely_formats`].
+/// What begins with its year is in order as a text too.
+pub(super) fn is_other_date(text: &str) -> bool {
+    const OTHER_MONTHS: &str = "sept mär mrz mai okt dez januar februar märz juni juli oktober dezember janv févr avr juin juil \
+                                août déc ene abr ago dic";
+    const FILLERS: &str = "am pm t z utc gmt cet cest est edt cst cdt mst mdt pst pdt st nd rd th of at";
+    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    let is_month = |word: &str| word.parse::<Month>().is_ok() || is_in(OTHER_MONTHS, word);
+    let is_filler = |word: &str| word.parse::<Weekday>().is_ok() || is_in(FILLERS, word);
+    let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
+    let has_day = |part: &str| part.len() < text.len() && !likely_formats(part).is_empty();
+    let has_short_numbers = || text.split(|it: char| !it.is_ascii_digit()).all(|it| it.len() <= 2 || is_year(it));
+    is_period(text)
+        || (words.clone().all(|word| is_month(word) || is_filler(word))
+            && ((words.any(is_month) && (text.contains(' ') || has_short_numbers())) || text.split(' ').any(has_day)))
+}
+
+/// Such as `03/2024` or `Q1 2024`.
+pub(super) fn is_period(text: &str) -> bool {
+    text.split_once(['/', '-', '.', ' ']).is_some_and(|(part, year)| {
+        is_year(year)
+            && (matches!(part.as_bytes(), [b'Q', b'1'..=b'4'])
+                || (part.len() <= 2 && matches!(part.parse(), Ok(1..=12_u8))))
+    })
+}
+
+fn is_year(text: &str) -> bool {
+    text.len() == 4 && matches!(text.parse(), Ok(1900..2100_u16))
 }
 
 /// The formats in which the text could be a date, whatever follows that.

@@ -1,17 +1,25 @@
 //! What the values of a CSV column show: its type, and whether there is reason to doubt it.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use baton_types::{Comparison, Doubt, Suspicion};
 
 use super::{
     looks::{Look, advice},
     notation::Notation,
+    numbers::{Decimals, undecorated},
+    signs::Signs,
     values::Candidates,
 };
 
 /// A block's column is plainly text once it has so many more texts than other values. The rest is not looked at.
 const CLEAR_MAJORITY: u64 = 64;
 const MOST_SHOWN_BYTES: usize = 60;
+/// Of postcodes and diagnoses, whose lengths vary.
+const LEAST_CODE_DIGITS: usize = 4;
+/// The spellings of so many different numbers of a column are kept.
+const MOST_SPELT_NUMBERS: usize = 1024;
 
 #[derive(Clone, Default)]
 pub(super) struct Evidence {
@@ -24,6 +32,9 @@ pub(super) struct Evidence {
     traits: u8,
     /// As sets of bits: how many digits numbers have before their fractions, and how long dates are.
     lengths: u64,
+    /// The same, of the numbers with a zero in front.
+    padded_lengths: u64,
+    pub signs: Signs,
     spellings: Spellings,
     /// The value that best shows what is odd, and its merit as such.
     example: Option<(u8, Example)>,
@@ -36,8 +47,8 @@ struct Example {
     value: Box<str>,
 }
 
-/// A number has a zero in front, as only codes have.
-const LEADING_ZERO: u8 = 1;
+/// A number is also a day of our time, by a `date_format` such as `%Y%m%d`.
+const LIKELY_DATE: u8 = 1;
 const SEVERAL_TEXTS: u8 = 1 << 1;
 /// A text mixes letters and digits in one word.
 const CODE: u8 = 1 << 2;
@@ -54,13 +65,17 @@ impl Evidence {
             return;
         }
         let text = notation.text(field).trim();
-        if text.is_empty() || self.has(LEADING_ZERO) {
+        if text.is_empty() {
             return;
         }
         let (fitting, number) = notation.fitting(text);
         self.types.intersect(fitting);
+        self.observe_sign(text, notation, file);
         let merit = match number {
             Some(number) => {
+                if fitting.has_time() && !self.has(LIKELY_DATE) && notation.is_likely_date(text) {
+                    self.traits |= LIKELY_DATE;
+                }
                 self.traits |= if self.has(QUOTED_NUMBER) || is_quoted() { QUOTED_NUMBER } else { 0 };
                 let digits = self.count_number(&number);
                 self.spellings.observe(&number, digits == number.len()).into()
@@ -73,6 +88,33 @@ impl Evidence {
         };
         if self.example.as_ref().is_none_or(|(best, _)| merit > *best) {
             self.example = Some((merit, Example { file, value: shown(text).into() }));
+        }
+    }
+
+    /// All that is to be seen of a field whose column is declared to hold numbers.
+    #[inline]
+    pub fn observe_sign(&mut self, text: &str, notation: &Notation, file: usize) {
+        if notation.decimals != Decimals::Plain {
+            self.signs.observe(undecorated(text).1, notation.decimals, file);
+        }
+    }
+
+    /// What those of the `columns` show that are not mostly text.
+    pub fn signs_of<'a>(columns: impl Iterator<Item = &'a Self>) -> Signs {
+        Signs::of_all(columns.filter(|it| it.numbers >= it.texts + it.dates).map(|it| &it.signs))
+    }
+
+    /// Makes it text if its numbers could be read in another way, in an `input` with these signs.
+    pub fn settle(&mut self, input: &Signs) {
+        if !self.types.has_number() {
+            self.signs = Self::signs_of([&*self].into_iter());
+        } else if !self.signs.is_settled(input) || self.signs.may_be_codes() {
+            self.types = self.types.without_numbers();
+            let example = self.signs.example().map(|(file, value)| (2, Example { file, value: value.into() }));
+            self.example = example.or(self.example.take());
+            if self.example.as_ref().is_some_and(|(_, it)| Look::of(&it.value) == Look::Code) {
+                self.texts += std::mem::take(&mut self.numbers);
+            }
         }
     }
 
@@ -92,18 +134,19 @@ impl Evidence {
     /// Counts a value that is no plain number or date, and gives its merit as an example.
     fn count_odd(&mut self, text: &str) -> u8 {
         let is_repeated = self.first_text.as_deref() == Some(shown(text));
-        match if is_repeated { Look::Words } else { Look::of(text) } {
+        let look = if is_repeated { Look::Words } else { Look::of(text) };
+        match look {
             Look::Placeholder => {}
             Look::Number | Look::Quantity => _ = self.count_number(text),
             Look::Date | Look::Time => self.count_date(text),
-            Look::ZeroPadded => self.traits |= LEADING_ZERO,
-            look @ (Look::Code | Look::Words) => {
+            Look::ZeroPadded => self.padded_lengths |= bit(self.count_number(text)),
+            Look::Code | Look::Words => {
                 self.texts += 1;
                 self.traits |= if look == Look::Code { CODE } else { 0 };
                 self.note_text(shown(text));
             }
         }
-        2
+        2 + u8::from(look != Look::ZeroPadded)
     }
 
     fn note_text(&mut self, text: &str) {
@@ -118,6 +161,8 @@ impl Evidence {
         self.texts += later.texts;
         self.traits |= later.traits;
         self.lengths |= later.lengths;
+        self.padded_lengths |= later.padded_lengths;
+        self.signs.merge(later.signs);
         self.spellings.merge(later.spellings);
         later.first_text.inspect(|text| self.note_text(text));
         if later.example.as_ref().map(|it| it.0) > self.example.as_ref().map(|it| it.0) {
@@ -126,25 +171,26 @@ impl Evidence {
     }
 
     pub fn data_type(&self) -> DataType {
-        self.types.data_type()
-    }
-
-    /// The column's only text, if all its other values are numbers or dates.
-    pub fn lone_text(&self) -> Option<&str> {
-        self.first_text.as_deref().filter(|_| !self.has(SEVERAL_TEXTS) && self.texts <= self.numbers + self.dates)
+        let are_ids = self.numbers > 0 && self.types.has_number() && !self.has(LIKELY_DATE);
+        if are_ids { self.types.without_times() } else { self.types }.data_type()
     }
 
     /// Why the column may be meant to have another type. A stream's later batches may bring any values.
     pub fn doubt(&self, column: &str, path_of: impl Fn(usize) -> String, is_stream: bool) -> Option<Doubt> {
         let is_text = self.data_type() == DataType::Utf8;
         let (suspicion, refused) = match self.numbers + self.dates {
-            _ if self.has(LEADING_ZERO) => return None,
             0 if self.texts == 0 => (Suspicion::NoValue, is_stream.then_some(Comparison::Grouping)),
             0 => return None,
             _ if self.is_mostly_text(0) => return None,
             _ if is_text && self.dates > self.numbers => {
                 let is_uniform = self.lengths.is_power_of_two() && self.spellings.scales.is_power_of_two();
                 (Suspicion::Dates, Some(if is_uniform { Comparison::Equality } else { Comparison::Grouping }))
+            }
+            _ if self.padded_lengths != 0 => {
+                // Codes are filled up to their length. `080` beside `25000` is rather a slip.
+                let has_short = self.lengths & (bit(LEAST_CODE_DIGITS) - 1) != 0;
+                (self.texts == 0 && has_short && self.lengths != self.padded_lengths).then_some(())?;
+                (Suspicion::Numbers, Some(Comparison::Order))
             }
             _ if is_text => {
                 // Codes such as 250.0 and V70.0 have one length, and as texts they are in the order of their numbers.
@@ -182,13 +228,17 @@ impl Evidence {
 
 /// A program writes each number in one way: with a fixed count of decimals, or with the fewest. So it never writes both
 /// `250.0` and `250.00`, which as codes are two.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Spellings {
     /// As sets of bits: how many decimals the numbers have, and how many those have that end with a zero.
     scales: u64,
     padded_scales: u64,
     /// As in `12E3`.
     has_odd_exponent: bool,
+    /// How many decimals each number has, by its bits.
+    scale_of: HashMap<u64, usize>,
+    /// Whether a number has two spellings, or they are too many to tell.
+    may_have_twins: bool,
 }
 
 impl Spellings {
@@ -197,6 +247,7 @@ impl Spellings {
     fn observe(&mut self, number: &str, is_digits: bool) -> bool {
         if is_digits {
             self.scales |= 1;
+            self.note(|| number.parse().ok().map(f64::to_bits), 0);
             return false;
         }
         let tail = number.bytes().rev().take_while(u8::is_ascii_digit).count();
@@ -207,21 +258,37 @@ impl Spellings {
             _ => return false,
         };
         let is_padded = scale > 0 && number.ends_with('0');
-        let padded_scales = if is_padded { bit(scale) } else { 0 };
-        self.merge(Self { scales: bit(scale), padded_scales, has_odd_exponent: is_odd });
+        self.scales |= bit(scale);
+        self.padded_scales |= if is_padded { bit(scale) } else { 0 };
+        self.has_odd_exponent |= is_odd;
+        self.note(|| number.parse().ok().map(f64::to_bits), scale);
         is_padded || is_odd
     }
 
+    #[inline]
+    fn note(&mut self, number: impl FnOnce() -> Option<u64>, scale: usize) {
+        if !self.may_have_twins
+            && let Some(number) = number()
+            && (*self.scale_of.entry(number).or_insert(scale) != scale || self.scale_of.len() > MOST_SPELT_NUMBERS)
+        {
+            (self.may_have_twins, self.scale_of) = (true, HashMap::new());
+        }
+    }
+
     fn merge(&mut self, other: Self) {
+        self.may_have_twins |= other.may_have_twins;
+        other.scale_of.into_iter().for_each(|(number, scale)| self.note(|| Some(number), scale));
         self.scales |= other.scales;
         self.padded_scales |= other.padded_scales;
         self.has_odd_exponent |= other.has_odd_exponent;
     }
 
-    /// People type `12` beside `12.50`, so that alone counts only in quotes.
-    fn may_collide(self, is_quoted: bool) -> bool {
+    /// People type `12` beside `12.50`, so that alone counts only in quotes, or where `12.5` may be there too.
+    fn may_collide(&self, is_quoted: bool) -> bool {
         let has_shorter = self.padded_scales != 0 && self.scales.trailing_zeros() < self.padded_scales.ilog2();
-        self.has_odd_exponent || self.padded_scales.count_ones() > 1 || (has_shorter && is_quoted)
+        self.has_odd_exponent
+            || self.padded_scales.count_ones() > 1
+            || (has_shorter && (is_quoted || self.may_have_twins))
     }
 }
 

@@ -8,6 +8,7 @@ mod column;
 mod dates;
 mod evidence;
 mod gzip;
+mod later;
 mod looks;
 mod narrow;
 mod notation;
@@ -16,15 +17,20 @@ mod quoting;
 mod records;
 mod rows;
 mod sheet;
+mod signs;
 mod sniff;
 mod survey;
 mod text;
+mod totals;
 mod values;
 
 use std::sync::Arc;
 
 pub use self::cells::csv_cells;
-pub(crate) use self::column::{Column as TextColumn, parse_text, parse_texts, survey_texts};
+pub(crate) use self::{
+    column::{Column as TextColumn, parse_text, parse_texts, survey_texts},
+    signs::Signs,
+};
 use super::{Format, Opener};
 use crate::{
     File, InputSpec,

@@ -49,10 +49,11 @@ pub(super) fn array(units: Vec<Option<i128>>, data_type: &DataType) -> ArrayRef 
     cast(&wide, data_type).expect("each value fits the type")
 }
 
-/// The number, if a `FLOAT` holds it or is written in this way.
+/// The number, if a `FLOAT` holds it or is written in this way. Every digit of a whole number is meant.
 pub(super) fn short_float(text: &str) -> Option<f32> {
     let (wide, short) = (float(text)?, text.parse::<f32>().ok()?);
-    (wide.is_nan() || f64::from(short) == wide || short.to_string().parse() == Ok(wide)).then_some(short)
+    let is_spelt_so = || (wide.fract() != 0.0 || text.contains(['e', 'E'])) && short.to_string().parse() == Ok(wide);
+    (wide.is_nan() || f64::from(short) == wide || is_spelt_so()).then_some(short)
 }
 
 /// A number without an exponent times ten to the power of `scale`, if that is whole.

@@ -9,7 +9,7 @@ use super::{dates::DateFormat, numbers::Decimals, values::Candidates};
 
 #[derive(Default)]
 pub(super) struct Notation {
-    decimals: Decimals,
+    pub decimals: Decimals,
     dates: Option<DateFormat>,
     nulls: Vec<String>,
     /// Whether a space follows each delimiter.
@@ -49,6 +49,12 @@ impl Notation {
         let types = plain.as_deref().map_or_else(|| Candidates::of(text).without_numbers(), Candidates::of);
         let date = self.dates.as_ref().and_then(|format| format.plain(text));
         (date.map_or(types, |date| types.union(Candidates::of(&date))), plain.filter(|_| types.has_number()))
+    }
+
+    /// Whether the `date_format` makes it a day of the years 1900 to 2099.
+    pub fn is_likely_date(&self, text: &str) -> bool {
+        let date = self.dates.as_ref().and_then(|format| format.plain(text));
+        date.is_some_and(|date| date.starts_with("19") || date.starts_with("20"))
     }
 
     /// A field in the plain form of its column's type, or `None` if it is no such value.

@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-const CURRENCIES: [char; 4] = ['$', '€', '£', '¥'];
 /// They may stand between thousands, as may the one of point and comma that is not the decimal mark.
 const SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
@@ -13,19 +12,46 @@ pub(super) enum Decimals {
     #[default]
     Plain,
     Given(u8),
-    /// The mark that the file's first numbers show, if they show just one. Other columns never prove that `1.250` has
-    /// thousands, so that is either a fraction or no number.
-    Shown(Option<u8>),
+    /// Each value has its own [`Reading`]. Its column's [`Signs`](super::signs::Signs) say whether that can be trusted.
+    Own {
+        has_semicolons: bool,
+    },
+}
+
+/// With which decimal marks a text is a number.
+#[derive(Clone, Copy)]
+pub(super) enum Reading {
+    /// It has neither.
+    Whole,
+    Only(u8),
+    /// It has this sign, which makes a fraction or stands between thousands.
+    Either(u8),
+}
+
+impl Reading {
+    pub fn of(text: &str) -> Option<Self> {
+        match (with_mark(text, b'.'), with_mark(text, b',')) {
+            (Some(_), None) => Some(Self::Only(b'.')),
+            (None, Some(_)) => Some(Self::Only(b',')),
+            (Some(_), Some(_)) => Some(text.bytes().find(|it| b".,".contains(it)).map_or(Self::Whole, Self::Either)),
+            (None, None) => None,
+        }
+    }
 }
 
 impl Decimals {
+    /// Where commas divide the fields, the decimal mark is a point.
+    pub fn between(delimiter: u8) -> Self {
+        if delimiter == b',' { Self::Plain } else { Self::Own { has_semicolons: delimiter == b';' } }
+    }
+
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Own { .. })
+    }
+
     /// The mark, if the text is a number with only one of the two.
     pub fn shown_by(text: &str) -> Option<u8> {
-        match (with_mark(text, b'.'), with_mark(text, b',')) {
-            (Some(_), None) => Some(b'.'),
-            (None, Some(_)) => Some(b','),
-            _ => None,
-        }
+        if let Some(Reading::Only(mark)) = Reading::of(text) { Some(mark) } else { None }
     }
 
     /// The text as the parsers of numbers are to see it, or `None` if they would misread it.
@@ -35,10 +61,10 @@ impl Decimals {
             return Some(text.into());
         }
         let mark = match self {
-            Self::Shown(shown) => match Self::shown_by(text) {
-                Some(own) => shown.unwrap_or(own),
-                None if text.contains(['.', ',']) => shown.filter(|mark| text.as_bytes().contains(mark))?,
-                None => b'.',
+            Self::Own { .. } => match Reading::of(text) {
+                Some(Reading::Only(mark) | Reading::Either(mark)) => mark,
+                Some(Reading::Whole) => b'.',
+                None => return Some(text.into()),
             },
             Self::Given(mark) => mark,
             Self::Plain => b'.',
@@ -63,12 +89,17 @@ impl Decimals {
 /// Whether an amount is negative, and its text without a sign or a currency.
 pub(super) fn undecorated(text: &str) -> (bool, &str) {
     fn bare(text: &str) -> &str {
-        text.trim_matches(|it: char| it.is_whitespace() || CURRENCIES.contains(&it))
+        text.trim_matches(|it: char| it.is_whitespace() || is_currency(it))
     }
     let text = bare(text);
     let in_brackets = || text.strip_prefix('(')?.strip_suffix(')');
     let negated = text.strip_prefix(['-', '−']).or_else(|| text.strip_suffix('-')).or_else(in_brackets);
     (negated.is_some(), bare(negated.or_else(|| text.strip_prefix('+')).unwrap_or(text)))
+}
+
+/// The range is Unicode's block of currency symbols.
+fn is_currency(sign: char) -> bool {
+    matches!(sign, '$' | '£' | '¥' | '฿' | '￥' | '\u{20a0}'..='\u{20cf}')
 }
 
 /// What stands before and after the decimal mark, if the text is a number with that mark.

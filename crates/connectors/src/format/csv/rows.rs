@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, new_null_array};
 
-use super::{column::Column, sheet::Sheet};
+use super::{column::Column, later::Later, sheet::Sheet};
 use crate::{
     error::Result,
     format::columns,
+    snapshot::ITERATION,
     source::{Decoder, Wanted},
     split::Piece,
     store::OpenFile,
@@ -25,6 +26,8 @@ pub(super) struct Rows {
     fields: Vec<Option<usize>>,
     /// For each field of a record, its values so far, if it is wanted.
     columns: Vec<Option<Column>>,
+    /// If the file has had no survey. It is then one piece.
+    later: Option<Later>,
 }
 
 impl Rows {
@@ -41,7 +44,9 @@ impl Rows {
         }
         // A text may be longer than its file.
         let end = if piece.end < piece.file.bytes { piece.end } else { u64::MAX };
-        Ok(Self { sheet, end, wanted, fields, columns })
+        let is_later = wanted.spec.path.contains(ITERATION) && piece.file.part.rows.is_none();
+        let later = is_later.then(|| Later::new(&sheet, &wanted));
+        Ok(Self { sheet, end, wanted, fields, columns, later })
     }
 }
 
@@ -53,13 +58,17 @@ impl Decoder for Rows {
             for (column, field) in self.columns.iter_mut().zip(sheet.records.fields()?.chain(std::iter::repeat(""))) {
                 column.as_mut().map_or(Ok(()), |column| column.read(field, sheet))?;
             }
+            self.later.as_mut().map_or(Ok(()), |later| later.observe(sheet))?;
             rows += 1;
+        }
+        if rows == 0 {
+            return self.later.take().map_or(Ok(()), |later| later.check(&self.sheet, &self.wanted)).map(|()| None);
         }
         let read = Vec::from_iter(self.columns.iter_mut().map(|column| column.as_mut().map(Column::take)));
         let arrays = wanted.iter().zip(&self.fields).map(|(&column, field)| {
             let absent = || new_null_array(schema.field(column).data_type(), rows);
             field.and_then(|field| read[field].clone()).unwrap_or_else(absent)
         });
-        Ok((rows > 0).then(|| columns::batch(schema, wanted, arrays.collect(), rows)))
+        Ok(Some(columns::batch(schema, wanted, arrays.collect(), rows)))
     }
 }

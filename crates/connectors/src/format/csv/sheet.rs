@@ -33,7 +33,7 @@ impl Sheet {
         let announced = if *is_literal { Some(b',') } else { announced_delimiter(&mut text)? };
         let unused = if options.decimal == Some(b',') { b';' } else { b',' };
         let delimiter = options.delimiter.or(announced).or_else(|| sniff::delimiter(&text)).unwrap_or(unused);
-        let decimals = options.decimal.map_or_else(|| sniff::decimals(&text, delimiter), Decimals::Given);
+        let decimals = options.decimal.map_or(Decimals::between(delimiter), Decimals::Given);
 
         let mut records = Records::new(text, delimiter);
         if !next_filled(&mut records)? {

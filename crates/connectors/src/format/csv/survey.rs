@@ -5,12 +5,18 @@
 //! right if the block before ended there; if not, the block is parsed again from where that one did end. A guess
 //! gives up at a record that is longer than its block, so all guesses together read the file only a few times.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use arrow::datatypes::{DataType, Field, Schema};
-use baton_types::{Comparison, Doubt, Suspicion};
+use baton_types::{Doubt, Suspicion};
 
-use super::{column::Column, evidence::Evidence, looks::is_total, records::MAX_RECORD_BYTES, sheet::Sheet};
+use super::{
+    column::Column,
+    evidence::Evidence,
+    records::MAX_RECORD_BYTES,
+    sheet::Sheet,
+    totals::{self, Totals},
+};
 use crate::{
     BATCH_ROWS, File, InputSpec,
     error::Result,
@@ -27,6 +33,8 @@ const REMOTE_BLOCK_BYTES: u64 = 16 << 20;
 const MAX_BLOCKS_PER_FILE: u64 = 1024;
 /// Bounds the evidence that is in memory at once.
 const BLOCKS_AT_ONCE: usize = 256;
+/// Of one column. This too bounds the size of a snapshot.
+const MOST_DOUBTED_LABELS: usize = 256;
 
 /// What the records that begin in a block are like.
 struct Block {
@@ -36,6 +44,7 @@ struct Block {
     bytes: Range<u64>,
     rows: u64,
     columns: Vec<Evidence>,
+    may_have_totals: bool,
 }
 
 enum Start {
@@ -49,13 +58,14 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
     let blocks: Vec<(usize, Range<u64>)> = files.iter().enumerate().flat_map(of_file).collect();
     let (mut union, mut columns) = (Union::default(), Vec::<(String, Evidence)>::new());
     let (mut positions, mut rows, mut reached) = (Vec::new(), 0, 0);
+    let (mut of_file, mut suspects) = (Vec::<Evidence>::new(), BTreeSet::new());
     for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
         let guesses = opener.map(blocks, 2, |(index, range)| {
             let start = if range.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(range.start) };
             scan(opener, spec, files, *index, start, range.end)
         });
         for ((index, range), guess) in blocks.iter().zip(guesses) {
-            let mut block = match guess {
+            let block = match guess {
                 guess if range.start == 0 => guess?,
                 Ok(guess) if guess.bytes.start == reached => guess,
                 _ => scan(opener, spec, files, *index, Start::Known(reached), range.end)?,
@@ -66,8 +76,21 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
                 let new = positions[columns.len()..].iter().flatten();
                 columns.extend(new.map(|&position| (block.header[position].clone(), Evidence::default())));
             }
-            for ((_, known), position) in columns.iter_mut().zip(&positions) {
-                known.merge(position.map(|position| std::mem::take(&mut block.columns[position])).unwrap_or_default());
+            of_file.resize_with(block.columns.len(), Evidence::default);
+            of_file.iter_mut().zip(block.columns).for_each(|(known, later)| known.merge(later));
+            suspects.extend(block.may_have_totals.then_some(*index));
+            if range.end == u64::MAX {
+                let signs = Evidence::signs_of(of_file.iter());
+                for ((name, known), position) in columns.iter_mut().zip(&positions) {
+                    let Some(mut own) = position.map(|position| std::mem::take(&mut of_file[position])) else {
+                        continue;
+                    };
+                    if spec.declared(name).is_none() && spec.csv.decimal.is_none() {
+                        own.signs.suspect_lists(&signs);
+                    }
+                    own.signs.end_file(&signs);
+                    known.merge(own);
+                }
             }
             if let (Layout::Records { cuts }, true) = (&mut file.layout, range.start > 0 && block.rows > 0) {
                 cuts.push(block.bytes.start);
@@ -76,23 +99,39 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
             (rows, reached) = (rows + block.rows, block.bytes.end);
         }
     }
+    let signs = Evidence::signs_of(columns.iter().map(|(_, evidence)| evidence));
+    for (name, evidence) in &mut columns {
+        if spec.declared(name).is_none() {
+            evidence.settle(&signs);
+        } else if !evidence.signs.is_settled(&signs) {
+            let file = evidence.signs.example().map_or(0, |(file, _)| file);
+            return Err(evidence.signs.refusal(&files[file].path, name));
+        }
+    }
     columns.retain(|(name, evidence)| !name.is_empty() || !evidence.data_type().is_null());
     let fields = columns.iter().map(|(name, evidence)| Field::new(name, evidence.data_type(), true));
     let mut survey = Survey::new(Schema::new(Vec::from_iter(fields)), rows);
     survey.mapping = union.into_mapping();
-    for (position, (name, evidence)) in columns.iter().enumerate() {
-        let doubt = evidence.doubt(name, |file| files[file].path.clone(), spec.path.contains(ITERATION));
-        survey.doubts.extend(doubt.map(|doubt| match evidence.lone_text() {
-            Some(label) if position == 0 && is_total(label) => Doubt {
-                suspicion: Suspicion::Totals,
-                refused: doubt.refused.or(Some(Comparison::Order)),
-                quoted: Some((label.into(), String::new())),
-                ..doubt
-            },
-            _ => doubt,
-        }));
+    for (name, evidence) in &columns {
+        survey.doubts.extend(evidence.doubt(name, |file| files[file].path.clone(), spec.path.contains(ITERATION)));
+        survey.decimal_signs.extend(evidence.signs.stored().map(|bits| (name.clone(), bits)));
+    }
+    let suspects = Vec::from_iter(suspects.into_iter().map(|index| &files[index]));
+    for (file, found) in suspects.iter().zip(opener.map(&suspects, 1, |file| totals::find(opener.open(file)?, spec))) {
+        found?.into_iter().for_each(|totals| doubt_totals(&mut survey.doubts, &file.path, totals));
     }
     Ok(survey)
+}
+
+/// Each label gets a doubt. They take the place of the one about the column's type, which they explain.
+fn doubt_totals(doubts: &mut Vec<Doubt>, file: &str, Totals { column, label }: Totals) {
+    let refused = doubts.iter().find(|it| it.column == column).and_then(|it| it.refused);
+    let quoted = Some((label, String::new()));
+    doubts.retain(|it| it.column != column || it.suspicion == Suspicion::Totals);
+    let others = Vec::from_iter(doubts.iter().filter(|it| it.column == column));
+    if others.len() < MOST_DOUBTED_LABELS && others.iter().all(|it| it.quoted != quoted) {
+        doubts.push(Doubt { column, file: file.into(), suspicion: Suspicion::Totals, refused, quoted });
+    }
 }
 
 /// The last has no end, as a text may be longer than its file.
@@ -119,33 +158,40 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
     let mut uses = sheet.by_field(|column| match spec.declared(column) {
         None => Some(Use::Infer(Evidence::default())),
         Some(DataType::Utf8) => None,
-        Some(declared) => Some(Use::Check(Box::new(Column::new(column, declared, true)))),
+        Some(declared) => Some(Use::Check(
+            Box::new(Column::new(column, declared, true)),
+            declared.is_numeric().then(Evidence::default),
+        )),
     });
-    let (first, mut rows) = (sheet.records.text.offset(), 0);
+    let (first, mut rows, mut may_have_totals) = (sheet.records.text.offset(), 0, false);
     while sheet.advance(end)? {
         for (at, (field, purpose)) in sheet.records.fields()?.zip(&mut uses).enumerate() {
             match purpose {
                 Some(Use::Infer(seen)) => seen.observe(field, &sheet.notation, index, || sheet.records.is_quoted(at)),
-                Some(Use::Check(column)) => {
+                Some(Use::Check(column, seen)) => {
+                    seen.iter_mut()
+                        .for_each(|seen| seen.observe_sign(sheet.notation.text(field), &sheet.notation, index));
                     column.read(field, &sheet)?;
                     (rows % BATCH_ROWS as u64 == 0).then(|| column.take());
                 }
                 None => {}
             }
         }
+        may_have_totals = may_have_totals || totals::is_suspect(&sheet)?;
         rows += 1;
     }
     let evidence = |(_, field): &(String, usize)| match uses[*field].take() {
-        Some(Use::Infer(seen)) => seen,
+        Some(Use::Infer(seen) | Use::Check(_, Some(seen))) => seen,
         _ => Evidence::default(),
     };
     let columns = sheet.columns.iter().map(evidence).collect();
-    Ok(Block { header, bytes: first..sheet.records.text.offset(), rows, columns })
+    Ok(Block { header, bytes: first..sheet.records.text.offset(), rows, columns, may_have_totals })
 }
 
 /// What is done with the values in one field of each record.
 enum Use {
     Infer(Evidence),
     /// Those of a declared type are read and dropped, so that one that does not fit is found before the run begins.
-    Check(Box<Column>),
+    /// Numbers still give evidence of their decimal sign.
+    Check(Box<Column>, Option<Evidence>),
 }

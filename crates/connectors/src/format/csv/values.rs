@@ -66,6 +66,10 @@ impl Candidates {
         Self(self.0 & !NUMBERS)
     }
 
+    pub fn without_times(self) -> Self {
+        Self(self.0 & (NUMBERS | DIGITS))
+    }
+
     pub fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }

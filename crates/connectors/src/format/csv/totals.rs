@@ -1,0 +1,207 @@
+//! Finds the rows of a file that are not data: those that sum up others, and those that repeat the header.
+//!
+//! `Total` is also a kind of loss and the name of a firm, so a label alone proves nothing. A file that has one is read again,
+//! to see where the label stands and what its rows add up to.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::{
+    looks::Look,
+    numbers::{Decimals, undecorated},
+    sheet::Sheet,
+};
+use crate::{InputSpec, error::Result, store::OpenFile};
+
+const WORDS: [&str; 16] = [
+    "total",
+    "totals",
+    "subtotal",
+    "subtotals",
+    "sum",
+    "summe",
+    "gesamt",
+    "gesamtsumme",
+    "gesamtergebnis",
+    "zwischensumme",
+    "insgesamt",
+    "totale",
+    "totaal",
+    "totalt",
+    "totaux",
+    "summa",
+];
+const MOST_LABEL_BYTES: usize = 60;
+/// So many labels of a column are told apart, and so many columns may have any.
+const MOST_LABELS: usize = 64;
+/// A value may be in a subtotal, a total and a grand total.
+const MOST_LEVELS: u64 = 3;
+
+/// Rows that would be counted with the others.
+pub(super) struct Totals {
+    pub column: String,
+    pub label: String,
+}
+
+/// Whether the current row is a reason to [`find`].
+#[inline]
+pub(super) fn is_suspect(sheet: &Sheet) -> Result<bool> {
+    Ok(sheet.records.fields()?.any(is_label) || repeats_header(sheet)?)
+}
+
+/// Such as `Total:`, `North Total` or `** Sum of 3 claims`.
+#[inline]
+fn is_label(text: &str) -> bool {
+    (3..=MOST_LABEL_BYTES).contains(&text.len()) && {
+        let mut words = words(text);
+        words.next().is_some_and(is_word) || words.next_back().is_some_and(is_word)
+    }
+}
+
+/// A label that has nothing of a name.
+fn is_bare(label: &str) -> bool {
+    words(label).all(|word| is_word(word) || word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub"))
+}
+
+fn words(text: &str) -> impl DoubleEndedIterator<Item = &[u8]> {
+    text.as_bytes().split(|byte| byte.is_ascii() && !byte.is_ascii_alphabetic()).filter(|word| !word.is_empty())
+}
+
+fn is_word(word: &[u8]) -> bool {
+    WORDS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(word))
+}
+
+/// As where files were joined, each perhaps with its byte order mark.
+fn repeats_header(sheet: &Sheet) -> Result<bool> {
+    let mut fields = sheet.records.fields()?.enumerate();
+    let is_repeated = |(name, position): &(String, usize)| {
+        let field = fields.find(|(at, _)| at == position).map(|(_, field)| sheet.notation.unpadded(field));
+        field.is_some_and(|it| it.trim().trim_start_matches('\u{feff}').trim_matches('"') == name)
+    };
+    Ok(sheet.columns.len() > 1 && sheet.columns.iter().all(is_repeated))
+}
+
+/// Of the numbers in one field of some rows.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    count: u64,
+    total: f64,
+    largest: f64,
+    has_fractions: bool,
+}
+
+impl Sum {
+    fn add(&mut self, number: Option<f64>) {
+        let Some(number) = number else { return };
+        (self.count, self.total) = (self.count + 1, self.total + number);
+        self.largest = self.largest.max(number.abs());
+        self.has_fractions |= number.fract() != 0.0;
+    }
+
+    /// Whether these rows sum up the rest of `all`, whose cents may have been rounded.
+    fn sums_up(self, all: Self) -> bool {
+        let (count, rest) = (all.count - self.count, all.total - self.total);
+        let rounding = if all.has_fractions { (0.01 * (count as f64).sqrt()).min(1e-3 * rest.abs()) } else { 0.0 };
+        let is_level = |level: u64| {
+            self.count < level * count && (self.total / level as f64 - rest).abs() <= rounding + 1e-12 * rest.abs()
+        };
+        rest != 0.0 && (1..=MOST_LEVELS.min(self.count)).any(is_level)
+    }
+}
+
+/// What one field of the records has. Each pair of sums has one for either decimal sign.
+#[derive(Default)]
+struct Seen {
+    sums: [Sum; 2],
+    /// Values that are no labels: those that look like numbers or dates, and whether there are others.
+    numbers: u64,
+    has_texts: bool,
+    labels: BTreeMap<String, Label>,
+    /// By field, over the rows that have any label here.
+    labelled: Vec<[Sum; 2]>,
+}
+
+#[derive(Default)]
+struct Label {
+    rows: u64,
+    last_row: u64,
+    /// Whether some row has a value before it.
+    is_inside: bool,
+    /// By field, over its rows.
+    sums: Vec<[Sum; 2]>,
+}
+
+/// Reads the whole file.
+pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec) -> Result<Vec<Totals>> {
+    let mut sheet = Sheet::open(file, spec)?;
+    let (mut seen, mut rows, mut header) = (Vec::from_iter(sheet.columns.iter().map(|_| Seen::default())), 0, None);
+    let mut labelled_columns = 0;
+    while sheet.advance(u64::MAX)? {
+        let fields = Vec::from_iter(sheet.records.fields()?);
+        let text = |(_, at): &(String, usize)| fields.get(*at).map_or("", |field| sheet.notation.text(field).trim());
+        // A column without a name is an index.
+        let first = sheet.columns.iter().position(|column| !column.0.is_empty() && !text(column).is_empty());
+        if repeats_header(&sheet)? {
+            header = first.map(|at| (sheet.columns[at].0.clone(), text(&sheet.columns[at]).to_owned()));
+            continue;
+        }
+        rows += 1;
+        let numbers = Vec::from_iter(sheet.columns.iter().map(|column| amounts(text(column))));
+        for (at, (seen, text)) in seen.iter_mut().zip(sheet.columns.iter().map(text)).enumerate() {
+            seen.sums.iter_mut().zip(numbers[at]).for_each(|(sum, number)| sum.add(number));
+            if is_label(text) && (labelled_columns < MOST_LABELS || !seen.labels.is_empty()) {
+                labelled_columns += usize::from(seen.labels.is_empty());
+                add_row(&mut seen.labelled, &numbers);
+                let room = if is_bare(text) { 2 * MOST_LABELS } else { MOST_LABELS };
+                if seen.labels.len() < room || seen.labels.contains_key(text) {
+                    let label = seen.labels.entry(text.into()).or_default();
+                    (label.rows, label.last_row) = (label.rows + 1, rows);
+                    label.is_inside |= first.is_some_and(|first| first < at);
+                    add_row(&mut label.sums, &numbers);
+                }
+            } else if !text.is_empty() && !seen.has_texts {
+                match Look::of(text) {
+                    Look::Code | Look::Words => seen.has_texts = true,
+                    look => seen.numbers += u64::from(look != Look::Placeholder),
+                }
+            }
+        }
+    }
+
+    let mut found = Vec::from_iter(header.map(|(column, label)| Totals { column, label }));
+    for (at, ((column, _), own)) in sheet.columns.iter().zip(&seen).enumerate() {
+        // What comes before a label may be a running number, and 3 is the sum of 1 and 2.
+        let any_later = |sums: &[[Sum; 2]], test: fn(Sum, Sum) -> bool| {
+            let mut later = sums.iter().zip(&seen).skip(at + 1).flat_map(|(sums, all)| sums.iter().zip(all.sums));
+            later.any(|(&sum, all)| sum.count > 0 && test(sum, all))
+        };
+        let (all_sum_up, is_among_numbers) =
+            (any_later(&own.labelled, Sum::sums_up), own.numbers > 0 && !own.has_texts);
+        for (text, label) in &own.labels {
+            // A total need not be right, as rows may have been removed or added since.
+            let is_large = any_later(&label.sums, |sum, all| sum.largest >= all.largest);
+            let is_last =
+                label.rows == 1 && label.last_row == rows && (is_large || !any_later(&label.sums, |_, _| true));
+            let is_placed = is_bare(text) && !label.is_inside && (is_among_numbers || is_last);
+            if all_sum_up || any_later(&label.sums, Sum::sums_up) || (is_placed && spec.declared(column).is_none()) {
+                found.push(Totals { column: column.clone(), label: text.clone() });
+            }
+        }
+    }
+    Ok(found)
+}
+
+fn add_row(sums: &mut Vec<[Sum; 2]>, numbers: &[[Option<f64>; 2]]) {
+    /// Bounds the memory that a very wide file takes.
+    const MOST_FIELDS: usize = 256;
+    sums.resize(numbers.len().min(MOST_FIELDS), Default::default());
+    sums.iter_mut().flatten().zip(numbers.iter().flatten()).for_each(|(sum, number)| sum.add(*number));
+}
+
+/// The amount that a text is with a decimal point, and with a decimal comma.
+fn amounts(text: &str) -> [Option<f64>; 2] {
+    let (is_negative, bare) = undecorated(text);
+    [b'.', b','].map(|sign| {
+        let number = Decimals::Given(sign).plain(bare)?.parse::<f64>().ok().filter(|it| it.is_finite())?;
+        Some(if is_negative { -number } else { number })
+    })
+}

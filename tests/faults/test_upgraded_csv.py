@@ -1,0 +1,33 @@
+"""CSV streams that the release before has begun."""
+
+from harness.queries import rows_of, write
+
+from .fleet import Fleet
+from .test_upgrades import upgrade
+
+TEXT = "paid;weight;seen\n1.250,50;0,5;04.03.2024 10:00:00.5\n2;1,250;04.03.2024 10:00:00.25\n"
+
+
+def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, earlier):
+    def feed(version, **options):
+        batch = {f"{version}/a.csv": TEXT, f"{version}/_SUCCESS": ""} if version else {}
+        options = {"path": "{iteration}/", **options}
+        return write(tmp_path, batch, "SELECT paid, weight FROM t", options, loop={"iterations": 3})
+
+    fleet = Fleet(tmp_path, 4, members=1)
+    for node in fleet.nodes:
+        node.binary = earlier
+    with fleet:
+        plain = fleet.submit(*feed(1))
+        changed = {
+            "`%f`": fleet.submit(*feed(None, csv={"date_format": "%d.%m.%Y %H:%M:%S.%f"})),
+            "a declared type": fleet.submit(*feed(None, columns={"paid": "REAL"})),
+        }
+        for run in (plain, *changed.values()):
+            fleet.wait_for_version(run, 1)
+        upgrade(fleet, fleet.workers)
+        feed(2)
+        feed(3)
+        assert rows_of(fleet, plain) == [(2, 1.25), (1250.5, 0.5)] * 3
+        for words, run in changed.items():
+            assert fleet.wait_for_pause(run, words)["saved_version"] == 1

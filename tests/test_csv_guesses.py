@@ -1,0 +1,264 @@
+"""No guess about a CSV file or a partition's name changes a number: what could be read in two ways is refused."""
+
+from datetime import date, datetime
+
+import pyarrow as pa
+import pytest
+
+from harness.queries import refusal, rows, rows_of, write
+
+FOLDER = {"path": "./"}
+SUM = "SELECT sum(paid) FROM t"
+
+
+def files(*texts):
+    """A space stands for a tab."""
+    return {f"{n}.csv": text.replace(" ", "\t") for n, text in enumerate(texts)}
+
+
+def column(*values):
+    return {"t.csv": "id|x\n" + "".join(f"1|{value}\n" for value in values)}
+
+
+def stream(folder, batches, sql):
+    found = {f"{n}/{name}": it for n, text in enumerate(batches, 1) for name, it in files(text).items()}
+    found |= {f"{n}/_SUCCESS": "" for n in range(1, len(batches) + 1)}
+    return write(folder, found, sql, {"path": "{iteration}/"}, loop={"iterations": len(batches)})
+
+
+@pytest.mark.parametrize("declared", [{}, {"paid": "DOUBLE"}])
+@pytest.mark.parametrize(
+    ("texts", "value"),
+    [
+        (["paid lines\n1,250 1,2\n980 3\n12,000 1,2,3\n"], "1,250"),
+        (["paid lines\n1,250 1,2\n980 3,4\n"], "1,250"),
+        (["paid;version\n980;1.2\n1.250;3.4\n"], "1.250"),
+        (["id paid\n1 1.250,50\n2 980,10\n", "id paid\n3 2.500\n4 980\n"], "2.500"),
+        (["id paid\n3 2.500\n", "id;paid\n1;980,10\n"], "2.500"),
+        (["rate paid\n0,5 980\n", "rate paid\n1 2.500\n"], "2.500"),
+        (["id;paid\n1;980,10\n", "id paid\n2 1,250\n"], "1,250"),
+        (["id paid\n1 2.500\n" + "2 980\n" * 200_000 + "3 980,10\n"], "2.500"),
+    ],
+    ids=range(8),
+)
+def test_only_its_own_column_makes_thousands_a_fraction(texts, value, declared, tmp_path):
+    said = refusal(*write(tmp_path, files(*texts), SUM, FOLDER | {"columns": declared}))
+    assert f"`{value}`" in said and 'decimal: ","' in said
+
+
+@pytest.mark.parametrize(
+    ("texts", "want"),
+    [
+        (["id paid\n1 1.250\n2 2\n"], 3.25),
+        (["id;paid\n1;0,5\n", "id;paid\n2;1,250\n"], 1.75),
+        (["id paid\n1 0,5\n2 1,250\n", "id paid\n3 0.5\n4 1.250\n"], 3.5),
+        (["id;paid\n" + "1;1,250\n" * 2000 + "2;0,5\n"], 2500.5),
+        (["note paid\nfirst 1.250\n1,2 1\nlast 1\n"], 3.25),
+    ],
+    ids=range(5),
+)
+def test_a_column_that_shows_its_sign_needs_no_option(texts, want, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, files(*texts), SUM, FOLDER)) == [(want,)]
+
+
+@pytest.mark.parametrize(
+    ("text", "csv"),
+    [
+        ("0,5;192.168.100.200", {}),
+        ("0,5;192.168.100.200", {"decimal": ","}),
+        ("0.5|1,2", {}),
+        ("0.5|555 123 456", {}),
+    ],
+)
+def test_addresses_and_lists_stay_text(text, csv, cluster, tmp_path):
+    workflow = write(tmp_path, {"t.csv": f"paid{text[3]}x\n{text}\n"}, "SELECT * FROM t", {"csv": csv})
+    assert rows(cluster, *workflow) == [(0.5, text[4:])]
+
+
+def test_a_later_batch_has_the_sign_of_the_first(cluster, tmp_path):
+    assert rows(cluster, *stream(tmp_path, ["id paid\n1 0,5\n", "id paid\n2 1,250\n"], SUM)) == [(0.5,), (1.25,)]
+
+
+@pytest.mark.parametrize(
+    ("batches", "words"),
+    [
+        (["id paid\n1 1.250,50\n", "id paid\n2 2.500\n"], "decimal"),
+        (["rate paid\n0.5 0.5\n", "rate paid\n0,5 2.500\n"], "decimal"),
+        (["id,paid\nA,1\n", "id,paid\nB,2\nC,3\nTotal,5\n"], "row of totals"),
+    ],
+)
+def test_a_later_batch_that_would_be_misread_fails(batches, words, cluster, tmp_path):
+    status = cluster.wait_for_phase(cluster.submit(*stream(tmp_path, batches, SUM)), "failed")
+    assert status["saved_version"] == 1 and words in status["reason"]
+
+
+def test_a_later_batch_may_have_totals_that_the_workflow_names(cluster, tmp_path):
+    batches = ["id,paid\nA,1\n", "id,paid\nB,2\nC,3\nTotal,5\n"]
+    assert rows(cluster, *stream(tmp_path, batches, f"{SUM} WHERE id <> 'Total'")) == [(1,), (5,)]
+
+
+@pytest.mark.parametrize(
+    ("text", "condition", "options"),
+    [
+        ("id,paid\nC-1,100\nC-2,500\nTotal,600\n", "id <> 'Total'", {}),
+        ("id,paid\nC-1,100\nC-2,500\nTotal,600\n", "id <> 'Total'", {"columns": {"id": "VARCHAR"}}),
+        ("id,paid\n001,100\n002,500\nTOTAL:,650\n", "id <> 'TOTAL:'", {}),
+        ("id,paid\nGrand Total,600\nNorth,100\nSouth,500\n", "id <> 'Grand Total'", {}),
+        ("id,paid\nA,700\nB,-100\nTotal (2 claims),600\nPrinted today,\n", "id NOT LIKE 'Total%'", {}),
+        ("id,paid\nA,100\nA,200\nA Total,300\nB,300\nB Total,300\n", "id NOT LIKE '% Total'", {}),
+        ("id;paid\nA;99,5\nB;500,5\nGesamtergebnis;600\n", "id <> 'Gesamtergebnis'", {}),
+        ("id,paid\n1,300\nSubtotal,300\n3,300\nSubtotal,300\nTotal,600\n", "id NOT IN ('Total', 'Subtotal')", {}),
+        (",id,paid\n0,1,100\n1,2,500\n2,Total,600\n", "id <> 'Total'", {}),
+        ("n,id,paid\n1,Ann,100\n2,Bob,500\n,Total,600\n", "id <> 'Total'", {}),
+        ("id,paid\n" + "".join(f"C-{n},1\n" for n in range(600)) + "Total,600\n", "id <> 'Total'", {}),
+    ],
+    ids=range(11),
+)
+def test_totals_are_refused_until_a_query_names_them(text, condition, options, cluster, tmp_path):
+    assert "row of totals" in refusal(*write(tmp_path, {"t.csv": text}, SUM, options))
+    assert rows(cluster, *write(tmp_path, {"t.csv": text}, f"{SUM} WHERE {condition}", options)) == [(600,)]
+
+
+def test_each_label_must_be_named(tmp_path):
+    text = "id,paid\nA,1\nB,2\nSubtotal,3\nC,4\nSubtotal,4\nTotal,7\n"
+    assert "`Subtotal`" in refusal(*write(tmp_path, {"t.csv": text}, f"{SUM} WHERE id <> 'Total'"))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,loss,paid\n1,Partial,10\n2,Partial,20\n3,Total,570\n",
+        "loss,year,paid\nPartial,2024,100\nTotal loss,2024,500\n",
+        "firm,paid\nShell,300\nBP,200\nTotal,100\n",
+    ],
+)
+def test_a_row_that_is_only_called_total_counts(text, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, {"t.csv": text}, SUM)) == [(600,)]
+
+
+def test_a_repeated_header_is_not_counted(cluster, tmp_path):
+    joined, sql = {"t.csv": "id,name\nA,Ann\nB,Bob\nid,name\nC,Cy\n"}, "SELECT count(*) FROM t"
+    assert "repeat its header" in refusal(*write(tmp_path, joined, sql))
+    assert rows(cluster, *write(tmp_path, joined, f"{sql} WHERE id <> 'id'")) == [(3,)]
+
+
+@pytest.mark.parametrize("sign", ".,:")
+def test_a_date_formats_fraction_is_a_fraction(sign, cluster, tmp_path):
+    values = [f"04.03.2024 10:00:00{sign}{digits} PM" for digits in ("000001", "25", "500", "750000")]
+    options = {"csv": {"date_format": f"%d.%m.%Y %I:%M:%S{sign}%f %p"}}
+    want = [(datetime(2024, 3, 4, 22, 0, 0, it),) for it in (1, 250_000, 500_000, 750_000)]
+    assert rows(cluster, *write(tmp_path, column(*values), "SELECT x FROM t", options)) == want
+
+
+def test_a_date_format_of_digits_leaves_ids_alone(cluster, tmp_path):
+    text, options = "id,day\n10010101,20240105\n10010102,99991231\n", {"csv": {"date_format": "%Y%m%d"}}
+    got = rows(cluster, *write(tmp_path, {"t.csv": text}, "SELECT * FROM t", options))
+    assert got == [(10010101, date(2024, 1, 5)), (10010102, date(9999, 12, 31))]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["01-MAR-24 10.30.00.000000 AM", "15-JAN-24 10.30.00.000000 AM"],
+        ["01.03.2024 10.30", "15.01.2024 10.30"],
+        ["Mar-24", "Sep-23"],
+        ["März 2024", "Oktober 2023"],
+        ["03/2024", "12/2023"],
+        ["03.2024", "12.2023"],
+        ["Q1 2024", "Q4 2023"],
+        ["Fri Mar 01 2024", "Wed Feb 07 2024"],
+        ["₹25000", "₹900"],
+        ["1,25,000", "9,00,000"],
+        ["25000 SEK", "900 SEK"],
+        ["R$ 25000", "R$ 900"],
+        ["25000", "900", "#N/A", "080"],
+        ["12", "00", "7"],
+    ],
+    ids=lambda values: values[0],
+)
+def test_dates_and_amounts_are_not_ordered_as_text(values, tmp_path):
+    assert "cannot be ordered" in refusal(*write(tmp_path, column(*values), "SELECT max(x) FROM t"))
+
+
+@pytest.mark.parametrize(
+    "found",
+    [
+        column("250.1", "250.10", "401.9"),
+        column("250", "250.0"),
+        files("id,x\n1,250.1\n", "id,x\n2,250.10\n"),
+        column(*(f"{n}.1" for n in range(3000)), "2999.10"),
+        {f"x={value}/a.csv": "id\n1\n" for value in ("1.1", "1.2", "1.10")},
+    ],
+    ids=range(5),
+)
+def test_codes_that_differ_by_a_zero_are_not_merged(found, tmp_path):
+    assert "x: VARCHAR" in refusal(*write(tmp_path, found, "SELECT count(DISTINCT x) FROM t", FOLDER))
+
+
+def test_amounts_as_people_type_them_can_be_grouped(cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, column("12", "12.50", "7.5"), "SELECT count(DISTINCT x) FROM t")) == [(3,)]
+
+
+@pytest.mark.xfail(strict=True, reason="only a stream's first batch raises doubts about a type")
+def test_codes_that_first_differ_in_a_later_batch_are_not_merged(cluster, tmp_path):
+    run = cluster.submit(*stream(tmp_path, ["x\n401.9\n", "x\n250.1\n250.10\n"], "SELECT count(DISTINCT x) FROM t"))
+    has_failed = cluster.command("status", run, "--follow", check=False).returncode
+    assert has_failed or rows_of(cluster, run) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("name", ["Prämie", "Straße", "ποσός"])
+def test_capitals_with_accents_make_no_second_column(name, tmp_path):
+    found = files(f"id,{name}\n1,100\n", f"id,{name.upper()}\n2,200\n")
+    assert "use one spelling" in refusal(*write(tmp_path, found, "SELECT * FROM t", FOLDER))
+
+
+def test_a_declared_float_changes_no_whole_number(tmp_path):
+    said = refusal(*write(tmp_path, column("123456790"), "SELECT x FROM t", {"columns": {"x": "REAL"}}))
+    assert "`123456790`" in said
+
+
+@pytest.mark.parametrize("declared", ["BIGINT", "DOUBLE", "DECIMAL(12, 2)"])
+def test_a_stored_float_keeps_its_whole_number(declared, cluster, tmp_path):
+    found = {"t.parquet": pa.table({"x": pa.array([123456792.0], pa.float32())})}
+    assert rows(cluster, *write(tmp_path, found, "SELECT x FROM t", {"columns": {"x": declared}})) == [(123456792,)]
+
+
+def refreshed(cluster, folder, before, after, sql):
+    """Starts a run whose second version reads the file `after`."""
+    inputs = {"today": "{iteration}/", "t": {"path": "0.csv", "refresh": 1}}
+    for version, text in enumerate([before, after], 1):
+        found = files(text) | {f"{version}/a.csv": "n\n1\n", f"{version}/_SUCCESS": ""}
+        workflow = write(folder, found, sql, inputs=inputs, loop={"iterations": 2})
+        if version == 1:
+            cluster.wait_for_version(run := cluster.submit(*workflow), 1)
+    return run
+
+
+RATIO = "SELECT count(*) FROM t, today WHERE paid / billed > 0.5"
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "sql", "want"),
+    [
+        ("paid,billed\n70,100\n7.5,100\n", "paid,billed\n70,100\n8,100\n", RATIO, [1, 1]),
+        ("paid,billed\n70.5,100\n", "paid,billed\n", RATIO, [1, 0]),
+        ("paid,billed,x\n70.5,100,1\n", "paid,billed,x\n70.5,100,a\n", RATIO, [1, 1]),
+        ("id;x\n1;0,5\n", "id;x\n1;1,250\n", "SELECT x FROM t, today", [0.5, 1.25]),
+        ("x\nA1\n", "x\n1.10\n", "SELECT x FROM t, today", ["A1", "1.10"]),
+    ],
+)
+def test_a_refreshed_file_keeps_its_types_and_signs(before, after, sql, want, cluster, tmp_path):
+    assert rows_of(cluster, refreshed(cluster, tmp_path, before, after, sql)) == [(it,) for it in want]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "words"),
+    [
+        ("paid,billed\n70,100\n", "paid,billed\n70,100\n7.5,100\n", "`paid` is Float64, not Int64"),
+        ("paid billed\n70,5 100\n", "paid billed\n2.500 100\n", "cannot be read"),
+    ],
+)
+def test_a_refresh_that_would_change_a_meaning_pauses_the_run(before, after, words, cluster, tmp_path):
+    run = refreshed(cluster, tmp_path, before, after, RATIO)
+    assert cluster.wait_for_pause(run, words)["saved_version"] == 1
+    cluster.command("cancel", run)
