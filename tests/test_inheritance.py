@@ -197,7 +197,8 @@ def test_a_forks_tables_keep_their_types_whatever_digits_a_parameter_has(runs, c
     assert answers(cluster, "preview", fork, "result") == [{"total": "256.250"}]
     bar["start"] = "SELECT CAST(1 AS DECIMAL(20, 6)) AS cutoff"
     changed = "--file", runs.file(workflow), "--set", "share=0.75"
-    assert "state table `bar`" in runs.refusal("fork", parent, "--at", 1, *changed)
+    for run in (parent, fork):
+        assert "state table `bar`" in runs.refusal("fork", run, "--at", 2, *changed)
 
 
 def test_a_fork_that_reads_less_of_a_corrected_input_has_its_parents_copy(runs):

@@ -13,7 +13,7 @@ take the place of `has_amended_rules` in messages, and need feature level 12.
 
 **Test.** `tests/test_inheritance.py::test_a_forks_tables_keep_their_types_whatever_digits_a_parameter_has`.
 
-**Cost.** Two more dry runs for such a fork.
+**Cost.** Up to three more dry runs for such a fork.
 
 **Not chosen.** Making the parameter a plain `DOUBLE` would make `paid > $limit` inexact. Casting the checkpoint to the new type would round it when
 the value has fewer digits.

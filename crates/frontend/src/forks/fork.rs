@@ -90,21 +90,25 @@ impl Worker {
     /// Checks a fork, and that it can go on from its parent's checkpoint.
     async fn conceive_fork(&self, parent: &LoadedRun, fork: &Fork) -> Result<Offspring, Refusal> {
         let request = request_for(parent, fork)?;
-        let conceive = |request: Submit, kept_types: Option<KeptTypes>| {
+        let conceive = |request: Submit, refresh: &[String], kept_types: KeptTypes| {
             let kinship = Kinship::Fork { given_state: fork.state.keys().cloned().collect(), kept_types };
-            self.conceive(parent, request, Descent { kinship, base: fork.version, refresh: fork.refresh.clone() })
+            self.conceive(parent, request, Descent { kinship, base: fork.version, refresh: refresh.into() })
         };
-        let fit = |child: &Offspring| check_fit(&parent.graph, &child.graph, fork.version).map_err(Refusal::Invalid);
-        let mut child = conceive(request.clone(), None).await?;
-        if fit(&child).is_err() && !fork.params.is_empty() {
-            // Its tables keep their types if nothing but the digits of the parameters' values would change them.
-            let mut plain = request.clone();
-            plain.params.retain(|name, _| !parent.submission.definition.params.contains_key(name));
-            fit(&conceive(plain, None).await?)?;
-            self.require_upgrade().await?;
-            child = conceive(request, Some(KeptTypes::of(&parent.graph))).await?;
+        let fit = |old: &Graph, child: &Offspring| check_fit(old, &child.graph, fork.version).map_err(Refusal::Invalid);
+        let child = conceive(request.clone(), &fork.refresh, KeptTypes::None).await?;
+        if fit(&parent.graph, &child).is_ok() {
+            return Ok(child);
         }
-        fit(&child).map(|()| child)
+        // Its tables keep their types if only the digits of parameters, its own or an ancestor's, would change them. With the
+        // same values the two workflows then give the same types.
+        let (definition, mut plain) = (&parent.submission.definition, request.clone());
+        plain.params.retain(|name, _| !definition.params.contains_key(name));
+        let unchanged = Submit { workflow: definition.workflow.clone(), params: Default::default(), ..request.clone() };
+        let unchanged = conceive(unchanged, &[], KeptTypes::None).await?;
+        fit(&unchanged.graph, &conceive(plain, &fork.refresh, KeptTypes::None).await?)?;
+        self.require_upgrade().await?;
+        let child = conceive(request, &fork.refresh, KeptTypes::of(&parent.graph)).await?;
+        fit(&parent.graph, &child).map(|()| child)
     }
 
     /// Puts the first rows of the `fork`'s new tables into the `head` that it is to begin with. Their `start` reads the inputs as

@@ -36,7 +36,7 @@ pub(crate) struct Descent {
 #[derive(Clone)]
 pub(crate) enum Kinship {
     /// See [`Inheritance::given_state`] and [`Basis::kept_types`].
-    Fork { given_state: Vec<String>, kept_types: Option<KeptTypes> },
+    Fork { given_state: Vec<String>, kept_types: KeptTypes },
     /// See [`super::scratch::Scratch`].
     Scratch { stops_after: Version, queries: Vec<String> },
     /// Another run of the same sweep.
@@ -71,7 +71,7 @@ impl Worker {
     ) -> Result<Checked, Refusal> {
         request.validate()?;
         let (kept_types, queries) = match kinship.clone() {
-            Kinship::Fork { kept_types, .. } => (kept_types, None),
+            Kinship::Fork { kept_types, .. } => (Some(kept_types), None),
             Kinship::Scratch { queries, .. } => (None, Some(queries)),
             Kinship::Sibling | Kinship::Refresh => (None, None),
         };
