@@ -3,16 +3,18 @@
 import contextlib
 import os
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from ._command import Caller, answers, checked
+from ._errors import BatonError
 from ._files import Place, Value, as_file
 from ._run import Run
 from ._status import Status
 from ._sweep import Sweep
 from ._tables import Data, data_root
+from ._values import set_options, setting
 
 
 class Cluster:
@@ -58,7 +60,7 @@ class Cluster:
         """
         given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None]
-        options += [f"--set={name}={value}" for name, value in (params or {}).items()]
+        options += set_options(params)
         with as_file(workflow) as file:
             return Run(self._caller, Status.parse(*self._caller.new_runs("submit", *options, "--", file)))
 
@@ -76,7 +78,9 @@ class Cluster:
         given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None] + ["--deliver"] * deliver
         for name, listed in values.items():
-            escaped = (str(value).replace("\\", "\\\\").replace(",", "\\,") for value in listed)
+            if isinstance(listed, str | bytes) or not isinstance(listed, Iterable) or not (listed := list(listed)):
+                raise BatonError(f"a sweep needs a list of one or more values for `{name}`")
+            escaped = (setting(name, value).replace("\\", "\\\\").replace(",", "\\,") for value in listed)
             options.append(f"--set={name}={','.join(escaped)}")
         with as_file(workflow) as file:
             return Sweep(
@@ -129,7 +133,7 @@ def explain(
 def _examine(
     verb: str, workflow: Place | Mapping[str, Any], data: Data, params: Mapping[str, Value] | None, *options: str
 ) -> dict[str, Any]:
-    settings = [f"--set={name}={value}" for name, value in (params or {}).items()]
+    settings = set_options(params)
     with as_file(workflow) as file, tempfile.TemporaryDirectory() as staging:
         return checked(answers(verb, f"--data={data_root(data, staging)}", *settings, *options, "--", file))[0]
 

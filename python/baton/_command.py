@@ -8,10 +8,15 @@ import os
 import shutil
 import subprocess
 import tempfile
+import warnings
 from collections.abc import Generator, Iterator, Mapping
+from decimal import Decimal
 from typing import IO, Any
 
 from ._errors import BatonError, Diagnostic, WorkflowError
+
+# What these commands note is what their answer leaves out.
+_READERS = ("table", "preview", "why", "diff")
 
 
 @functools.cache
@@ -30,6 +35,8 @@ def binary() -> str:
 def output(*arguments: object, variables: Mapping[str, str] | None = None) -> Iterator[IO[bytes]]:
     """A command's stdout, to be read to its end. The command is killed if the reader gives up, as on Ctrl-C."""
     command, environment = [binary(), *map(str, arguments)], {**os.environ, **(variables or {})}
+    if any("\0" in argument for argument in command):
+        raise BatonError("a parameter, a key or a name cannot hold the character U+0000")
     # A file, as a pipe that no one reads would fill up during a long outage.
     with (
         tempfile.TemporaryFile() as notes,
@@ -43,16 +50,23 @@ def output(*arguments: object, variables: Mapping[str, str] | None = None) -> It
         except BaseException:
             it.kill()
             raise
-        if it.wait() != 0:
-            notes.seek(0)
-            message = notes.read().decode(errors="replace").strip().removeprefix("error: ")
+        it.wait()
+        notes.seek(0)
+        message = notes.read().decode(errors="replace").strip().removeprefix("error: ")
+        if it.returncode != 0:
             raise BatonError(message or f"the `baton` command ended with the code {it.returncode}")
+        if message and next(word for word in arguments if word != "--json") in _READERS:
+            warnings.warn(message, stacklevel=1)
 
 
 def answers(*arguments: object, variables: Mapping[str, str] | None = None) -> Generator[dict[str, Any], None, None]:
     """Each line of a command's JSON, as it comes."""
     with output("--json", *arguments, variables=variables) as lines:
-        yield from map(json.loads, lines)
+        yield from (json.loads(line, parse_float=_with_every_digit) for line in lines)
+
+
+def _with_every_digit(number: str) -> float | Decimal:
+    return float(number) if Decimal(repr(float(number))) == Decimal(number) else Decimal(number)
 
 
 def checked(given: Iterator[dict[str, Any]]) -> list[dict[str, Any]]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import enum
 import json
 import os
 import re
@@ -9,10 +10,10 @@ import tempfile
 import uuid
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, SupportsIndex
 
-import pyarrow as pa
-import pyarrow.parquet as pq
+from ._errors import BatonError
+from ._values import plain, write_table
 
 Place = str | os.PathLike[str]
 Value = bool | int | float | datetime.date | str
@@ -31,14 +32,8 @@ def state_options(tables: Mapping[str, Any]) -> Iterator[list[str]]:
 def _as_rows_file(rows: Any, spare: Path) -> str:
     if isinstance(rows, str | os.PathLike):
         return str(os.fspath(rows))
-    pq.write_table(as_table(rows), spare)
+    write_table(rows, spare)
     return str(spare)
-
-
-def as_table(rows: Any) -> pa.Table:
-    table = pa.Table.from_pylist(rows) if isinstance(rows, list) else pa.table(rows)
-    # That is the index of a pandas frame from which rows were removed.
-    return table.drop_columns([it for it in table.column_names if it == "__index_level_0__"])
 
 
 @contextlib.contextmanager
@@ -49,7 +44,10 @@ def as_file(workflow: Place | Mapping[str, Any]) -> Iterator[str]:
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, "workflow.yaml")
         # JSON is YAML, but for its way of escaping characters beyond 16 bits.
-        file.write_text(_as_yaml(workflow), encoding="utf-8")
+        try:
+            file.write_text(_as_yaml(workflow), encoding="utf-8")
+        except (TypeError, ValueError) as error:
+            raise BatonError(f"a workflow cannot hold one of these values: {error}") from error
         yield str(file)
 
 
@@ -57,13 +55,18 @@ def _as_yaml(workflow: Mapping[str, Any]) -> str:
     """JSON, but for dates. Those have no quotes, or a parameter would take them for texts."""
     mark = uuid.uuid4().hex
 
-    def marked(value: object) -> str:
-        if type(value) is not datetime.date:
-            raise TypeError(f"a workflow cannot hold a {type(value).__name__}")
-        return f"{mark}{value}"
+    def marked(value: object) -> object:
+        if type(own := plain(value)) is datetime.date:
+            return f"{mark}{own}"
+        # NumPy gives a count for a time in nanoseconds.
+        if own is value or (type(own) is int and not isinstance(value, SupportsIndex | enum.Enum)):
+            raise TypeError(f"{value!r:.60} is a {type(value).__name__}")
+        return own
 
     return re.sub(
-        f'"{mark}(.*?)"', r"\1", json.dumps(_anchored(workflow), indent=2, ensure_ascii=False, default=marked)
+        f'"{mark}(.*?)"',
+        r"\1",
+        json.dumps(_anchored(workflow), indent=2, ensure_ascii=False, allow_nan=False, default=marked),
     )
 
 

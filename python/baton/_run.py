@@ -13,6 +13,7 @@ from ._files import Place, Value, as_file, state_options
 from ._provenance import InputFile, Provenance
 from ._rows import Rows
 from ._status import Status
+from ._values import as_text, set_options
 
 
 class Run:
@@ -143,12 +144,11 @@ class Run:
         id: str | None = None,
     ) -> "Run":
         """A new run that goes on from a saved version of this one. `state` is by table; see `amend`."""
-        settings = [f"{name}={value}" for name, value in (params or {}).items()]
         with (
             state_options(state or {}) as given,
             contextlib.nullcontext() if workflow is None else as_file(workflow) as file,
         ):
-            options = _options(at=version, file=file, set=settings, refresh=refresh, id=id, uid=self._uid)
+            options = _options(at=version, file=file, refresh=refresh, id=id, uid=self._uid) + set_options(params)
             answers = self._caller.new_runs("fork", *options, *given, *["--deliver"] * deliver, "--", self.id)
         return Run(self._caller, Status.parse(*answers))
 
@@ -176,7 +176,9 @@ class Run:
         self._order("delete", *(["--force"] if force else []))
 
     def _why(self, sink: str, key: Value | Mapping[str, Value], options: list[str]) -> list[dict[str, Any]]:
-        terms = [f"{column}={value}" for column, value in key.items()] if isinstance(key, Mapping) else [str(key)]
+        terms = (
+            [f"{column}={_key(value)}" for column, value in key.items()] if isinstance(key, Mapping) else [_key(key)]
+        )
         answers = list(self._caller.answers("why", *options, "--", self.id, sink, *terms))
         self.status()  # It fails if the id has become another run's.
         return answers
@@ -203,6 +205,10 @@ class Run:
     def _check(self, uid: str) -> None:
         if uid != self._uid:
             raise BatonError(f"run {self.id} was deleted, and another has its id")
+
+
+def _key(value: Value | bytes) -> str:
+    return value.hex() if isinstance(value, bytes) else as_text(value, "a key")
 
 
 def _options(**given: str | int | Sequence[str] | None) -> list[str]:

@@ -8,11 +8,11 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-import pyarrow.parquet as pq
 from pyarrow import fs
 
 from ._errors import BatonError
-from ._files import Place, as_table
+from ._files import Place
+from ._values import write_table
 
 Data = Place | Mapping[str, Any]
 
@@ -32,7 +32,7 @@ def data_root(data: Data, staging: Place | None) -> str:
                 raise BatonError(f"{path!r} is not the path of an input, such as 'claims/'")
             name = path if path.endswith(".parquet") else f"{path.rstrip('/')}/0.parquet"
             files[name] = Path(spare, str(number))
-            pq.write_table(as_table(data[path]), files[name])
+            write_table(data[path], files[name])
             with files[name].open("rb") as written:
                 digest.update(name.encode() + hashlib.file_digest(written, "sha256").digest())
         place = os.fspath(staging) if "://" in os.fspath(staging) else os.path.abspath(staging)

@@ -3,14 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch, StringArray, UInt64Array},
-    compute::take_record_batch,
+    array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, UInt64Array},
+    compute::{cast, take_record_batch},
+    datatypes::{DataType, Float64Type},
     error::ArrowError,
     row::{Row, RowConverter, Rows, SortField},
 };
+use baton_plan::has_floats;
 use baton_types::{Style, formatter};
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::{RawValue, Value, to_raw_value};
 
 use crate::{review::canonical, row_objects};
 
@@ -43,8 +45,8 @@ pub fn diff(tables: [(&str, &RecordBatch); 2], key: &[String]) -> Result<Vec<Dif
     }
     let common = Vec::from_iter(columns[0].iter().filter(|column| columns[1].contains(column)).cloned());
     let unreadable = |error: ArrowError| format!("these rows cannot be compared: {error}");
-    let keys = encode(tables, key, canonical).map_err(unreadable)?;
-    let values = encode(tables, &common, |column| Ok(column.clone())).map_err(unreadable)?;
+    let keys = encode(tables, key).map_err(unreadable)?;
+    let values = encode(tables, &common).map_err(unreadable)?;
 
     let mut pairs = BTreeMap::<Row, [Option<usize>; 2]>::new();
     for side in [0, 1] {
@@ -76,16 +78,13 @@ pub fn diff(tables: [(&str, &RecordBatch); 2], key: &[String]) -> Result<Vec<Dif
     Ok(pairs.into_values().filter_map(difference).collect())
 }
 
-/// Some columns of both tables, in a form that can be compared. One that has two types is compared as it is shown.
-fn encode(
-    tables: [&RecordBatch; 2],
-    columns: &[String],
-    prepare: fn(&ArrayRef) -> Result<ArrayRef, ArrowError>,
-) -> Result<[Rows; 2], ArrowError> {
+/// Some columns of both tables, in a form that can be compared. Values that SQL calls equal have the same form.
+fn encode(tables: [&RecordBatch; 2], columns: &[String]) -> Result<[Rows; 2], ArrowError> {
     let (mut first, mut second) = (Vec::new(), Vec::new());
     for name in columns {
         let [one, other] = tables.map(|rows| &rows[name]);
-        let prepare = if one.data_type() == other.data_type() { prepare } else { as_shown };
+        let hides_floats = one.data_type().is_nested() && has_floats(one.data_type());
+        let prepare = if one.data_type() == other.data_type() && !hides_floats { canonical } else { as_texts };
         first.push(prepare(one)?);
         second.push(prepare(other)?);
     }
@@ -93,16 +92,50 @@ fn encode(
     Ok([converter.convert_columns(&first)?, converter.convert_columns(&second)?])
 }
 
-/// A number is shown without zeros at the end of its fraction, so that 7 and 7.0 are one value.
-fn as_shown(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let shown = formatter(column, Style::Iso)?;
-    let text = |row| match shown.value(row).to_string() {
-        text if column.data_type().is_numeric() && text.contains('.') && !text.contains('e') => {
-            text.trim_end_matches('0').trim_end_matches('.').to_owned()
-        }
-        text => text,
+fn as_texts(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    Ok(Arc::new(StringArray::from_iter(untyped(column)?.iter().map(|it| (!it.is_null()).then(|| it.to_string())))))
+}
+
+/// The values without what only their type decides: zeros at the end of a fraction, a zone, or the order of fields.
+fn untyped(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
+    let each = |value: &dyn Fn(usize) -> Value| {
+        let nulls = column.logical_nulls();
+        let is_null = |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+        Ok((0..column.len()).map(|row| if is_null(row) { Value::Null } else { value(row) }).collect())
     };
-    Ok(Arc::new(StringArray::from_iter((0..column.len()).map(|row| column.is_valid(row).then(|| text(row))))))
+    let lists = |offsets: &[i32], items: Vec<Value>| {
+        each(&|row| items[offsets[row] as usize..offsets[row + 1] as usize].into())
+    };
+    let texts = |values: &ArrayRef, tidy: fn(&str) -> &str| {
+        let shown = formatter(values, Style::Iso)?;
+        each(&|row| tidy(&shown.value(row).to_string()).into())
+    };
+    match column.data_type() {
+        DataType::List(_) => lists(column.as_list::<i32>().value_offsets(), untyped(column.as_list::<i32>().values())?),
+        DataType::Map(..) => {
+            lists(column.as_map().value_offsets(), untyped(&(Arc::new(column.as_map().entries().clone()) as _))?)
+        }
+        DataType::Struct(fields) => {
+            let children = column.as_struct().columns().iter().map(untyped).collect::<Result<Vec<_>, _>>()?;
+            let named = BTreeMap::from_iter(fields.iter().map(|field| field.name()).zip(children));
+            each(&|row| named.iter().map(|(&name, values)| (name, values[row].clone())).collect())
+        }
+        float if float.is_floating() => {
+            let floats = canonical(column)?;
+            each(&|row| match floats.as_primitive::<Float64Type>().value(row) {
+                whole if whole.fract() == 0.0 => format!("{whole:.0}").into(),
+                other => other.to_string().into(),
+            })
+        }
+        decimal if decimal.is_decimal() => {
+            texts(column, |it| if it.contains('.') { it.trim_end_matches('0').trim_end_matches('.') } else { it })
+        }
+        DataType::Timestamp(unit, Some(_)) => {
+            texts(&cast(column, &DataType::Timestamp(*unit, Some("UTC".into())))?, |it| it)
+        }
+        DataType::Timestamp(_, None) => texts(column, |it| it.trim_end_matches("T00:00:00")),
+        _ => texts(column, |it| it),
+    }
 }
 
 fn key_of(row: &RawValue, key: &[String]) -> Box<RawValue> {

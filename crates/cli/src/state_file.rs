@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::{
     array::{ArrayRef, RecordBatch, StringArray},
     datatypes::SchemaRef,
@@ -56,6 +56,10 @@ fn read_csv(path: &Path) -> Result<(SchemaRef, Vec<RecordBatch>)> {
     let path = path.canonicalize()?;
     let (folder, name) = path.parent().zip(path.file_name()).context("it is not a file")?;
     let columns = baton_connectors::csv_cells(&folder.to_string_lossy(), &name.to_string_lossy())?;
+    ensure!(
+        !matches!(&columns[..], [(_, cells)] if cells.last() == Some(&None)),
+        "its last line is empty, which would be a row with a NULL; remove that line, or add a column `_version` if it is meant"
+    );
     let rows = RecordBatch::try_from_iter(columns.iter().map(|(name, cells)| {
         let texts = StringArray::from_iter(cells.iter().map(|cell| cell.as_deref().map(unguarded)));
         (unguarded(name), Arc::new(texts) as ArrayRef)

@@ -3,13 +3,20 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, BinaryArray, StringArray},
+    array::{ArrayRef, AsArray, BinaryArray, StringArray},
     compute::{CastOptions, cast_with_options},
-    datatypes::{DataType, TimeUnit},
+    datatypes::{DataType, Float64Type, TimeUnit},
 };
+
+use crate::{is_count_of_ticks, temporal::shown_as, time_texts::DATE_BYTES};
 
 /// An array of that one value, or `None` if the type has no such value.
 pub fn parse_literal(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    if data_type.is_temporal()
+        && let Some(value) = shown_as(text, data_type)
+    {
+        return Some(value);
+    }
     let texts = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
     let source = match data_type {
         DataType::Binary | DataType::FixedSizeBinary(_) => Arc::new(BinaryArray::from_iter_values([from_hex(text)?])),
@@ -21,9 +28,33 @@ pub fn parse_literal(text: &str, data_type: &DataType) -> Option<ArrayRef> {
         DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) if is_finer(text, unit) => {
             return None;
         }
+        DataType::Time32(_) | DataType::Time64(_) if is_count_of_ticks(text) => return None,
+        DataType::Duration(_) => return None,
         _ => texts(text),
     };
-    cast_with_options(&source, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
+    let cast =
+        |from: &ArrayRef, to| cast_with_options(from, to, &CastOptions { safe: false, ..Default::default() }).ok();
+    let value = cast(&source, data_type)?;
+    let is_kept = match data_type {
+        // Arrow would move the clock to UTC.
+        DataType::Timestamp(_, None) => *cast(&texts(without_zone(text)), data_type)? == *value,
+        float if float.is_floating() => {
+            is_in_range(text, cast(&value, &DataType::Float64)?.as_primitive::<Float64Type>().value(0))
+        }
+        _ => true,
+    };
+    is_kept.then_some(value)
+}
+
+fn without_zone(timestamp: &str) -> &str {
+    let zone = timestamp.char_indices().skip(DATE_BYTES).find(|(_, it)| !matches!(it, '0'..='9' | ':' | '.'));
+    zone.map_or(timestamp, |(at, _)| &timestamp[..at])
+}
+
+/// Whether a number has become neither an infinity nor a zero that it was not.
+fn is_in_range(text: &str, float: f64) -> bool {
+    let is_nonzero = text.chars().take_while(|it| !matches!(it, 'e' | 'E')).any(|it| matches!(it, '1'..='9'));
+    !is_nonzero || (float.is_finite() && float != 0.0)
 }
 
 fn from_hex(text: &str) -> Option<Vec<u8>> {

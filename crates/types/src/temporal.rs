@@ -5,13 +5,13 @@
 use std::fmt::{self, Write};
 
 use arrow::{
-    array::{Array, AsArray, Int64Array, make_array},
+    array::{Array, ArrayRef, AsArray, Int64Array, make_array, new_empty_array},
     compute::cast,
     datatypes::{DataType, TimeUnit},
     error::ArrowError,
     util::display::{DisplayIndex, FormatResult},
 };
-use chrono::{DateTime, Datelike};
+use chrono::{DateTime, Datelike, NaiveDate};
 
 use crate::{Style, Zone};
 
@@ -59,8 +59,7 @@ impl Temporal {
             DataType::Duration(unit) => (Kind::Duration, nanoseconds(unit)),
             _ => return Ok(None),
         };
-        let storage = if array.data_type().primitive_width() == Some(4) { DataType::Int32 } else { DataType::Int64 };
-        let integers = make_array(array.to_data().into_builder().data_type(storage).build()?);
+        let integers = make_array(array.to_data().into_builder().data_type(storage(array.data_type())).build()?);
         Ok(Some(Self { values: cast(&integers, &DataType::Int64)?.as_primitive().clone(), unit, kind, style }))
     }
 
@@ -108,6 +107,56 @@ impl Temporal {
             Style::Iso if length == 0 => out.write_str("P0D"),
             Style::Iso => write!(out, "{sign}PT{seconds}S"),
             Style::Postgres => write!(out, "{sign}{seconds} seconds"),
+        }
+    }
+}
+
+fn storage(data_type: &DataType) -> DataType {
+    if data_type.primitive_width() == Some(4) { DataType::Int32 } else { DataType::Int64 }
+}
+
+/// An array of the one value that is shown as this very text in [`Style::Iso`].
+pub(crate) fn shown_as(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    let Temporal { kind, unit, .. } = Temporal::new(&new_empty_array(data_type), Style::Iso).ok()??;
+    let ticks = Int64Array::from(vec![i64::try_from(kind.guess(text)? / unit).ok()?]);
+    let stored = cast(&ticks, &storage(data_type)).ok()?.to_data();
+    let value = make_array(stored.into_builder().data_type(data_type.clone()).build().ok()?);
+    let is_right = crate::formatter(&value, Style::Iso).ok()?.value(0).to_string() == text;
+    is_right.then_some(value)
+}
+
+impl Kind {
+    /// The nanoseconds of a text that is well formed. It does not check that.
+    fn guess(&self, text: &str) -> Option<i128> {
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        let mut runs =
+            Vec::from_iter(text.split(|it: char| !it.is_ascii_digit()).filter(|run| !run.is_empty()).take(9));
+        let mut fraction = 0;
+        if text.contains('.') {
+            let place = match self {
+                Self::Duration => 1,
+                Self::Time => 3,
+                Self::Date | Self::Timestamp(_) => 6,
+            };
+            fraction = format!("{:0<9}", runs.get(place)?).parse::<u32>().ok()?.into();
+            runs.remove(place);
+        }
+        let numbers: Vec<i128> =
+            runs.iter().map(|run| run.parse::<u64>().ok().map(i128::from)).collect::<Option<_>>()?;
+        let clock = |parts: &[i128]| parts.iter().zip([3600, 60, 1]).map(|(part, it)| part * it * SECOND).sum::<i128>();
+        match (self, &numbers[..]) {
+            (Self::Duration, [seconds]) => Some(sign * (seconds * SECOND + fraction)),
+            (Self::Time, parts) => Some(sign * (clock(parts) + fraction)),
+            (Self::Date | Self::Timestamp(_), [year, month, day, rest @ ..]) => {
+                let (cycles, year) = ((sign * year).div_euclid(400), (sign * year).rem_euclid(400));
+                let date = NaiveDate::from_ymd_opt(year as i32, *month as u32, *day as u32)?;
+                let days =
+                    i128::from((date - DateTime::UNIX_EPOCH.date_naive()).num_days()) + cycles * DAYS_IN_400_YEARS;
+                let (time, offset) = rest.split_at(rest.len().min(3));
+                let is_west = text.rsplit_once('T').is_some_and(|(_, time)| time.contains('-'));
+                Some(days * DAY + clock(time) + fraction + if is_west { clock(offset) } else { -clock(offset) })
+            }
+            _ => None,
         }
     }
 }

@@ -135,6 +135,7 @@ mod tests {
         ] {
             let array = array(data_type, value);
             assert_eq!([text(&array, Style::Iso), text(&array, Style::Postgres)], [iso, postgres]);
+            assert_eq!(text(&crate::parse_literal(iso, array.data_type()).unwrap(), Style::Iso), iso);
             let field = Arc::new(Field::new("x", array.data_type().clone(), true));
             assert_eq!(text(&StructArray::from(vec![(field, array)]), Style::Postgres), format!("{{x: {iso}}}"));
         }

@@ -14,7 +14,7 @@ use chrono::{
 use crate::zone::{END_OF_LISTS, Zone};
 
 /// Of `2024-07-01T`, after which only a zone has letters.
-const DATE_BYTES: usize = 11;
+pub(crate) const DATE_BYTES: usize = 11;
 
 /// Whether it is a bare number. Arrow takes that for a count of the time's unit, so `1430` would be just after midnight.
 pub fn is_count_of_ticks(text: &str) -> bool {

@@ -6,7 +6,7 @@ use arrow::{
     datatypes::{FieldRef, Schema},
     error::ArrowError,
 };
-use baton_types::{Style, formatter, parse_literal};
+use baton_types::parse_literal;
 
 use super::equality::canonical;
 
@@ -17,8 +17,7 @@ struct Term {
     column: String,
     position: usize,
     text: String,
-    /// Arrow cannot read all the times that Baton shows, such as durations and far years. Those are found by their text.
-    value: Option<ArrayRef>,
+    value: ArrayRef,
 }
 
 impl Key {
@@ -42,10 +41,8 @@ impl Key {
             if field.data_type().is_nested() {
                 return Err(format!("`{column}` is a list or the like, and cannot be a key"));
             }
-            let value = parse_literal(text, field.data_type());
-            if value.is_none() && !field.data_type().is_temporal() {
-                return Err(format!("`{text}` is no value of `{column}`, whose type is {}", field.data_type()));
-            }
+            let value = parse_literal(text, field.data_type())
+                .ok_or_else(|| format!("`{text}` is no value of `{column}`, whose type is {}", field.data_type()))?;
             Ok(Term { column: column.into(), position, text: text.into(), value })
         };
         terms.iter().map(term).collect::<Result<_, _>>().map(Self)
@@ -53,6 +50,14 @@ impl Key {
 
     pub fn terms(&self) -> Vec<(String, String)> {
         self.0.iter().map(|term| (term.column.clone(), term.text.clone())).collect()
+    }
+
+    /// Its values in SQL.
+    pub fn constants(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|term| {
+            let quoted = format!("'{}'", term.text.replace('\'', "''"));
+            if term.value.data_type().is_binary() { format!("decode({quoted}, 'hex')") } else { quoted }
+        })
     }
 
     /// Those of its columns.
@@ -72,11 +77,6 @@ impl Key {
 
 impl Term {
     fn matches(&self, column: &ArrayRef) -> Result<BooleanArray, ArrowError> {
-        if let Some(value) = &self.value {
-            return not_distinct(&canonical(column)?, &Scalar::new(canonical(value)?));
-        }
-        let shown = formatter(column, Style::Iso)?;
-        let is_match = |row| column.is_valid(row) && shown.value(row).to_string() == self.text;
-        Ok(Vec::from_iter((0..column.len()).map(is_match)).into())
+        not_distinct(&canonical(column)?, &Scalar::new(canonical(&self.value)?))
     }
 }

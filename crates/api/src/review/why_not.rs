@@ -41,10 +41,8 @@ pub(super) async fn why_not(
     let path = worker.key_path((&id, &page.status.uid), sink, key.positions()).await?;
     let queries = Vec::from_iter(path.iter().map(|table| {
         let columns = Vec::from_iter(table.columns.iter().map(|column| identifier(column))).join(", ");
-        let equal = |(column, (_, value)): (&String, (_, String))| {
-            format!("{} = '{}'", identifier(column), value.replace('\'', "''"))
-        };
-        let conditions = Vec::from_iter(table.key.iter().zip(key.terms()).map(equal));
+        let equal = |(column, value): (&String, String)| format!("{} = {value}", identifier(column));
+        let conditions = Vec::from_iter(table.key.iter().zip(key.constants()).map(equal));
         select(&columns, &table.name, &conditions, Some(MAX_ROWS as u64))
     }));
     let (version, refresh, asker) = (query.number("version")?, query.all("refresh"), caller.name().map(str::to_owned));

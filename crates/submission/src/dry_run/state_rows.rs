@@ -1,11 +1,15 @@
 //! Checks the rows that a user gives for a state table, and makes of them what a `next` would have given.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, new_null_array},
+    array::{Array, ArrayRef, AsArray, ListArray, MapArray, RecordBatch, StructArray, new_null_array},
     compute::{CastOptions, cast_with_options, concat, concat_batches},
-    datatypes::{DataType, Field, Schema, SchemaRef},
+    datatypes::{DataType, Field, Fields, Float64Type, Schema, SchemaRef},
     json::ReaderBuilder,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -13,11 +17,16 @@ use baton_columns::{Batch, Iteration, Kernels, RuleCache, ipc};
 use baton_operators::SinkOrder;
 use baton_plan::{Graph, Sink};
 use baton_protocol::experiments::GivenRows;
-use baton_types::{in_plan, parse_literal};
+use baton_types::{Style, formatter, in_plan, map_leaves, parse_literal};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+/// It is passed over, so that a table that was downloaded can be given back.
+const VERSION: &str = "_version";
+/// Each of them is an array of its own for a while.
+const PARSED_AT_ONCE: usize = 1024;
 
 /// [`GivenRows`], on their way to the sandbox.
 #[derive(Serialize, Deserialize)]
@@ -45,7 +54,7 @@ impl StateRows {
         };
         let by_all_columns = Sink { name: String::new(), schema: schema.clone(), from: 0, order_by: Vec::new() };
         let rows = SinkOrder::new(&by_all_columns, Kernels::configured())
-            .sort(&Batch::from_arrow(&by_name(&given, schema)?))?;
+            .sort(&Batch::from_arrow(&of_one_version(given, schema)?))?;
         let rows = rows.scrubbed().to_arrow(schema)?;
         let encoded = ipc::encode(schema, std::slice::from_ref(&rows))?;
         if encoded.len() as u64 > graph.max_state_bytes {
@@ -58,67 +67,118 @@ impl StateRows {
 
 /// Plain values stay texts, which are then read as those of a CSV file are.
 fn from_json(list: &str, schema: &Schema) -> Result<RecordBatch> {
-    let objects: Vec<std::collections::BTreeMap<String, &serde_json::value::RawValue>> = serde_json::from_str(list)?;
-    let given = schema.fields().iter().filter(|field| objects.iter().all(|object| object.contains_key(field.name())));
-    let as_read = |field: &Arc<Field>| {
-        let data_type = if field.data_type().is_nested() { field.data_type() } else { &DataType::Utf8 };
-        Field::new(field.name(), data_type.clone(), true)
-    };
-    let given = Arc::new(Schema::new(Vec::from_iter(given.map(as_read))));
-    objects.iter().flat_map(|object| object.keys()).try_for_each(|name| check_known(name, schema))?;
-    let lines = objects.iter().map(serde_json::to_string).collect::<serde_json::Result<String>>()?;
-    let batches = ReaderBuilder::new(given.clone()).with_coerce_primitive(true).build(lines.as_bytes())?;
-    Ok(concat_batches(&given, &batches.collect::<std::result::Result<Vec<_>, _>>()?)?)
-}
-
-/// `_version` is passed over, so that a table that was downloaded can be given back.
-fn check_known(column: &str, schema: &Schema) -> Result<()> {
-    if column == "_version" || schema.index_of(column).is_ok() {
-        return Ok(());
+    let objects: Vec<BTreeMap<String, &serde_json::value::RawValue>> = serde_json::from_str(list)?;
+    for object in &objects {
+        let is_column = |name: &&String| *name != VERSION || schema.index_of(VERSION).is_ok();
+        check_names(&Vec::from_iter(object.keys().filter(is_column)), schema.fields(), "column")?;
     }
-    let names = Vec::from_iter(schema.fields().iter().map(|field| field.name().as_str())).join(", ");
-    Err(format!("the table has no column `{column}`; it has: {names}").into())
+    let as_read = |field: &Arc<Field>| {
+        let Ok(texts) = map_leaves(field.data_type(), &mut |_| Ok::<_, Infallible>(DataType::Utf8));
+        Field::new(field.name(), texts, true)
+    };
+    let version = schema.index_of(VERSION).is_err().then(|| Field::new(VERSION, DataType::Utf8, true));
+    let given = Arc::new(Schema::new(Vec::from_iter(schema.fields().iter().map(as_read).chain(version))));
+    let lines = objects.iter().map(serde_json::to_string).collect::<serde_json::Result<String>>()?;
+    let reader = ReaderBuilder::new(given.clone()).with_coerce_primitive(true).with_strict_mode(true);
+    Ok(concat_batches(&given, &reader.build(lines.as_bytes())?.collect::<std::result::Result<Vec<_>, _>>()?)?)
 }
 
-fn by_name(given: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let fields = given.schema_ref().fields();
-    fields.iter().try_for_each(|field| check_known(field.name(), schema))?;
-    let column = |field: &Arc<Field>| -> Result<ArrayRef> {
-        let name = field.name();
-        let mut named = fields.iter().zip(given.columns()).filter(|(given, _)| given.name() == name);
-        match (named.next(), named.next()) {
-            (Some((_, values)), None) => {
-                without_loss(values, field.data_type()).map_err(|cause| format!("column `{name}`: {cause}").into())
-            }
-            (None, _) => Err(format!("they lack the column `{name}`").into()),
-            _ => Err(format!("they have two columns called `{name}`").into()),
+fn of_one_version(mut given: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    if let (Ok(position), Err(_)) = (given.schema_ref().index_of(VERSION), schema.index_of(VERSION)) {
+        let versions = cast(&given.remove_column(position), &DataType::Utf8)?;
+        let versions = BTreeSet::from_iter(versions.as_string::<i32>().iter().flatten().filter(|it| !it.is_empty()));
+        if let [one, other, ..] = Vec::from_iter(versions)[..] {
+            return Err(format!(
+                "`{VERSION}` has both {one} and {other}; give the rows of one version, or leave that column out"
+            )
+            .into());
         }
+    }
+    let columns = by_name(given.schema_ref().fields(), given.columns(), schema.fields(), "column")?;
+    Ok(RecordBatch::try_new(schema.clone(), columns)?)
+}
+
+/// `part` is what to call a table's columns, or a struct's fields.
+fn check_names(given: &[&String], wanted: &Fields, part: &str) -> Result<()> {
+    if let Some(unknown) = given.iter().find(|name| wanted.find(name).is_none()) {
+        let names = Vec::from_iter(wanted.iter().map(|field| field.name().as_str())).join(", ");
+        return Err(format!("the table has no {part} `{unknown}`; it has: {names}").into());
+    }
+    wanted.iter().map(|field| field.name()).try_for_each(|name| match given.iter().filter(|it| **it == name).count() {
+        0 => Err(format!("they lack the {part} `{name}`").into()),
+        1 => Ok(()),
+        _ => Err(format!("they have two {part}s called `{name}`").into()),
+    })
+}
+
+fn by_name(given: &Fields, values: &[ArrayRef], wanted: &Fields, part: &str) -> Result<Vec<ArrayRef>> {
+    check_names(&Vec::from_iter(given.iter().map(|field| field.name())), wanted, part)?;
+    let convert = |field: &Arc<Field>| {
+        let (position, _) = given.find(field.name()).expect("the names have been checked");
+        without_loss(&values[position], field.data_type())
+            .map_err(|cause| format!("{part} `{}`: {cause}", field.name()).into())
     };
-    Ok(RecordBatch::try_new(schema.clone(), schema.fields().iter().map(column).collect::<Result<_>>()?)?)
+    wanted.iter().map(convert).collect()
 }
 
 /// A cast that rounds nothing but floats.
 fn without_loss(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let cast =
-        |values: &ArrayRef, to| cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() });
+    use DataType::{Binary, List, Map, Struct, Utf8};
     if values.logical_null_count() == values.len() {
         return Ok(new_null_array(to, values.len()));
     }
-    let from = &in_plan(values.data_type());
-    let values = cast(values, from)?;
-    if let Some(texts) = values.as_string_opt::<i32>() {
-        // Some programs put every field of a CSV file in quotes, also an empty one.
-        let may_be_empty = matches!(to, DataType::Utf8 | DataType::Binary);
-        let texts = StringArray::from_iter(texts.iter().map(|text| text.filter(|it| may_be_empty || !it.is_empty())));
-        let is_exact = to.is_integer() || to.is_floating() || matches!(to, DataType::Utf8 | DataType::Boolean);
-        return if is_exact { Ok(cast(&(Arc::new(texts) as _), to)?) } else { parse_each(texts.iter(), to) };
-    }
-    let converted = cast(&values, to)?;
-    let is_same_kind = from.is_temporal() == to.is_temporal() && from.is_nested() == to.is_nested();
-    match to.is_string() || (is_same_kind && (to.is_floating() || *cast(&converted, from)? == *values)) {
-        true => Ok(converted),
-        false => Err(format!("its type is {to}, which cannot hold these values of the type {from}").into()),
-    }
+    let values = cast(values, &in_plan(values.data_type()))?;
+    Ok(match (values.data_type(), to) {
+        (from, _) if from == to => values,
+        (List(_), List(item)) => {
+            let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            Arc::new(ListArray::try_new(item.clone(), offsets, without_loss(&items, item.data_type())?, nulls)?)
+        }
+        (Map(..), Map(entry, is_sorted)) => {
+            let (_, offsets, entries, nulls, _) = values.as_map().clone().into_parts();
+            let entries = without_loss(&(Arc::new(entries) as _), entry.data_type())?.as_struct().clone();
+            Arc::new(MapArray::try_new(entry.clone(), offsets, entries, nulls, *is_sorted)?)
+        }
+        (Struct(_), Struct(fields)) => {
+            let (given, children) = values.as_struct().flatten();
+            let children = by_name(&given, &children, fields, "field")?;
+            Arc::new(StructArray::try_new(fields.clone(), children, values.nulls().cloned())?)
+        }
+        // A float stands for the digits that it is written with.
+        (from, _) if *from == Utf8 || (from.is_floating() && to.is_decimal()) => {
+            // Some programs put every field of a CSV file in quotes, also an empty one.
+            let is_value = |text: &&str| *to == Binary || !text.is_empty();
+            parse_each(cast(&values, &Utf8)?.as_string::<i32>().iter().map(|text| text.filter(is_value)), to)?
+        }
+        _ => convert_plain(&values, to)?,
+    })
+}
+
+fn convert_plain(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let (from, converted) = (values.data_type(), cast(values, to)?);
+    let mut rows = (0..values.len()).filter(|&row| values.is_valid(row));
+    let changed = if from.is_nested() || to.is_nested() || (from.is_temporal() != to.is_temporal() && !to.is_string()) {
+        rows.next()
+    } else if to.is_string() {
+        None
+    } else if to.is_floating() {
+        let (before, after) = (cast(values, &DataType::Float64)?, cast(&converted, &DataType::Float64)?);
+        let size = |floats: &ArrayRef, row| {
+            let float = floats.as_primitive::<Float64Type>().value(row);
+            (float == 0.0, float.is_infinite())
+        };
+        rows.find(|&row| size(&before, row) != size(&after, row))
+    } else {
+        let back = cast(&converted, from)?;
+        rows.find(|&row| *back.slice(row, 1) != *values.slice(row, 1))
+    };
+    let Some(row) = changed else { return Ok(converted) };
+    let value = formatter(values, Style::Iso)?.value(row).to_string();
+    Err(format!("its type is {to}, which cannot hold `{value:.60}` of the type {from}").into())
+}
+
+fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() })?)
 }
 
 fn parse_each<'a>(texts: impl Iterator<Item = Option<&'a str>>, to: &DataType) -> Result<ArrayRef> {
@@ -129,8 +189,12 @@ fn parse_each<'a>(texts: impl Iterator<Item = Option<&'a str>>, to: &DataType) -
         Some(text) => parse_literal(text, to).ok_or_else(|| format!("`{text}` is no value of the type {to}")),
         None => Ok(new_null_array(to, 1)),
     };
-    let values = texts.map(parse).collect::<std::result::Result<Vec<_>, _>>()?;
-    Ok(concat(&Vec::from_iter(values.iter().map(AsRef::as_ref)))?)
+    let joined = |arrays: &[ArrayRef]| concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)));
+    let mut pieces = Vec::new();
+    for texts in Vec::from_iter(texts).chunks(PARSED_AT_ONCE) {
+        pieces.push(joined(&texts.iter().copied().map(parse).collect::<std::result::Result<Vec<_>, _>>()?)?);
+    }
+    Ok(joined(&pieces)?)
 }
 
 /// Binds the rules wherever the workflow applies them, as a worker will.

@@ -1,0 +1,145 @@
+"""Python's values and tables, as the `baton` command takes them. They arrive unchanged, or raise a `BatonError`."""
+
+import contextlib
+import datetime
+import enum
+import numbers
+import os
+import sys
+import uuid
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from ._errors import BatonError
+
+if TYPE_CHECKING:
+    import pandas
+
+
+def plain(value: Any) -> Any:
+    """Python's own value for a scalar of NumPy, a member of an enum or a path."""
+    if _is_a(value, "numpy", "generic"):
+        return value.item()
+    if isinstance(value, enum.Enum):
+        return value.value
+    return os.fspath(value) if isinstance(value, os.PathLike) else value
+
+
+def as_text(value: Any, what: str) -> str:
+    if not isinstance(plain(value), str | numbers.Number | datetime.date | datetime.time | uuid.UUID):
+        raise BatonError(f"{what} cannot be {value!r:.60}; give a boolean, a number, a date or a text")
+    return str(value.value if isinstance(value, enum.Enum) else value)
+
+
+def setting(name: str, value: Any) -> str:
+    text = as_text(value, f"the parameter `{name}`")
+    if _is_missing(value):
+        raise BatonError(f"the parameter `{name}` cannot be {text}, which stands for no value")
+    return text
+
+
+def set_options(params: Mapping[str, Any] | None) -> list[str]:
+    return [f"--set={name}={setting(name, value)}" for name, value in (params or {}).items()]
+
+
+def write_table(rows: Any, file: Path) -> None:
+    """As Parquet. The rows are a list of dicts, or what `pyarrow.table` takes."""
+    with _taking("this table"):
+        pq.write_table(_as_table(rows), file)
+
+
+def _as_table(rows: Any) -> pa.Table:
+    if isinstance(rows, list):
+        if not all(isinstance(row, Mapping) for row in rows):
+            raise TypeError("each row of a list must be a dict")
+        names = dict.fromkeys(name for row in rows for name in row)
+        rows = {name: [row.get(name) for row in rows] for name in names}
+    if isinstance(rows, Mapping):
+        return pa.table({name: _as_column(name, values) for name, values in rows.items()})
+    if _is_a(rows, "pandas", "DataFrame"):
+        return _from_pandas(_with_index(rows))
+    if _is_a(rows, "polars", "DataFrame"):
+        for name, kind in rows.schema.items():
+            # Arrow would get their addresses.
+            if kind == sys.modules["polars"].Object:
+                raise TypeError(f"its column `{name}` holds Python's objects")
+        return rows.to_arrow()
+    table = pa.table(rows)
+    # Those are the row numbers of a pandas frame that it was made from.
+    numbering = [it.name for it in table.schema if it.name == "__index_level_0__" and pa.types.is_integer(it.type)]
+    return table.drop_columns(numbering)
+
+
+def _as_column(name: str, values: Any) -> Any:
+    if not isinstance(values, list | tuple) and getattr(getattr(values, "dtype", None), "name", None) != "object":
+        return values
+    with _taking(f"the column `{name}`"):
+        column = pa.array(values)
+    _require_same(name, values, column)
+    return column
+
+
+def _from_pandas(frame: "pandas.DataFrame") -> pa.Table:
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    for (name, values), column in zip(frame.items(), table.columns, strict=True):
+        if values.dtype.name == "object":
+            _require_same(name, values, column)
+    return table
+
+
+def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
+    """The index becomes the last columns, unless it only numbers the rows or repeats a column."""
+    whole = frame.copy(deep=False)
+    for level, name in enumerate(frame.index.names):
+        labels = frame.index.get_level_values(level)
+        if name is None and (labels.dtype.kind in "iu" or labels.empty):
+            continue
+        if name is None:
+            name = "index" if frame.index.nlevels == 1 else f"level_{level}"
+        if name not in frame.columns or not labels.equals(sys.modules["pandas"].Index(frame[name])):
+            whole.insert(len(whole.columns), name, labels)
+    return whole
+
+
+def _require_same(name: object, values: Iterable[Any], column: pa.Array | pa.ChunkedArray) -> None:
+    """Arrow picks a type by the first of Python's objects, and cuts the others to fit."""
+    if pa.types.is_string(column.type):
+        return
+    for given, taken in zip(values, column.to_pylist(), strict=True):
+        if not _is_same(given, taken):
+            raise BatonError(
+                f"{given!r:.80} in the column `{name}` would become {taken!r:.80}; give its values one type"
+            )
+
+
+def _is_same(given: Any, taken: Any) -> bool:
+    if _is_missing(taken):
+        return _is_missing(given)
+    if isinstance(taken, dict):
+        return all(_is_same(value, taken.get(key)) for key, value in dict(given).items())
+    if isinstance(taken, list):
+        return all(_is_same(*pair) for pair in zip(given, taken, strict=True))
+    if isinstance(given, datetime.datetime) and given.tzinfo and getattr(taken, "tzinfo", None):
+        return not given - taken
+    return bool((given.as_py() if isinstance(given, pa.Scalar) else given) == taken)
+
+
+def _is_missing(value: Any) -> bool:
+    return value is None or value is getattr(sys.modules.get("pandas"), "NA", None) or bool(value != value)
+
+
+def _is_a(value: object, library: str, kind: str) -> bool:
+    """The library need not be installed."""
+    return isinstance(value, getattr(sys.modules.get(library), kind, ()))
+
+
+@contextlib.contextmanager
+def _taking(what: str) -> Iterator[None]:
+    try:
+        yield
+    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+        raise BatonError(f"{what} cannot be taken: {'; '.join(map(str, error.args))}") from error
