@@ -194,3 +194,17 @@ def test_state_in_json_is_exact_inside_a_struct(client, cluster):
         200,
     ]
     assert rows(finished(client.run(f"{run.id}-json")).state("s")) == [{"v": {"low": 1, "high": 2}}]
+
+
+@pytest.mark.parametrize("column", ["100 / items", "INTERVAL '30 days'"])
+def test_why_not_names_the_guard_that_dropped_a_row(client, column):
+    steps = {"scored": f"SELECT *, {column} AS odd FROM t", "s": "SELECT k FROM scored WHERE items <> 0"}
+    run = finished(client.submit(workflow("", inputs={"t": "t/"}, steps=steps), {"t/": [{"k": 1, "items": 0}]}))
+    answer = run.why_not("out", 1)
+    assert (answer["step"], answer["found"]["rows"]) == ("s", [{"k": 1, "items": 0}])
+
+
+@pytest.mark.xfail(strict=True, raises=baton.BatonError, reason="a list's texts are written without quotes")
+def test_a_list_that_table_writes_can_be_given_back(client, tmp_path):
+    run = holding(client, [["a, b"]])
+    assert rows(fork_with(run, run.csv("state/s", 2), tmp_path).state("s")) == [{"v": ["a, b"]}]

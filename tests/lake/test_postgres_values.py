@@ -14,6 +14,7 @@ from harness.postgres import Postgres
 from .conftest import Lake
 from .test_captured import table
 
+UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
 COPY = "CREATE TABLE b AS TABLE a"
 PARTS = "CREATE TABLE b (n int) PARTITION BY RANGE (n); CREATE TABLE low PARTITION OF b FOR VALUES FROM (1) TO (101)"
 # How `b` gets the 100 rows of `a`, and how it gets its 150.
@@ -191,3 +192,9 @@ def test_delivery_follows_a_tables_insert_rule(connected, database, tmp_path):
     (tmp_path / "w.yaml").write_text(json.dumps(parts))
     connected.cluster.run(tmp_path / "w.yaml", connected.root, tmp_path / "out")
     assert database.query("SELECT n FROM front UNION ALL TABLE audit") == [(7,), (7,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a `uuid` is compared as the text that PostgreSQL writes")
+def test_a_uuid_equals_itself_in_capitals(connected, database):
+    database.query(f"CREATE TABLE ids AS SELECT '{UUID}'::uuid AS id, 1 AS n")
+    assert values(connected, "ids", f"SELECT n FROM t WHERE id = '{UUID.upper()}'") == [1]

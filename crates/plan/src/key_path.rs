@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Graph, NodeId, Relation, StateLink, columns_of};
+use crate::{Expr, Graph, NodeId, Relation, StateLink, columns_of};
 
 /// A table of the workflow that the key passes through unchanged.
 #[derive(Clone, Debug)]
@@ -89,8 +89,9 @@ impl Graph {
         met
     }
 
-    /// By node and column: whether it is made from one of these columns, which are named for each input.
-    pub fn columns_made_from(&self, columns: &[Vec<String>]) -> Vec<Vec<bool>> {
+    /// By node and column: whether it is made from one of these columns, which are named for each input, or
+    /// `by` such an expression.
+    pub fn columns_made_from(&self, columns: &[Vec<String>], by: fn(&Expr) -> bool) -> Vec<Vec<bool>> {
         let mut nodes: Vec<Vec<bool>> = Vec::new();
         for (id, node) in self.nodes.iter().enumerate() {
             let is_made = |column: usize| match node.relation {
@@ -98,7 +99,7 @@ impl Graph {
                 _ => self
                     .makers(id, column)
                     .iter()
-                    .any(|(from, expr)| columns_of([expr]).iter().any(|&it| nodes[*from][it])),
+                    .any(|(from, expr)| by(expr) || columns_of([expr]).iter().any(|&it| nodes[*from][it])),
             };
             nodes.push((0..self.width(id)).map(is_made).collect());
         }

@@ -38,15 +38,24 @@ pub(super) async fn why_not(
     let columns = schema_of(&page.columns.sinks[sink].arrow).map_err(unreadable)?;
     let unnamed = tables.sinks.get(sink).map_or("", |outline| &outline.key);
     let key = Key::parse(&query.all("key"), &columns, unnamed).map_err(Refusal::Invalid)?;
-    let path = worker.key_path((&id, &page.status.uid), sink, key.positions()).await?;
-    let queries = Vec::from_iter(path.iter().map(|table| {
-        let columns = Vec::from_iter(table.columns.iter().map(|column| identifier(column))).join(", ");
-        let equal = |(column, value): (&String, String)| format!("{} = {value}", identifier(column));
-        let conditions = Vec::from_iter(table.key.iter().zip(key.constants()).map(equal));
-        select(&columns, &table.name, &conditions, Some(MAX_ROWS as u64))
-    }));
-    let (version, refresh, asker) = (query.number("version")?, query.all("refresh"), caller.name().map(str::to_owned));
-    let scratch = worker.ask(&id, Question { version, queries, refresh, asker, uid: Some(page.status.uid) }).await?;
+    let version = query.number("version")?;
+    let ask = async |is_careful| {
+        let path = worker.key_path((&id, &page.status.uid), sink, key.positions(), is_careful).await?;
+        let queries = Vec::from_iter(path.iter().map(|table| {
+            let columns = Vec::from_iter(table.columns.iter().map(|column| identifier(column))).join(", ");
+            let equal = |(column, value): (&String, String)| format!("{} = {value}", identifier(column));
+            let conditions = Vec::from_iter(table.key.iter().zip(key.constants()).map(equal));
+            select(&columns, &table.name, &conditions, Some(MAX_ROWS as u64))
+        }));
+        let (refresh, asker, uid) =
+            (query.all("refresh"), caller.name().map(str::to_owned), Some(page.status.uid.clone()));
+        worker.ask(&id, Question { version, queries, refresh, asker, uid }).await.map(|scratch| (path, scratch))
+    };
+    let (path, scratch) = match ask(false).await {
+        // A value of the row may be an error that the run never met, as a guard dropped the row.
+        Err(Refusal::Invalid(_)) => ask(true).await?,
+        answer => answer?,
+    };
 
     let page = ReadQuery { from: None, sinks: true, wait_ms: 0 }.read(&worker, &scratch).await?;
     let saved = the_version(&page, None)?;

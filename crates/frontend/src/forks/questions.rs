@@ -1,10 +1,11 @@
 //! Queries about one version of a run. A scratch run repeats that iteration, with the queries as its sinks.
 
-use baton_plan::{Graph, Passage, StateLink};
+use baton_plan::{Expr, Graph, Passage, StateLink};
 use baton_protocol::{
     Version,
     view::{Diagnostic, Phase, Refusal},
 };
+use baton_types::in_file;
 use serde::{Deserialize, Serialize};
 
 use super::{checkpoints::Wanted, not_saved, scratch::Scratch};
@@ -91,11 +92,21 @@ impl Worker {
         }
     }
 
-    /// The way of these columns of the sink at this position.
-    pub async fn key_path(&self, (id, uid): (&str, &str), sink: usize, key: Vec<usize>) -> Result<KeyPath, Refusal> {
+    /// The way of these columns of the sink at this position. If it `is_careful`, the tables before the last have no
+    /// other column that could be an error.
+    pub async fn key_path(
+        &self,
+        (id, uid): (&str, &str),
+        sink: usize,
+        key: Vec<usize>,
+        is_careful: bool,
+    ) -> Result<KeyPath, Refusal> {
         let run = self.load_run(id, &mut Some(uid.into())).await?;
         let omitted = Vec::from_iter(run.submission.inputs.iter().map(|input| input.scope.omitted.clone()));
-        self.compute(move || describe(&run.graph, &run.graph.key_path(run.graph.sinks[sink].from, key), &omitted)).await
+        self.compute(move || {
+            describe(&run.graph, &run.graph.key_path(run.graph.sinks[sink].from, key), &omitted, is_careful)
+        })
+        .await
     }
 }
 
@@ -106,10 +117,17 @@ fn in_words(Diagnostic { cause, hint, .. }: &Diagnostic) -> String {
     if hint.is_empty() { cause.into() } else { format!("{cause}; {hint}") }
 }
 
-fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>]) -> KeyPath {
-    let (is_unfixed, rules_hit) = (graph.columns_made_from(omitted), graph.rules_hit_columns());
-    let shown =
-        |passage: &Passage| Vec::from_iter((0..graph.width(passage.node)).filter(|&it| !is_unfixed[passage.node][it]));
+fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>], is_careful: bool) -> KeyPath {
+    let (is_unfixed, rules_hit) = (graph.columns_made_from(omitted, |_| false), graph.rules_hit_columns());
+    let may_fail = graph.columns_made_from(omitted, Expr::can_fail);
+    let shown = |&Passage { node, ref key, .. }: &Passage| {
+        let is_last = path.last().is_some_and(|last| last.node == node);
+        let is_shown = |&column: &usize| {
+            let is_risk = is_careful && !is_last && may_fail[node][column] && !key.contains(&column);
+            !is_unfixed[node][column] && !is_risk && in_file(graph.nodes[node].schema.field(column).data_type()).is_ok()
+        };
+        Vec::from_iter((0..graph.width(node)).filter(is_shown))
+    };
     let table = |passage: &Passage| {
         let name = |&column: &usize| graph.nodes[passage.node].schema.field(column).name().clone();
         let rule_set = |column| Some((name(column), graph.state[rules_hit[passage.node][*column]?].name.clone()));
