@@ -194,7 +194,17 @@ def test_delivery_follows_a_tables_insert_rule(connected, database, tmp_path):
     assert database.query("SELECT n FROM front UNION ALL TABLE audit") == [(7,), (7,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a `uuid` is compared as the text that PostgreSQL writes")
-def test_a_uuid_equals_itself_in_capitals(connected, database):
+def test_a_uuid_in_capitals_is_refused(connected, database):
     database.query(f"CREATE TABLE ids AS SELECT '{UUID}'::uuid AS id, 1 AS n")
-    assert values(connected, "ids", f"SELECT n FROM t WHERE id = '{UUID.upper()}'") == [1]
+    assert values(connected, "ids", f"SELECT n FROM t WHERE id = '{UUID}' ORDER BY id LIMIT 1") == [1]
+    workflow = connected.workflow({"t": table("ids")}, {"s": f"SELECT n FROM t WHERE id = '{UUID.upper()}'"})
+    refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
+    assert "in small letters" in refused.output
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an address is compared as the text that PostgreSQL writes"
+)
+def test_an_address_equals_itself_in_another_spelling(connected, database):
+    database.query("CREATE TABLE routers AS SELECT '2001:db8::1'::inet AS ip, 1 AS n")
+    assert values(connected, "routers", "SELECT n FROM t WHERE ip = '2001:DB8:0::1'") == [1]

@@ -180,11 +180,14 @@ impl Tracker {
     }
 
     /// One side of an equality with constants that [have one spelling](has_one_spelling) in a file.
-    fn matched(&mut self, expr: &mut Expr, columns: &Doubts) {
+    fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) {
         if matches!(expr.kind, ExprKind::Cast(_)) {
             return self.operand(expr, columns, None);
         }
         let doubt = self.expr(expr, columns);
+        let is_missed =
+            |doubt: &Arc<Doubt>| constants.iter().filter_map(|it| it.try_as_str()?).any(|it| doubt.is_misspelt(it));
+        self.refused.extend(doubt.clone().filter(is_missed).map(|it| (self.origin.clone(), it, Comparison::Equality)));
         if is_certain(&doubt) {
             self.note(&doubt, Comparison::Equality);
         }
@@ -214,7 +217,8 @@ impl Tracker {
                 let comparison = match operator {
                     Lt | LtEq | Gt | GtEq => Some(Comparison::Order),
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom if is_safe(left) || is_safe(right) => {
-                        [left, right].into_iter().for_each(|side| self.matched(side, columns));
+                        self.matched(left, columns, constant(right));
+                        self.matched(right, columns, constant(left));
                         return None;
                     }
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Comparison::Equality),
@@ -223,7 +227,7 @@ impl Tracker {
                 self.operand(left, columns, comparison);
                 self.operand(right, columns, comparison);
             }
-            ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns),
+            ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns, list),
             ExprKind::InList(value, _) => self.operand(value, columns, Some(Comparison::Equality)),
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
@@ -261,6 +265,10 @@ fn has_one_spelling(constant: &ScalarValue) -> bool {
             !is_date && !text.parse::<f64>().is_ok_and(f64::is_finite)
         }),
     }
+}
+
+fn constant(expr: &Expr) -> &[ScalarValue] {
+    if let ExprKind::Literal(value) = &expr.kind { std::slice::from_ref(value) } else { &[] }
 }
 
 fn is_certain(doubt: &Option<Arc<Doubt>>) -> bool {

@@ -34,6 +34,8 @@ pub enum Suspicion {
     OwnOrder,
     /// It has a database's texts in which capitals or accents do not count, not even for patterns and functions.
     Caseless,
+    /// It has the texts of a database's `uuid`, which has other spellings there.
+    Uuids,
 }
 
 /// The ways in which a query may compare a column's values.
@@ -59,7 +61,14 @@ impl Doubt {
 
     /// Whether it comes from a database's type, and not from a guess.
     pub fn is_certain(&self) -> bool {
-        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless)
+        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Uuids)
+    }
+
+    /// Whether the column has no such text, though the database may take it for one of its values.
+    pub fn is_misspelt(&self, constant: &str) -> bool {
+        let is_group = |group: &str| group.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+        let is_uuid = constant.split('-').map(str::len).eq([8, 4, 4, 4, 12]) && constant.split('-').all(is_group);
+        self.suspicion == Suspicion::Uuids && !is_uuid
     }
 
     /// The reason, as a clause.
@@ -82,7 +91,7 @@ impl Doubt {
                 format!("`{column}` is read as numbers, but `{file}` has {value} among other spellings, as codes do")
             }
             Suspicion::Totals => format!("`{file}` seems to have a row of totals, with {value} in `{column}`"),
-            Suspicion::OwnOrder | Suspicion::Caseless => {
+            Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Uuids => {
                 format!("`{column}` is read as text, which does not compare as its type {file} does in PostgreSQL")
             }
         }
@@ -98,6 +107,7 @@ impl Doubt {
                     "remove that row, or leave it out with WHERE; to keep it, name its label in a query, or if it is no sum give the input {text}"
                 );
             }
+            (Suspicion::Uuids, _) => return "write the constant in small letters, with its four hyphens".into(),
             (Suspicion::OwnOrder | Suspicion::Caseless, _) => {
                 return format!("write `{} || ''` if its text is meant, or read a view that converts it", self.column);
             }

@@ -62,11 +62,12 @@ pub fn read_as(name: &str, digits: (i32, i32)) -> Option<(DataType, &str)> {
 }
 
 /// The first comparison that the texts of the type with this `name` do not answer as PostgreSQL does.
-pub fn unlike_text(name: &str) -> Option<(Suspicion, Comparison)> {
+pub fn unlike_text(name: &str) -> Option<(Suspicion, Option<Comparison>)> {
     match name {
-        "anyenum" | "inet" | "cidr" | "tsvector" => Some((Suspicion::OwnOrder, Comparison::Order)),
-        "jsonb" => Some((Suspicion::OwnOrder, Comparison::Grouping)),
-        "citext" => Some((Suspicion::Caseless, Comparison::Grouping)),
+        "anyenum" | "inet" | "cidr" | "tsvector" => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
+        "jsonb" => Some((Suspicion::OwnOrder, Some(Comparison::Grouping))),
+        "uuid" => Some((Suspicion::Uuids, None)),
+        "citext" => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
         _ => None,
     }
 }

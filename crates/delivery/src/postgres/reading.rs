@@ -165,14 +165,14 @@ fn scale_of(data_type: &DataType) -> Option<i32> {
 /// For one of the [`COLUMNS`] that becomes text, but does not compare as text does.
 fn doubt_about(column: &Row) -> Option<Doubt> {
     let [name, written, base] = [0, 3, 5].map(|place| column.get::<_, &str>(place));
-    let (suspicion, first) = columns::unlike_text(base).or(match column.get(8) {
-        Some(true) => Some((Suspicion::OwnOrder, Comparison::Order)),
-        Some(false) => Some((Suspicion::Caseless, Comparison::Grouping)),
+    let (suspicion, refused) = columns::unlike_text(base).or(match column.get(8) {
+        Some(true) => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
+        Some(false) => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
         None => None,
     })?;
     let collation = column.get::<_, Option<&str>>(7).map(|name| format!(" COLLATE \"{name}\"")).unwrap_or_default();
     let file = format!("{written}{collation}");
-    Some(Doubt { column: name.into(), file, suspicion, refused: Some(first), quoted: None })
+    Some(Doubt { column: name.into(), file, suspicion, refused, quoted: None })
 }
 
 fn decode(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch, String> {
