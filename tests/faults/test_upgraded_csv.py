@@ -1,5 +1,6 @@
 """CSV streams that the release before has begun."""
 
+from harness import baton
 from harness.queries import rows_of, write
 
 from .fleet import Fleet
@@ -25,9 +26,17 @@ def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, 
         }
         for run in (plain, *changed.values()):
             fleet.wait_for_version(run, 1)
-        upgrade(fleet, fleet.workers)
+        upgrade(fleet, fleet.workers[:1])
+        # The older workers read what this release has pinned.
+        workflow, data = feed(None)
+        later = baton("submit", workflow, "--data", data, "--cluster", fleet.workers[0].address).stdout.strip()
+        fleet.wait_for_version(later, 1)
+        fork = baton("fork", later, "--at", 1, "--cluster", fleet.workers[1].address).stdout.strip()
+        upgrade(fleet, fleet.workers[1:])
         feed(2)
         feed(3)
-        assert rows_of(fleet, plain) == [(2, 1.25), (1250.5, 0.5)] * 3
+        for run in (plain, later):
+            assert rows_of(fleet, run) == [(2, 1.25), (1250.5, 0.5)] * 3
+        assert rows_of(fleet, fork)[-4:] == rows_of(fleet, plain)[2:]
         for words, run in changed.items():
             assert fleet.wait_for_pause(run, words)["saved_version"] == 1
