@@ -249,3 +249,28 @@ def test_a_preview_reads_another_runs_table_anew(runs, cluster):
     cluster.wait_for_phase(source, "finished")
     assert answers(cluster, "preview", reader, "result", "--refresh", "t") == [{"most": 400}]
     assert answers(cluster, "preview", reader, "result") == [{"most": 100}]
+
+
+def test_a_forks_failed_iteration_is_previewed_stream_by_stream(runs, cluster):
+    write_days(runs)
+    write_days(runs, "late")
+    both = DAILY | {"inputs": DAILY["inputs"] | {"late": "late/{iteration}/"}}
+    both |= giving("SELECT 1 / (300 - late) AS ratio FROM pairs")
+    both["steps"]["pairs"] = "SELECT t.paid, l.paid AS late FROM today t, late l"
+    runs.failure(fork := runs.fork(runs.finish(DAILY), 1, "--file", runs.file(both)))
+    runs.batch(3, {"paid": [5]}, "late")
+    preview = "preview", fork, "pairs", "--at", 3
+    assert "batch 3 of `late`" in runs.refusal(*preview)
+    assert answers(cluster, *preview, "--refresh", "late") == [{"paid": 300, "late": 5}]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-forks-more-columns-of-a-true-copy-fail.md")
+def test_a_fork_reads_more_columns_of_a_true_copy_of_a_batch(runs):
+    paid, fee = np.random.default_rng(1).integers(0, 10**12, (2, 200_000))
+    for day in (1, 2):
+        runs.batch(day, {"paid": paid, "fee": fee})
+    short = DAILY | {"loop": {"iterations": 2}}
+    parent = runs.finish(short | giving("SELECT sum(paid) AS total FROM today"))
+    runs.batch(2, {"paid": paid, "fee": fee})
+    wider = runs.fork(parent, 1, "--file", runs.file(short | giving("SELECT sum(fee) AS total FROM today")))
+    assert runs.column(wider, "total") == [fee.sum()]

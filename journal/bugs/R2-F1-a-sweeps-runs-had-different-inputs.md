@@ -15,8 +15,7 @@ run that exists, whichever copy of the request enters it. The runs share a rando
 **Test.** `tests/faults/test_sweeps.py::test_a_sweep_that_another_worker_completes_has_the_same_inputs`,
 `test_a_sweep_adopts_no_run_that_was_pinned_by_itself`.
 
-**Cost.** If a swept parameter prunes files, each run reads what any of them needs, and a damaged file among those fails them all. Each run may take
-one more dry run.
+**Cost.** Each run may take one more dry run. A repeated request is refused if it needs a file that can no longer be pinned as it was.
 
-**Not chosen.** A record of the sweep in the catalog would need its own backup, repair and removal. Pruning again for each run would look at files
-that may have changed since.
+**Attempts.** At first every run also read all that was pinned. The review of the fix found that a run then failed for a file that only another
+needed. So each run prunes the common pins for itself: `test_a_run_of_a_sweep_reads_only_the_files_that_it_would_alone`.

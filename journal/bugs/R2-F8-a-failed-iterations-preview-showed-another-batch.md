@@ -14,5 +14,7 @@ that had come since.
 **Test.** `tests/test_inheritance.py::test_the_failed_iteration_is_previewed_only_with_the_batch_that_it_read`,
 `tests/kafka/test_forks.py::test_a_failed_iteration_is_not_previewed_with_records_that_came_later`.
 
-**Cost.** Such a preview needs `--refresh` if it reads columns of a large batch that the run did not pin, or if late records have come for that batch
-of a topic.
+**Cost.** One more small file for a failed run with a stream. Such a preview needs `--refresh` if late records have come for that batch of a topic.
+
+**Attempts.** At first there was one digest for all streams, which counted only if none was inherited. The review of the fix found that a fork's added
+stream went unchecked, and that sound previews were refused. Each stream has its own digest too: `test_a_forks_failed_iteration_is_previewed_stream_by_stream`.

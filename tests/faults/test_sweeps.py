@@ -94,3 +94,12 @@ def test_a_sweep_widens_a_filter_where_machines_have_their_own_copies(tmp_path):
         shutil.rmtree(tmp_path / "copy-0/claims")
         runs.cluster = Client(fleet.workers[0].address, 3)
         assert seen(runs, [3, 2, 1]) == [1, 2, 3]
+
+
+def test_a_run_of_a_sweep_reads_only_the_files_that_it_would_alone(cluster, tmp_path):
+    runs = SmallRuns(cluster, tmp_path)
+    for paid in (1, 2):
+        runs.put(f"claims/{paid}.parquet", {"paid": [paid]})
+    swept = answers(cluster, "sweep", runs.file(WORKFLOW), "--data", runs.data, "--set=least=2,1,3")
+    files = [answers(cluster, "show", run["id"])[0]["inputs"][0]["files"] for run in swept]
+    assert [sum(not file["pruned"] for file in each) for each in files] == [1, 2, 0]

@@ -9,6 +9,7 @@ use baton_cluster::run_errors;
 use baton_host::{MANY_BYTES, Turn};
 use baton_protocol::{
     Digest, Version,
+    batch_digests::FailedBatches,
     checkpoint::{
         CarriedBatch, CarriedRows, FileName, GROUP_WITH_CUTS, Head, NewTables, Retained, Segment, VersionOutput, pack,
     },
@@ -42,6 +43,7 @@ const RETRY: Duration = Duration::from_millis(500);
 /// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
 const SMALL_SEGMENT_DIVISOR: usize = 64;
 const FILES_AT_ONCE: usize = 8;
+const FAILED_BATCHES_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Saver<'a> {
     lease: &'a Lease,
@@ -144,9 +146,8 @@ impl<'a> Saver<'a> {
             ),
             _ => None,
         };
-        let next = self.head.version + 1;
         let failed_batches =
-            Some(next).zip(self.loop_end.batches.digest(next)).filter(|_| self.has_stream && error_file.is_some());
+            if self.has_stream && error_file.is_some() { self.save_failed_batches().await } else { None };
         let (output_bytes, loop_end) = (self.output_bytes, self.loop_end);
         let change = |record: &mut RunRecord| {
             if !record.is_stopped() {
@@ -164,6 +165,16 @@ impl<'a> Saver<'a> {
             self.trace("committed", before + 1);
         }
         Ok(is_committed)
+    }
+
+    /// Gives the next version and the digest of its [`FailedBatches`]. Only previews need those, so the run fails without them too.
+    async fn save_failed_batches(&self) -> Option<(Version, Digest)> {
+        let (version, batches) = (self.head.version + 1, &self.loop_end.batches);
+        let contents =
+            stored::encode(&FailedBatches { all: batches.digest(version)?, streams: batches.take_by_input(version).0 });
+        let digest = Digest::of(&contents);
+        let saving = self.lease.service.store.put(&self.lease.run, FileName::irreplaceable(digest), contents);
+        timeout(FAILED_BATCHES_TIMEOUT, saving).await.ok()?.ok().map(|()| (version, digest))
     }
 
     /// Makes the `change` that names `saved`, and gives whether it could. If no copy of one of the files is in reach,

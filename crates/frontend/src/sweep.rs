@@ -113,41 +113,36 @@ impl Sweeping<'_> {
     /// Enters the `lacking` runs, with the pins of one that `exists`, if any does.
     async fn enter(&self, exists: Option<Pins<'_>>, lacking: &[&Member]) -> Result<bool, Refusal> {
         let (&Self { worker, sweep, quote, .. }, is_new) = (self, exists.is_none());
-        let (first, others) = match exists {
-            Some((record, _)) => (worker.load_run(&record.run.id, &mut Some(record.status().uid)).await?, lacking),
-            None => (self.pin(lacking).await?, &lacking[1..]),
+        let common = match exists {
+            Some((record, _)) => worker.load_run(&record.run.id, &mut Some(record.status().uid)).await?,
+            None => self.pin(lacking).await?,
         };
-        let pins = first.submission.inheritance.sweep;
+        let (pins, fleet) = (common.submission.inheritance.sweep, &worker.parts.fleet);
         let descent = Descent { kinship: Kinship::Sibling, base: 0, refresh: Vec::new() };
         let checks =
-            Vec::from_iter(others.iter().map(|it| worker.conceive(&first, it.request.clone(), descent.clone())));
+            Vec::from_iter(lacking.iter().map(|it| worker.conceive(&common, it.request.clone(), descent.clone())));
         let checked: Vec<_> = stream::iter(checks).buffered(RUNS_AT_ONCE).try_collect().await?;
-        if is_new {
-            let (record, submission) = (first.record.clone(), (*first.submission).clone());
-            let record = worker.enter(lacking[0].entry.clone(), record, submission, quote).await?;
-            self.check_member(lacking[0], &record, None).await?;
-            if self.pins_of(&record).await? != pins {
-                return Ok(false);
-            }
-        }
-        for (member, mut child) in others.iter().zip(checked) {
+        for (position, (member, mut child)) in lacking.iter().zip(checked).enumerate() {
             child.checked.1.destinations.retain(|_| sweep.deliver);
-            let (mut record, submission) = worker.inherit(&first, child, (&member.entry, quote)).await?;
+            if is_new && sweep.workers.is_none() {
+                child.checked.0.share_fleet(lacking.len(), fleet.size(), fleet.me.table_bytes);
+            }
+            let (mut record, submission) = worker.inherit(&common, child, (&member.entry, quote)).await?;
             record.facts.request = member.digest;
             let record = worker.enter(member.entry.clone(), record, submission, quote).await?;
-            self.check_member(member, &record, Some((&first.record, pins))).await?;
+            if is_new && position == 0 && self.pins_of(&record).await? != pins {
+                return Ok(false);
+            }
+            self.check_member(member, &record, Some((&common.record, pins))).await?;
         }
         Ok(true)
     }
 
-    /// The first of `all` the runs, which has yet to be entered. Its pins cover what any of them reads.
+    /// The first of `all` the runs, but with pins that cover what any of them reads. Each run prunes those for itself.
     async fn pin(&self, all: &[&Member]) -> Result<LoadedRun, Refusal> {
         let (worker, fleet, Member { request, digest, entry }) = (self.worker, &self.worker.parts.fleet, all[0]);
         let others: Vec<Params> = all[1..].iter().map(|member| member.request.params.clone()).collect();
         let (mut submission, mut summary, sources) = worker.check((request, &others), None).await?;
-        if request.workers.is_none() {
-            submission.share_fleet(all.len(), fleet.size(), fleet.me.table_bytes);
-        }
         submission.inheritance.sweep = Some(fleet.host.runtime.random());
         summary.destinations.retain(|_| self.sweep.deliver);
         let mut record = worker.draft(entry, request, self.quote, (&submission, summary, sources)).await?;

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Version,
+    checkpoint::FileName,
+    record::RunRecord,
     stored::{Never, Stored},
+    view::Phase,
 };
 
 /// Tells a batch from any other.
@@ -23,6 +26,27 @@ pub type BatchDigests = BTreeMap<Version, BatchDigest>;
 
 impl Stored for BatchDigests {
     type Format8 = Never;
+}
+
+/// What the iteration read in which a run has failed. See [`RunRecord::failed_batches`].
+#[derive(Serialize, Deserialize)]
+pub struct FailedBatches {
+    /// See [`crate::checkpoint::VersionOutput::batches`].
+    pub all: Digest,
+    /// See [`crate::checkpoint::VersionOutput::streams`].
+    pub streams: Vec<BatchDigest>,
+}
+
+impl Stored for FailedBatches {
+    type Format8 = Never;
+}
+
+impl RunRecord {
+    /// The file with its [`FailedBatches`], if it has failed after it had found them.
+    pub fn failed_batches(&self) -> Option<FileName> {
+        let digest = self.batches.get(&(self.reached_version() + 1)).filter(|_| self.phase == Phase::Failed);
+        digest.copied().map(FileName::irreplaceable)
+    }
 }
 
 /// Some batches that a run must find as an ancestor has read them.

@@ -81,7 +81,7 @@ pub struct RunRecord {
     #[serde(default)]
     pub oldest: Option<Saved>,
     /// For the versions after those that are saved, the digest of the streams' batches. Every epoch must read the same.
-    /// A failed run keeps that of the iteration that failed, which then covers its Kafka topics too.
+    /// A failed run has only the digest of its [`Self::failed_batches`] here.
     #[serde(default)]
     pub batches: BTreeMap<Version, Digest>,
     /// The rows that users have given its state.

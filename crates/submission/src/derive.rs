@@ -18,8 +18,6 @@ pub struct Basis<'a> {
     pub refresh: &'a [String],
     /// The version that it goes on from. With 0 it reads the batches that were fixed at submission.
     pub base: Version,
-    /// Whether it keeps the pins of what it does not read too, as the runs of a sweep do.
-    pub keeps_all_pins: bool,
     /// See [`Definition::kept_types`]. Left out, they are the parent's.
     pub kept_types: Option<KeptTypes>,
     /// See [`Definition::queries`]. Likewise.
@@ -86,7 +84,7 @@ impl Basis<'_> {
             let Some(old) = old.map(|old| &self.parent.inputs[old]) else { continue };
             if !is_read {
                 *reach = Reach::of(&old.scope);
-            } else if self.keeps_all_pins || old.copy.is_some() {
+            } else if old.copy.is_some() {
                 reach.widen(Reach::of(&old.scope));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::{
     Digest, Version,
-    batch_digests::{BatchDigest, BatchDigests, Digested, InheritedBatches},
+    batch_digests::{BatchDigest, BatchDigests, Digested, FailedBatches, InheritedBatches},
     checkpoint::{FileName, RunKey, VersionOutput},
     record::RunRecord,
     stored,
@@ -12,7 +12,7 @@ use baton_protocol::{
 };
 use tokio::time::Instant;
 
-use super::{LoadedRun, inherit::Heir};
+use super::{LoadedRun, inherit::Heir, out_of_reach};
 use crate::{Worker, unavailable};
 
 /// About what one version takes in a file of digests.
@@ -54,19 +54,31 @@ impl Worker {
         self.copy_as_named((&record.run, to), files).await?;
 
         let mut gathered = BTreeMap::<Digested, BatchDigests>::new();
-        // The first batches of files are part of the submission.
-        let is_submitted = last == 1 && kept.iter().all(|input| input.is_stream_of_files());
-        if record.phase == Phase::Failed && last == unsaved && !kept.is_empty() && !is_submitted && inherited.is_empty()
-        {
-            let (of, digest) = together(last, record.batches.get(&last).copied())?;
-            gathered.entry(of).or_default().insert(last, digest);
-        }
-
         let streams = graph.inputs.iter().zip(&submission.inputs).filter(|(input, _)| input.is_stream_of_files());
         let streams = Vec::from_iter(streams.map(|(input, pinned)| Digested::Stream {
             input: input.name.clone(),
             omitted: pinned.scope.omitted.clone(),
         }));
+        if record.phase == Phase::Failed && last == unsaved && !kept.is_empty() {
+            let mut digests = Vec::new();
+            if let Some(file) = record.failed_batches() {
+                let read: FailedBatches = self.parts.store.load(&record.run, &[file]).await.map_err(out_of_reach)?;
+                // The first batches of files are part of the submission.
+                digests.extend(streams.iter().cloned().zip(read.streams).filter(|(of, _)| last > 1 && is_compared(of)));
+                if kept.iter().any(|input| !input.is_stream_of_files()) {
+                    digests.push(together(last, Some(read.all))?);
+                }
+            } else {
+                let is_inherited = |name: &String| {
+                    inherited.iter().any(|it| matches!(&it.of, Digested::Stream { input, .. } if input == name))
+                };
+                if !kept.iter().all(|input| input.is_stream_of_files() && (last == 1 || is_inherited(&input.name))) {
+                    digests.push(together(last, None)?);
+                }
+            }
+            gathered.extend(digests.into_iter().map(|(of, digest)| (of, [(last, digest)].into())));
+        }
+
         let (mut from, last) = (first.max(2), last.min(record.saved_version()));
         while from <= last && streams.iter().any(is_compared) {
             for (version, output) in (from..=last).zip(self.outputs_from(record, from).await?) {

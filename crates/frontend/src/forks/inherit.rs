@@ -75,8 +75,8 @@ impl Worker {
             Kinship::Scratch { queries, .. } => (None, Some(queries)),
             Kinship::Sibling | Kinship::Refresh => (None, None),
         };
-        let (sources, keeps_all_pins) = (&record.facts.sources, matches!(kinship, Kinship::Sibling));
-        let basis = Basis { parent, sources, refresh, base: *base, keeps_all_pins, kept_types, queries };
+        let sources = &record.facts.sources;
+        let basis = Basis { parent, sources, refresh, base: *base, kept_types, queries };
         self.check((request, &[]), Some(basis)).await
     }
 

@@ -106,6 +106,7 @@ pub fn irreplaceable_files(
         }
     }
     let mut files = Vec::from_iter(digests.iter().copied().map(FileName::irreplaceable));
+    files.extend(record.failed_batches());
     if digests.iter().any(|&digest| on_disk(digest).is_none()) {
         // With every copy of a list gone, any file may have been on it.
         let kept = drives.iter().flat_map(|drive| drive.files().keys()).filter_map(|path| parse_path(path));
