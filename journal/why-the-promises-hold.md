@@ -135,13 +135,11 @@ total. Machines that share the storage open no file to confirm it, and those wit
 Without a majority a stream pauses and a submission is refused, with the names of the machines that are waited for. But two machines that agree on a stream's
 first batch may take the submission while the others are down or still wait for that batch. Its first iteration then waits for most machines, and fails if they see other files.
 
-**Assumes** three things.
+**Assumes** two things.
 
 - Nobody finds two blocks with the same digest, which is [128 bits of BLAKE3](../docs/security.md#what-runs-share).
   An object store gives a new ETag to new contents.
 - Most reference machines do not see the same wrong files.
-- A batch is not replaced before its digest has reached the catalog. If it is, and the epoch ends first, the run reads the new
-  batch, as it would if it had come to it later.
 
 **Tests.** `test_inputs.py`, `test_mounts.py`, `test_majorities.py`, `test_reference_machines.py`, `tests/test_pinning.py`; `crates/connectors/tests/inputs/changes.rs`; the simulator's
 stories `bad_mounts` and `lagging_copies`.

@@ -21,3 +21,4 @@ names the first, and says that it may be another.
 catalog, and a run with full disks paused without naming them. Both broke a test. Waiting also gained nothing: if the
 epoch ends before the write arrives, the next one pins afresh either way. So the wait ends after 3 s, and the digests
 follow. A batch that is replaced before its digest has reached the catalog is still read as the next epoch finds it.
+That limit on the wait [has since gone](R2-K3-a-batch-was-read-before-its-digest-was-durable.md).

@@ -152,6 +152,9 @@ def kill_with_markers_in_flight(folder, phase, kill_coordinator, cache, *, worke
         follower = subprocess.Popen(follow, stdout=subprocess.PIPE, env=fleet.processes.env)
         # The catalog notes these beforehand. A write for each would race the moment when the frozen one is given up.
         run.hand_over(range(22 if phase == "open" else 23, run.last + 1))
+        if phase != "open":
+            # No digest becomes durable while the checkpoint is held.
+            run.advance_with_digests(20, noted=[21, 22])
         coordinator = fleet.worker(run.advance(20)["coordinator"])
         frozen = next(worker for worker in fleet.workers if worker is not coordinator)
 

@@ -13,6 +13,7 @@ from .test_saving import assert_stays_at
 def test_a_replaced_coordinator_wakes_with_a_checkpoint_to_commit(namespaces, tmp_path):
     with Fleet(tmp_path, 4, network=namespaces, BATON_TRACE="1") as fleet:
         run = FedRun(fleet, tmp_path / "run")
+        run.advance_with_digests(4, noted=[5])
         old = fleet.worker(run.advance(4)["coordinator"])
         for member in fleet.members:
             member.pause()

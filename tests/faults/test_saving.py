@@ -213,21 +213,22 @@ def test_rows_that_cannot_be_computed_again_are_never_replaced_by_others(tmp_pat
 
 
 def test_iterations_go_on_while_the_catalog_is_frozen(tmp_path):
-    """No controller takes part in an iteration. Only saving waits."""
+    """No controller takes part in an iteration. Only saving waits, and a stream's batch whose digest is not durable."""
     with Fleet(tmp_path, 3, BATON_TRACE="1") as fleet:
-        run = FedRun(fleet, tmp_path / "run")
-        run.advance(2)
+        run = FedRun(fleet, tmp_path / "run", case="traced/wide")
+        saved = run.last - 10
+        run.advance_with_digests(saved, noted=range(saved + 1, run.last + 1))
 
         def newest(kind, field):
             return max((event[field] for event in trace.events(fleet.workers, run.id, kind)), default=0)
 
         # A client may hear of a commit before the coordinator does.
-        wait_for("the coordinator to know of its commit", lambda: newest("committed", "last") == 2)
+        wait_for("the coordinator to know of its commit", lambda: newest("committed", "last") == saved)
         for member in fleet.members:
             member.pause()
         run.feed(run.last)
         wait_for("the last iteration", lambda: newest("checkpoint", "version") == run.last)
-        assert newest("committed", "last") == 2
+        assert newest("committed", "last") == saved
         for member in fleet.members:
             member.wake()
         run.finish()

@@ -40,6 +40,19 @@ class FedRun:
         self.feed(through)
         return self.cluster.wait_for_version(self.id, through)
 
+    def advance_with_digests(self, through, noted):
+        """The run then lacks the later batches `noted`, but has their digests from an epoch that pinned them ahead."""
+        self.hand_over(noted)
+        for version in range(through - 3, through):
+            self.advance(version)
+        self.cluster.command("pause", self.id)
+        self.cluster.wait_for_phase(self.id, "paused")
+        for batch in noted:
+            (self.batches / str(batch)).rename(self._held_back / str(batch))
+            self._fed.remove(batch)
+        self.cluster.command("resume", self.id)
+        self.advance(through)
+
     def results(self, *options, check=True):
         self.cluster.command("results", self.id, "--out", self.folder / "got", *options, check=check)
         return self.folder / "got"

@@ -2,23 +2,13 @@
 //!
 //! The digest of the batches goes into the run's record, and is confirmed. A later epoch pins the batches again, and
 //! must come to the same digest. So a failure does not decide which contents of a replaced batch are read.
-//!
-//! While the catalog or the mirrors do not answer, versions open all the same. Waiting would gain nothing then: whether
-//! a later epoch knows of the batch depends only on whether the write arrives, and nothing is saved before they are back.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_host::Shared;
 use baton_protocol::{Digest, Version, record::RunRecord};
-use tokio::time::timeout;
 
 use crate::lease::{Deposed, Lease};
-
-/// A write that takes longer has met an outage.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct BatchLog(Shared<Progress>);
@@ -29,8 +19,8 @@ struct Progress {
     pending: BTreeMap<Version, Digest>,
     /// The versions whose digests are durable, of those that have not opened.
     durable: BTreeSet<Version>,
-    /// Whether the write that is under way has timed out.
-    is_stalled: bool,
+    /// Why the last write cannot be confirmed.
+    obstacle: Option<String>,
 }
 
 impl BatchLog {
@@ -41,16 +31,19 @@ impl BatchLog {
 
     /// Waits until a version for which a digest has been proposed may open.
     pub async fn await_durable(&self, version: Version) {
-        let written = self.0.until(|progress| progress.is_stalled || progress.durable.contains(&version));
-        let has_timed_out = timeout(WRITE_TIMEOUT, written).await.is_err();
-        self.0.update(|progress| {
-            progress.is_stalled |= has_timed_out;
-            progress.durable.retain(|later| *later > version);
-        });
+        self.0.until(|progress| progress.durable.contains(&version)).await;
+        self.0.update(|progress| progress.durable.retain(|later| *later > version));
+    }
+
+    /// What keeps the digests from becoming durable, if the catalog has them.
+    pub fn obstacle(&self) -> Option<String> {
+        self.0.peek(|progress| progress.obstacle.clone())
     }
 
     /// Writes all that has been proposed, again and again. `report` adds how the run is doing.
     pub async fn write(&self, lease: &Lease, report: impl Fn(&mut RunRecord)) -> Deposed {
+        // So the batches that an earlier epoch has noted need not wait for the catalog when their turn comes.
+        lease.record().batches.into_iter().for_each(|(version, digest)| self.propose(version, digest));
         loop {
             let take =
                 |progress: &mut Progress| Some(std::mem::take(&mut progress.pending)).filter(|it| !it.is_empty());
@@ -64,12 +57,8 @@ impl BatchLog {
             if let Err(deposed) = lease.write(change).await {
                 return deposed;
             }
-            // The saver meets the same obstacle, and tells of it.
-            lease.confirm(drop).await;
-            self.0.update(|progress| {
-                progress.durable.extend(digests.into_keys());
-                progress.is_stalled = false;
-            });
+            lease.confirm(|obstacle| self.0.update(|progress| progress.obstacle = obstacle)).await;
+            self.0.update(|progress| progress.durable.extend(digests.into_keys()));
         }
     }
 }

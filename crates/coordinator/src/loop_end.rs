@@ -242,9 +242,11 @@ impl LoopEnd {
         };
     }
 
-    /// Those who have an obstacle.
+    /// Those who have an obstacle. That of the log of batches counts as the saver's.
     pub(crate) fn obstructed(&self) -> Vec<Option<Rank>> {
-        self.obstacles.lock().keys().copied().filter(|writer| writer.is_none_or(|rank| rank < self.workers)).collect()
+        let mut obstacles = self.obstacles.lock().clone();
+        obstacles.extend(self.batches.log.obstacle().map(|obstacle| (None, obstacle)));
+        obstacles.into_keys().filter(|writer| writer.is_none_or(|rank| rank < self.workers)).collect()
     }
 
     /// Tells the user what the run is waiting for.
@@ -257,7 +259,8 @@ impl LoopEnd {
         let one_machine = one_machine.or(self.stalled_disks.lock().clone());
         let mut hindrance = self.hindrances.lock().worst(record.reached_version());
         let pause = hindrance.take_if(|it| it.is_pause).map(|it| it.reason).or(self.unrefreshed.lock().clone());
-        match self.obstacles.lock().values().next().cloned().or(one_machine).or(pause) {
+        let obstacle = self.obstacles.lock().values().next().cloned();
+        match obstacle.or(one_machine).or(self.batches.log.obstacle()).or(pause) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
                 let awaited = self.awaited.lock().clone();

@@ -21,7 +21,7 @@ use super::{
     copy::{Contents, Files, Head},
     gate::Gate,
     layout::{Changes, MIRRORED, REVOKED},
-    message::{Batch, MirrorReply, bridges},
+    message::{Batch, DISK_SAYS, MirrorReply, bridges},
     state::{Look, Pages, restarted},
 };
 
@@ -336,5 +336,5 @@ fn failed(error: Unavailable) -> MirrorReply {
 
 fn unsynced(error: io::Error) -> MirrorReply {
     tracing::warn!(%error, "cannot keep a copy of the catalog");
-    MirrorReply::Unsynced
+    MirrorReply::Failed(format!("{DISK_SAYS}{error}"))
 }

@@ -43,6 +43,9 @@ pub(crate) fn bridges(since: Position, term: Term, copy: Position) -> bool {
     copy == since || (copy.term == term && copy > since)
 }
 
+/// How a [`MirrorReply::Failed`] begins if the disk has said why it does not take a batch.
+pub(crate) const DISK_SAYS: &str = "the disk says: ";
+
 /// The answer to a [`MirrorRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MirrorReply {

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     history::History,
     layout::Changes,
-    message::{Batch, MirrorReply, MirrorRequest, bridges},
+    message::{Batch, DISK_SAYS, MirrorReply, MirrorRequest, bridges},
 };
 use crate::fleet::{Fleet, find, name_some};
 
@@ -92,7 +92,7 @@ impl Spreader {
         let (sender, mut replies) = mpsc::unbounded();
         // By name, whether each that has yet to answer is still counted on.
         let (mut asked, mut synced, mut copying) = (BTreeMap::<String, bool>::new(), BTreeSet::new(), BTreeSet::new());
-        let (mut failed, mut unsynced) = (BTreeSet::new(), BTreeSet::new());
+        let (mut failed, mut unsynced, mut detail) = (BTreeSet::new(), BTreeSet::new(), String::new());
         let (history, mut widen_at) = (Arc::new(history.clone()), Instant::now() + PATIENCE);
         'asking: loop {
             for roster in header.rosters() {
@@ -119,7 +119,7 @@ impl Spreader {
             if !control.is_enough(may_sync) {
                 let has_answered = |name: &String| may_sync(name) || unsynced.contains(name);
                 return Err(match control.is_enough(has_answered) {
-                    true => Unavailable(UNSYNCED.into()),
+                    true => Unavailable(format!("{UNSYNCED}{detail}")),
                     false => too_few(control, mirrors(control).into_iter().filter(|name| !has_answered(name))),
                 });
             }
@@ -137,6 +137,12 @@ impl Spreader {
                     MirrorReply::Copying => {
                         asked.insert(name.clone(), true);
                         copying.insert(name);
+                    }
+                    MirrorReply::Failed(cause) if cause.starts_with(DISK_SAYS) => {
+                        detail = format!(" (on {name} {cause})");
+                        unsynced.insert(name.clone());
+                        failed.insert(name);
+                        continue 'asking;
                     }
                     failure => {
                         unsynced.extend(matches!(failure, MirrorReply::Unsynced).then(|| name.clone()));
