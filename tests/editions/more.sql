@@ -18,3 +18,14 @@ CAST({{[m] AS BIGINT[] ; [opened] AS VARCHAR[] ; [opened] AS TIMESTAMP(0)[] ; l 
 TIMESTAMP '1970-01-01' + (1700000000.25 + id) * INTERVAL '1 second'
 {{~n + 1 ; date_part('hour', (closed - opened) * 2) ; d + INTERVAL '1.3 years' ; split_part('a,,,b', ',,', -1 + 0 * id) ; power(10, -11 + 0 * id)}}
 {{nullif(m, r) ; f * (m / 3) ; tz - d ; (opened AT TIME ZONE 'Europe/Berlin') - d ; CAST(x AS DECIMAL(12, 0))}}
+
+-- Every other function. A call that a release refuses is left out.
+@of_lists = array_add ; array_any_value ; array_avg ; array_compact ; array_element ; array_empty ; array_except ; array_join ; array_max ; array_min ; array_normalize ; array_product ; array_push_front ; array_remove_all ; array_remove_n ; array_repeat ; array_replace_all ; array_replace_n ; array_scale ; array_subtract ; array_sum ; array_union ; arrays_overlap ; arrays_zip ; cosine_distance ; dot_product ; empty ; inner_product ; list_add ; list_compact ; list_dims ; list_empty ; list_except ; list_join ; list_length ; list_ndims ; list_normalize ; list_pop_back ; list_pop_front ; list_positions ; list_push_back ; list_push_front ; list_remove ; list_remove_all ; list_remove_n ; list_repeat ; list_replace ; list_replace_all ; list_replace_n ; list_scale ; list_subtract ; list_to_string ; list_union ; make_list
+@of_lists({{l ; l, l ; l, 2 ; words, 'b' ; 2, l ; l, 2, 1 ; l, 2, 9, 1}})
+{{to_timestamp_micros ; to_timestamp_millis ; to_timestamp_nanos ; to_timestamp_seconds ; to_time ; to_local_time ; arrow_typeof}}({{n ; tz ; '2024-01-05 08:00:00.25' ; '08:00:00'}})
+{{find_in_set(p, s) ; substr_index(s, ',', k) ; substring_index(s, ',', k) ; string_to_list(s, ',') ; date_format(d, '%Y') ; digest(s, 'md5') ; make_map('a', i) ; get_field({a: i}, 'a') ; try_cast_to_type(s, i)}}
+{{arrow_cast ; arrow_try_cast}}({{m ; x ; digits ; opened}}, {{'Int64' ; 'Utf8' ; 'Float32'}})
+(SELECT {{var(x) ; var_population(x) ; var_sample(x) ; covar(i, k)}} FROM t)
+{{s = E'A132' ; s = $$A132$$ ; X'41' ; i == 7 ; i <=> 7 ; (i XOR 1) ; s ~~* 'a%' ; s !~~ 'A%' ; s !~~* 'a%' ; STRUCT(i AS a) ; MAP {'a': i} }}
+ifnull({{i ; x ; w ; b}}, 0)
+{{s = '250.1' ; x = '2.5' ; s || (0.00001) ; extract(EPOCH FROM INTERVAL '1 year')}}

@@ -15,7 +15,7 @@ loop: {iterations: 4}
 steps: {s: "SELECT %s AS v FROM today"}
 sinks: {out: {from: s}}
 """
-LISTED, UNLISTED = "strpos('a,b', code)", "find_in_set(code, 'b,c,a')"
+LISTED, UNLISTED = "strpos('a,b', code)", "strpos('a,b', with_metadata(code, 'a', 'b'))"
 
 
 @pytest.fixture
@@ -88,9 +88,9 @@ def test_any_other_pauses_and_cannot_be_forked_but_loses_no_version(fleet):
         run = begin(fleet, UNLISTED)
         upgrade(fleet, fleet.workers)
         feed(fleet, 3, 4)
-        assert fleet.wait_for_pause(run, "`find_in_set`, whose meaning may have changed")["saved_version"] == 2
+        assert fleet.wait_for_pause(run, "`with_metadata`, whose meaning may have changed")["saved_version"] == 2
         for edit in ([], ["--file", workflow(fleet, UNLISTED + " ")]):
-            assert "find_in_set" in fleet.command("fork", run, "--at", 2, *edit, check=False).stderr
+            assert "with_metadata" in fleet.command("fork", run, "--at", 2, *edit, check=False).stderr
 
         kill(fleet.workers)
         for worker in fleet.workers:
@@ -98,7 +98,7 @@ def test_any_other_pauses_and_cannot_be_forked_but_loses_no_version(fleet):
                 file.unlink()
         start(fleet.workers)
         assert values(fleet, run) == [1, 3] * 2
-        assert fleet.wait_for_pause(run, "find_in_set")["saved_version"] == 2
+        assert fleet.wait_for_pause(run, "with_metadata")["saved_version"] == 2
 
 
 def test_no_run_with_a_new_meaning_is_accepted_while_an_older_worker_could_compute_it(fleet):

@@ -34,3 +34,9 @@ pub fn type_name(data_type: &DataType) -> String {
 pub fn has_places(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }
+
+/// The same nesting with other leaves.
+pub fn with_leaves(data_type: &DataType, leaf: impl Fn(&DataType) -> DataType) -> DataType {
+    let Ok(other) = baton_types::map_leaves::<std::convert::Infallible>(data_type, &mut |own| Ok(leaf(own)));
+    other
+}

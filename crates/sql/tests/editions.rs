@@ -50,6 +50,7 @@ fn whatever_has_changed_its_answer_pauses_a_run() {
 #[test]
 fn ordinary_sql_goes_on() {
     let same = "n * 1.15 / 7; sum(m * 3 - m); m > 100.5; w = 5; id = '7'; coalesce(s, 'none'); coalesce(m, 0); \
+        ifnull(id, 0); lpad(s, 5, '0'); s = '250.1'; regexp_replace(s, 'a', 'b'); date_trunc('month', d); power(x, 2); \
         CASE WHEN id > 1 THEN s ELSE 'none' END; id & 1; d + INTERVAL '1' MONTH; d > '2024-02-01'; \
         to_char(d, '%Y'); s || id || d; date_part('year', opened); avg(x) FILTER (WHERE ok AND NOT i IN (1, 2)); \
         1 / (1 + exp(-x)); row_number() OVER (PARTITION BY s ORDER BY d DESC); CAST(x AS BIGINT); e - d > 30";
@@ -61,7 +62,7 @@ fn ordinary_sql_goes_on() {
 
 #[test]
 fn what_is_not_listed_counts_as_changed() {
-    let step = selecting("find_in_set(p, s)");
+    let step = selecting("with_metadata(s, 'a', 'b')");
     assert_eq!([EDITION - 1, EDITION].map(|edition| goes_on(edition, &step)), [false, true]);
 }
 

@@ -200,7 +200,12 @@ pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
         }
         (DataType::Duration(_), DataType::Interval(_)) => kernels::durations_as_intervals().apply(vec![value]),
         (from, DataType::Utf8) if kernels::has_own_text(from) => kernels::to_text().apply(vec![value]),
-        _ => value,
+        (from, _) => {
+            match baton_types::partly_cast(from, to, false, |from, to| kernels::has_own_text(from) && to.is_string()) {
+                wanted if wanted != *from => kernels::to_text_inside(&wanted).apply(vec![value]),
+                _ => value,
+            }
+        }
     }
 }
 

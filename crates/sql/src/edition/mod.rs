@@ -10,8 +10,10 @@ mod typed;
 
 use std::fmt::Display;
 
-use baton_plan::{Expr, Graph};
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, Graph, Node};
 
+use self::syntax::Context;
 use crate::{
     Workflow,
     query::{with_stack_for, written_expression, written_query},
@@ -45,14 +47,19 @@ impl Edition {
             self.admit(2, "a model with options")?;
         }
         let declared = Vec::from_iter(sections.functions.iter().map(|(function, _)| &*function.name));
+        let has_such = |node: &Node| {
+            node.schema.fields().iter().any(|field| retypes_constants(field.data_type()))
+                || node.relation.exprs().iter().any(|expr| expr.any(&|part| retypes_constants(&part.data_type)))
+        };
+        let context = Context { declared: &declared, retypes_constants: graph.nodes.iter().any(has_such) };
         let computed = sections.tables.iter().filter(|table| !table.kind.is_input());
         let queries = computed.flat_map(|table| [&table.source, &table.feedback, &table.delete]);
         with_stack_for(workflow.bytes, || {
             for sql in queries.chain([&sections.until]).flatten() {
-                syntax::admit(self, &declared, written_query(&sql.value))?;
+                syntax::admit(self, context, written_query(&sql.value).as_ref())?;
             }
             for (_, sql) in &sections.functions {
-                syntax::admit(self, &declared, written_expression(&sql.value))?;
+                syntax::admit_function(self, context, written_expression(&sql.value).as_ref())?;
             }
             graph.nodes.iter().try_for_each(|node| typed::admit_operator(self, &node.relation))
         })
@@ -65,8 +72,13 @@ impl Edition {
         }
         let declared = Vec::from_iter(parser.0.functions().map(|function| &*function.name));
         with_stack_for(parser.bytes_of(text), || {
-            syntax::admit(self, &declared, written_expression(text))?;
+            let retypes_constants = condition.any(&|part| retypes_constants(&part.data_type));
+            syntax::admit(self, Context { declared: &declared, retypes_constants }, written_expression(text).as_ref())?;
             typed::admit_expr(self, condition)
         })
     }
+}
+
+fn retypes_constants(data_type: &DataType) -> bool {
+    data_type.is_decimal() || *data_type == DataType::Float32
 }

@@ -1,6 +1,9 @@
 //! Since which edition each operation has had its meaning for the types that it is given.
 
-use arrow::datatypes::DataType::{self, *};
+use arrow::{
+    datatypes::DataType::{self, *},
+    temporal_conversions::NANOSECONDS,
+};
 use baton_plan::{AggregateCall, Expr, ExprKind, Relation, WindowFunction};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
@@ -12,9 +15,10 @@ use crate::{
     types::{has_places, type_name},
 };
 
-/// Those of edition 1, which was the first to have any.
-const KERNELS: &str = "divide_interval epoch format_to_read format_to_write interpolate multiply_interval packed round_to_ \
-    to_interval to_text uncut unpacked values_before";
+/// Those that have not changed since edition 1, which was the first to have any.
+const KERNELS: &str = "epoch format_to_read format_to_write interpolate round_to_ to_interval to_text uncut unpacked";
+/// The name of a quantile's kernel, with the longest share that was never rounded.
+const PLAIN_SHARE: &str = "values_before[Reaching 0.123456]";
 /// A product with more places is cut.
 const MOST_PLAIN_PLACES: i8 = 24;
 
@@ -56,7 +60,9 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
                 value.is_null() || was_integer(value) || !(has_places(result) || matches!(result, Float32 | UInt64));
             return edition.admit((!is_plain).into(), format_args!("a constant that is a {}", type_name(result)));
         }
-        ExprKind::Not(_) | ExprKind::Negate(_) | ExprKind::IsNull(_) | ExprKind::Case(..) => (0, String::new()),
+        ExprKind::Try(_) | ExprKind::Not(_) | ExprKind::Negate(_) | ExprKind::IsNull(_) | ExprKind::Case(..) => {
+            (0, String::new())
+        }
         ExprKind::InList(value, _) => ((value.data_type == Float32).into(), "IN".into()),
         ExprKind::Binary(operator, left, right) => {
             // A comparison has always gone by a constant's own value.
@@ -68,11 +74,17 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
         ExprKind::Cast(value) | ExprKind::TryCast(value) => {
             (since_cast(&value.data_type, result), format!("a cast to {}", type_name(result)))
         }
-        ExprKind::Function(function, _) if function.inner().is::<Kernel>() => {
-            let is_listed = KERNELS.split_whitespace().any(|it| function.name().starts_with(it));
-            (if is_listed { 1 } else { EDITION }, "a conversion".into())
+        ExprKind::Function(function, arguments) if function.inner().is::<Kernel>() => {
+            (since_kernel(function.name(), arguments), "a conversion".into())
         }
         ExprKind::Function(function, arguments) => {
+            for operand in &mut operands {
+                if let (ExprKind::Cast(date), Timestamp(_, None)) = (&operand.kind, &operand.data_type)
+                    && date.data_type == Date32
+                {
+                    *operand = date;
+                }
+            }
             let takes_decimals = matches!(function.name(), "abs" | "ceil" | "floor" | "round" | "least" | "greatest");
             let is_listed = |it: &Expr| is_plain(&it.data_type) || takes_decimals && it.data_type.is_decimal();
             ((!arguments.iter().all(is_listed)).into(), format!("`{}`", function.name()))
@@ -82,6 +94,23 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
     let types = Vec::from_iter(expr.children().into_iter().take(2).map(|it| type_name(&it.data_type)));
     edition.admit(since, format_args!("{operation} of a {}", types.join(" and a ")))?;
     operands.into_iter().try_for_each(|operand| admit_expr(edition, operand))
+}
+
+fn since_kernel(name: &str, arguments: &[Expr]) -> u32 {
+    let is_listed = match (name.split('[').next(), arguments) {
+        (Some("packed"), [keys @ .., _]) => keys.iter().all(|key| !key.data_type.is_nested()),
+        (Some("values_before"), _) => name.len() <= PLAIN_SHARE.len(),
+        (Some("multiply_interval"), [span, factor]) => match constant_of(span) {
+            Some(ScalarValue::IntervalMonthDayNano(Some(span))) => {
+                let is_whole = matches!(&factor.kind, ExprKind::Cast(count) if count.data_type.is_integer());
+                span.nanoseconds == 0 || is_whole && span.nanoseconds % NANOSECONDS == 0
+            }
+            _ => matches!(span.data_type, Duration(_)),
+        },
+        (Some("divide_interval"), [span, _]) => matches!(span.data_type, Duration(_)),
+        _ => KERNELS.split(' ').any(|it| name.starts_with(it)),
+    };
+    if is_listed { 1 } else { EDITION }
 }
 
 fn since_binary(operator: Operator, left: &DataType, right: &DataType, result: &DataType) -> u32 {
@@ -103,6 +132,11 @@ fn since_cast(from: &DataType, to: &DataType) -> u32 {
         _ if from.is_floating() && (to.is_integer() || *to == Float32) => 0,
         (Decimal128(_, fewer), Decimal128(_, more)) if fewer <= more => 0,
         (Timestamp(..), Date32) => 0,
+        _ if to.is_nested()
+            && baton_types::partly_cast(from, to, false, |from, to| has_places(from) && !has_places(to)) != *from =>
+        {
+            2
+        }
         _ => 1,
     }
 }

@@ -25,8 +25,8 @@ use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImp
 pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
-pub use texts::{has_own_text, to_text};
-pub use times::{durations_as_intervals, round_timestamps, scale_spans, seconds_of_intervals};
+pub use texts::{has_own_text, to_text, to_text_inside};
+pub use times::{durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals};
 
 use crate::{algebra::expr::constant_of, types::type_name};
 
@@ -49,6 +49,14 @@ impl Kernel {
     ) -> Self {
         let signature = Signature::variadic_any(Volatility::Immutable);
         Self { name: name.into(), result, compute: Box::new(compute), signature }
+    }
+
+    /// Gives the type `wanted`. `convert` gets each leaf whose type is another there.
+    fn of_leaves(name: &str, wanted: &DataType, convert: fn(&ArrayRef, &DataType) -> Result<ArrayRef>) -> Self {
+        let wanted = baton_types::in_plan(wanted);
+        Self::new(format!("{name}[{wanted}]"), Some(wanted.clone()), move |arguments| {
+            Ok(baton_types::convert_leaves(&arguments[0], &wanted, &|leaf, to| Ok(convert(leaf, to)?))?)
+        })
     }
 
     /// The call, for DataFusion's plan.

@@ -26,7 +26,8 @@ pub enum Neighbour {
 pub fn values_before(neighbour: Neighbour, share: f64) -> Kernel {
     Kernel::new(format!("values_before[{neighbour:?} {share}]"), None, move |arguments| {
         let before = |count: i64| match neighbour {
-            Neighbour::Reaching => ((i128::from(count) * parts(share) - 1) / PARTS) as i64,
+            // The share may have been rounded up by half a part, as two thirds are.
+            Neighbour::Reaching => (i128::from(count) * (2 * parts(share) - 1) / (2 * PARTS)) as i64,
             Neighbour::Below => position(count, share) as i64,
             Neighbour::Above => {
                 let position = position(count, share);

@@ -22,20 +22,24 @@ pub fn has_own_text(data_type: &DataType) -> bool {
 
 /// `CAST(... AS VARCHAR)`.
 pub fn to_text() -> Kernel {
-    Kernel::new("to_text", Some(DataType::Utf8), |arguments| {
-        let values = &arguments[0];
-        Ok(match values.data_type() {
-            DataType::Interval(_) => {
-                texts(&intervals(values)?, |it| interval(it.months, it.days.into(), it.nanoseconds))
-            }
-            DataType::Duration(_) => {
-                let (ticks, tick) = ticks(values)?;
-                let day = NANOSECONDS_IN_DAY / tick;
-                texts(&ticks, |it| interval(0, it / day, it % day * tick))
-            }
-            floats if floats.is_floating() => texts(cast(values, &DataType::Utf8)?.as_string::<i32>(), float),
-            _ => texts(cast_to_text(values)?.as_string::<i32>(), time),
-        })
+    Kernel::new("to_text", Some(DataType::Utf8), |arguments| as_texts(&arguments[0]))
+}
+
+/// The same for the leaves of lists, structs or maps that are texts in `wanted`.
+pub fn to_text_inside(wanted: &DataType) -> Kernel {
+    Kernel::of_leaves("inner_text", wanted, |values, _| as_texts(values))
+}
+
+fn as_texts(values: &ArrayRef) -> datafusion_common::Result<ArrayRef> {
+    Ok(match values.data_type() {
+        DataType::Interval(_) => texts(&intervals(values)?, |it| interval(it.months, it.days.into(), it.nanoseconds)),
+        DataType::Duration(_) => {
+            let (ticks, tick) = ticks(values)?;
+            let day = NANOSECONDS_IN_DAY / tick;
+            texts(&ticks, |it| interval(0, it / day, it % day * tick))
+        }
+        floats if floats.is_floating() => texts(cast(values, &DataType::Utf8)?.as_string::<i32>(), float),
+        _ => texts(cast_to_text(values)?.as_string::<i32>(), time),
     })
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray},
+    array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, IntervalMonthDayNanoArray},
     compute::{cast, try_binary},
     datatypes::{
         DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
@@ -19,15 +19,25 @@ const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// Rounds timestamps to whole `unit`s. An infinity stays as it is.
 pub fn round_timestamps(unit: TimeUnit) -> Kernel {
-    Kernel::new(format!("round_to_{unit}"), None, move |arguments| {
-        let (ticks, tick) = ticks(&arguments[0])?;
-        let step = (nanoseconds_in(unit) / tick).max(1);
-        let round = |it: i64| match it.unsigned_abs() < (i64::MAX - step) as u64 {
-            true => (it + step / 2 * it.signum()) / step * step,
-            false => it,
-        };
-        retyped(ticks.unary(round), arguments[0].data_type())
+    Kernel::new(format!("round_to_{unit}"), None, move |arguments| rounded(&arguments[0], unit))
+}
+
+/// Rounds the timestamps in lists, structs or maps to the coarser units that they have in `wanted`.
+pub fn round_inside(wanted: &DataType) -> Kernel {
+    Kernel::of_leaves("inner_rounding", wanted, |times, to| {
+        let DataType::Timestamp(unit, _) = to else { unreachable!("only timestamps get another type") };
+        Ok(cast(&rounded(times, *unit)?, to)?)
     })
+}
+
+fn rounded(times: &ArrayRef, unit: TimeUnit) -> Result<ArrayRef> {
+    let (ticks, tick) = ticks(times)?;
+    let step = (nanoseconds_in(unit) / tick).max(1);
+    let round = |it: i64| match it.unsigned_abs() < (i64::MAX - step) as u64 {
+        true => (it + step / 2 * it.signum()) / step * step,
+        false => it,
+    };
+    retyped(ticks.unary(round), times.data_type())
 }
 
 /// The difference of two timestamps, as days and the rest. Arrow's cast would give only hours.
@@ -58,7 +68,10 @@ pub fn scale_spans(divides: bool) -> Kernel {
             let (months, days) = (scale(it.months.into(), factor), scale(it.days.into(), factor));
             let more_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
             let microseconds = ((days.fract() + more_days.fract()) * SECONDS_IN_DAY as f64 * 1e6).round();
-            let rest = whole(scale(it.nanoseconds as f64, factor).round() + microseconds * 1e3)?;
+            // Beyond 104 days a `DOUBLE` does not hold each nanosecond, so whole microseconds stay whole.
+            let tick = if it.nanoseconds % 1000 == 0 { 1000 } else { 1 };
+            let ticks = scale((it.nanoseconds / tick) as f64, factor).round() + microseconds * (1000 / tick) as f64;
+            let rest = whole::<i64>(ticks)?.mul_checked(tick)?;
             Ok(IntervalMonthDayNano::new(whole(months)?, whole(days.trunc() + more_days.trunc())?, rest))
         })?;
         Ok(cast(&scaled, spans.data_type())?)

@@ -131,7 +131,8 @@ impl Site<'_, '_> {
             }
         }
         if let Some(filter) = filter {
-            arguments[0] = only_if(self.condition(filter)?, arguments[0].clone());
+            let filter = self.condition(filter)?;
+            arguments = arguments.into_iter().map(|argument| only_if(filter.clone(), argument)).collect();
         }
         if function.ignores_values() && !distinct {
             arguments.retain(|argument| constant_of(argument).is_none_or(|value| value.is_null()));

@@ -69,7 +69,12 @@ fn ranked(rel: Rel, keys: &[Expr], value: &Expr, distinct: bool) -> (Rel, [Expr;
     });
     let call = |function, frame| WindowCall { function, frame, data_type: DataType::Int64 };
     let calls = vec![call(count.clone(), WindowFrame::new(Some(false))), call(count, WindowFrame::new(None))];
-    let (partition_by, order_by) = (keys.to_vec(), vec![ascending(value.clone())]);
+    // An error in a window's key would spoil every group. Such rows get partitions of their own, apart from the NULLs.
+    let without_errors = |key: &Expr| match key.can_fail() {
+        true => vec![attempt(key.clone()), attempt(is_null(key.clone()))],
+        false => vec![key.clone()],
+    };
+    let (partition_by, order_by) = (keys.iter().flat_map(without_errors).collect(), vec![ascending(value.clone())]);
     let window = Window { partition_by, order_by, tie_breakers: vec![], pruned: None, domain: vec![], calls };
     if let Op::Window(_, known, columns) = &rel.op
         && *known == window
@@ -126,10 +131,12 @@ impl Site<'_, '_> {
                 call.arguments.push(filtered(by.value));
                 return Ok(Recipe::Single(call, result.clone(), result.expr()));
             }
-            keys.insert(0, SortKey { descending: composite == Composite::ArgMax, ..by });
+            let descending = composite == Composite::ArgMax;
+            keys.insert(0, SortKey { descending, nulls_first: descending, ..by });
         } else if composite == Composite::Text {
             value = cast(value, &DataType::Utf8);
         }
+        let mut keys = Vec::from_iter(keys.into_iter().flat_map(with_greatest_inner_nulls));
         let needed = match composite {
             Composite::Array => vec![],
             Composite::Text => vec![keys.len()],
@@ -150,6 +157,15 @@ impl Site<'_, '_> {
         let value = unpack.apply(vec![result.expr()]);
         Ok(Recipe::Single(AggregateCall { distinct, ..aggregate(function, Some(packed)) }, result, value))
     }
+}
+
+/// Packing puts the NULLs inside a list or a struct where it puts the key's own. So those get a key of their own.
+fn with_greatest_inner_nulls(key: SortKey) -> Vec<SortKey> {
+    if !key.value.data_type.is_nested() || key.nulls_first == key.descending {
+        return vec![key];
+    }
+    let nulls = SortKey { descending: key.nulls_first, ..ascending(is_null(key.value.clone())) };
+    vec![nulls, SortKey { nulls_first: key.descending, ..key }]
 }
 
 /// See [`Composite::take_in_order`].

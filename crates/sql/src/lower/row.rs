@@ -16,19 +16,24 @@ use crate::algebra::{
 /// One of `=`, `<>`, `<`, `<=`, `>` and `>=`, of two rows or of any other values.
 pub(super) fn compare(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
     let Some((left, right)) = fields(&left).zip(fields(&right)) else {
-        return Ok(test(comparable(left), operator, comparable(right)));
+        return Ok(of_values(left, operator, right));
     };
     let mut pairs = left.into_iter().zip(right);
     if let Eq | NotEq = operator {
-        let tests = pairs.map(|(left, right)| compare(left, operator, right)).collect::<Result<_>>()?;
+        let tests = pairs.map(|(left, right)| of_values(left, operator, right)).collect();
         return Ok(chain(if operator == Eq { And } else { Or }, tests));
     }
     let strictly = if matches!(operator, Lt | LtEq) { Lt } else { Gt };
     let (left, right) = pairs.next_back().expect("a row has a field");
-    pairs.try_rfold(compare(left, operator, right)?, |later, (left, right)| {
-        let is_tied = compare(left.clone(), Eq, right.clone())?;
-        repeatable(test(compare(left, strictly, right)?, Or, all(vec![is_tied, later])), 1)
+    pairs.try_rfold(of_values(left, operator, right), |later, (left, right)| {
+        let is_tied = of_values(left.clone(), Eq, right.clone());
+        repeatable(test(of_values(left, strictly, right), Or, all(vec![is_tied, later])), 1)
     })
+}
+
+/// A row that is a field of another compares as a struct.
+fn of_values(left: Expr, operator: Operator, right: Expr) -> Expr {
+    test(comparable(left), operator, comparable(right))
 }
 
 /// The fields of a row that is written out, in the types that coercion has given them.

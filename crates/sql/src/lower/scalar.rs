@@ -33,6 +33,7 @@ use crate::{
     kernels,
     query::{FIRST, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
     sql_error::SqlError,
+    types::with_leaves,
 };
 
 /// The functions that DataFusion cannot call, and expects to be rewritten as `CASE` or `CAST`.
@@ -284,6 +285,9 @@ impl Site<'_, '_> {
             && let Some(own) = unwidened(&arguments[0])
         {
             arguments[0] = own;
+        }
+        if let ("array_to_string", [list, ..]) = (name, &mut arguments[..]) {
+            *list = ready_for_cast(list.clone(), &with_leaves(&list.data_type, |_| DataType::Utf8));
         }
         apply_formats(name, &mut arguments)?;
         if let ("date_part", [part, span]) = (name, &mut arguments[..]) {

@@ -8,8 +8,8 @@ use datafusion_sql::sqlparser::ast::{self, Spanned, VisitMut, VisitorMut};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    FIRST, Survey, argument, bare, call, folded, folded_path, functions::REGISTRY, number, parse::parse_body,
-    parts::name_as_written, path_of, quoted, separate_path, survey::MAX_DEPTH, take, with_fields,
+    Survey, bare, call, calls::disguise, folded, folded_path, functions::REGISTRY, number, parse::parse_body,
+    parts::name_as_written, path_of, separate_path, survey::MAX_DEPTH, take, with_fields,
 };
 use crate::sql_error::{SqlError, suggest};
 
@@ -100,11 +100,39 @@ struct Expansion<'a> {
     room: Room,
 }
 
+impl Expansion<'_> {
+    /// A call that gives a number must not be taken for a column's position.
+    fn expand_key(&mut self, key: &mut ast::Expr) -> ControlFlow<SqlError> {
+        if self.declarations.callee(bare(key)).is_some() {
+            key.visit(self)?;
+            if let ast::Expr::Value(_) = bare(key) {
+                disguise(key, number(0));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 impl VisitorMut for Expansion<'_> {
     type Break = SqlError;
 
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
+        match query.order_by.as_mut().map(|order| &mut order.kind) {
+            Some(ast::OrderByKind::Expressions(keys)) => {
+                keys.iter_mut().try_for_each(|key| self.expand_key(&mut key.expr))
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<SqlError> {
         name_as_written(select, |part| self.declarations.callee(part).is_some());
+        if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            keys.iter_mut().try_for_each(|key| self.expand_key(key))?;
+        }
+        if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().try_for_each(|key| self.expand_key(key))?;
+        }
         ControlFlow::Continue(())
     }
 
@@ -156,11 +184,7 @@ impl Room {
         };
         instance.visit(&mut Names(substitute)).break_value().map_or(Ok(()), Err)?;
         Size::of(&instance).ok_or_else(SqlError::too_large)?;
-        Ok(match bare(&instance) {
-            // As a key, a number would be taken for a column's position.
-            ast::Expr::Value(_) => call(quoted(FIRST), vec![argument(instance), argument(number(0))]),
-            _ => enclosed(instance),
-        })
+        Ok(enclosed(instance))
     }
 
     fn copy(&mut self, expr: &ast::Expr) -> Result<ast::Expr, SqlError> {

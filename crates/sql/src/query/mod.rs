@@ -62,7 +62,7 @@ pub fn quoted(name: &str) -> Ident {
 }
 
 /// An expression without the parentheses around it.
-fn bare(expr: &ast::Expr) -> &ast::Expr {
+pub fn bare(expr: &ast::Expr) -> &ast::Expr {
     if let ast::Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 

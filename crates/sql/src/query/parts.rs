@@ -18,7 +18,7 @@ pub struct Parts {
     pub has_aggregate: bool,
     pub has_unnest: bool,
     pub has_window: bool,
-    has_subquery: bool,
+    pub has_subquery: bool,
     depth: usize,
 }
 

@@ -76,6 +76,8 @@ pub struct Scope<'a> {
     /// The select list, in the clauses that see it.
     items: &'a [Item],
     pub clause: Clause,
+    /// The keys of the `GROUP BY` that the sort key at hand is made of.
+    pub group_keys: &'a [ast::Expr],
     outer: Option<&'a Scope<'a>>,
 }
 
@@ -101,7 +103,7 @@ pub struct Found<'a> {
 
 impl<'a> Scope<'a> {
     pub fn new(columns: &'a [Column], outer: Option<&'a Scope<'a>>) -> Self {
-        Self { columns, items: &[], clause: Clause::Plain, outer }
+        Self { columns, items: &[], clause: Clause::Plain, group_keys: &[], outer }
     }
 
     pub fn with_items(self, items: &'a [Item], clause: Clause) -> Self {
@@ -186,12 +188,15 @@ impl<'a> Scope<'a> {
         let item = || Ok::<_, SqlError>(self.find_item(name)?.map(|at| Meaning::of(&self.items[at])));
         let is_sorting = self.clause != Clause::Plain;
         match find_bare(self.columns, name) {
-            // After `sum(amount) AS amount`, the column itself is out of reach.
+            // After `sum(amount) AS amount`, the column itself is out of reach, unless the rows are grouped by it.
             Ok(Some(at))
                 if is_sorting
                     && let Ok(Some(Meaning::Item(total))) = item()
                     && Parts::of(&total.value).has_aggregate
-                    && any_part(&total.value, |part| *part == self.columns[at].reference(Span::empty())) =>
+                    && let names_it =
+                        (|it| any_part(it, |part| *part == self.columns[at].reference(Span::empty())))
+                    && names_it(&total.value)
+                    && !self.group_keys.iter().any(names_it) =>
             {
                 Ok(Some(Meaning::Item(total)))
             }

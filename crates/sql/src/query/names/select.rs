@@ -84,8 +84,10 @@ impl Resolver<'_> {
         let mut computed = vec![];
         for key in keys {
             // A key of the `DISTINCT ON` means the same where the `ORDER BY` repeats it.
-            let scope = if distinct_keys.contains(&Spelling::of(key)) { scope } else { sorting };
-            if let Some(key) = self.sort_key(key, items, scope)? {
+            let mut own = if distinct_keys.contains(&Spelling::of(key)) { scope } else { sorting };
+            let group_keys = self.group_keys_in(key, &select.group_by, items, scope);
+            own.group_keys = &group_keys;
+            if let Some(key) = self.sort_key(key, items, own)? {
                 computed.push(key);
             }
         }
@@ -95,6 +97,23 @@ impl Resolver<'_> {
             return Ok(items.iter().map(|item| item.output.clone()).collect());
         }
         self.sort_outside(select, computed, items, columns)
+    }
+
+    /// Those that are parts of `sort_key`, if its names are taken for those of the `FROM`.
+    fn group_keys_in(
+        &mut self,
+        sort_key: &ast::Expr,
+        keys: &GroupByExpr,
+        items: &[Item],
+        scope: Scope,
+    ) -> Vec<ast::Expr> {
+        let (GroupByExpr::Expressions(keys, _), mut bound) = (keys, sort_key.clone()) else { return vec![] };
+        // To bind a subquery twice at each level would take exponential time.
+        let is_bound =
+            !keys.is_empty() && !Parts::of(sort_key).has_subquery && self.expressions(&mut bound, scope).is_ok();
+        let value = |key| item_meant_by(key, items, scope).ok().flatten().map_or(key, |at| &items[at].value);
+        let is_part = |key: &&ast::Expr| !is_bound || any_part(&bound, |part| part == bare(key));
+        keys.iter().flat_map(single_keys).map(value).filter(is_part).cloned().collect()
     }
 
     /// An item is referred to by its position, for a constant in its place would be taken for one.
@@ -134,6 +153,15 @@ fn selected_equals(keys: &[ast::Expr], items: &[Item]) -> Vec<usize> {
         item.column.as_ref().is_some_and(|it| it.equals_bare && it.name == item.output.name && is_key(&it.name))
     };
     (0..items.len()).filter(|&at| is_equal(&items[at])).collect()
+}
+
+fn single_keys(key: &ast::Expr) -> Vec<&ast::Expr> {
+    match key {
+        ast::Expr::Rollup(sets) | ast::Expr::Cube(sets) | ast::Expr::GroupingSets(sets) => {
+            sets.iter().flatten().collect()
+        }
+        _ => vec![key],
+    }
 }
 
 fn has_part(keys: &[ast::Expr], wanted: &ast::Expr) -> bool {

@@ -1,12 +1,15 @@
 //! Goes through an expression from its leaves up, and applies to each part the rule for its kind.
 
+use std::mem::discriminant;
+
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
+use baton_types::partly_cast;
 use datafusion_common::{
     DFSchema, Result, ScalarValue,
     tree_node::{Transformed, TreeNode},
 };
 use datafusion_expr::{
-    Cast, Expr, ExprSchemable, Operator, TryCast,
+    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, TryCast,
     expr::{InSubquery, SetComparison},
     lit,
 };
@@ -22,7 +25,7 @@ use crate::{
     kernels,
     query::{FIRST, long_numbers::beside_floats, time_units::is_comparison},
     sql_error::refusal,
-    types::has_places,
+    types::{has_places, with_leaves},
 };
 
 /// These give one of their arguments.
@@ -51,8 +54,30 @@ pub(super) fn as_decimal(expr: Expr, schema: &DFSchema) -> Result<Operand> {
     typed(with_decimals(expr)?, schema)
 }
 
-fn typed(expr: Expr, schema: &DFSchema) -> Result<Operand> {
-    let (outline, parts) = take_apart(beside_floats(expr, schema).data)?;
+/// Whether it is only arithmetic on constants.
+pub(super) fn is_constant(expr: &Expr) -> bool {
+    let is_other = |part: &Expr| Ok(!matches!(part, Expr::Literal(..) | Expr::Negative(_) | Expr::BinaryExpr(_)));
+    matches!(expr.exists(is_other), Ok(false))
+}
+
+/// `(SELECT 1.15)` is as exact as `1.15`.
+#[inline(never)]
+fn without_select(expr: Expr) -> Expr {
+    if let Expr::ScalarSubquery(query) = &expr
+        && let LogicalPlan::Projection(Projection { expr: items, input, schema, .. }) = &*query.subquery
+        && let (LogicalPlan::EmptyRelation(nothing), [item]) = (&**input, &items[..])
+        && let item = item.clone().unalias_nested().data
+        && nothing.produce_one_row
+        && schema.field(0).data_type().is_floating()
+        && is_constant(&item)
+    {
+        return item;
+    }
+    expr
+}
+
+pub(super) fn typed(expr: Expr, schema: &DFSchema) -> Result<Operand> {
+    let (outline, parts) = take_apart(beside_floats(without_select(expr), schema).data)?;
     let mut operands = Vec::with_capacity(parts.len());
     for part in parts {
         operands.push(typed(part, schema)?);
@@ -165,12 +190,20 @@ fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DF
 
 /// Arrow would cut off the places of a decimal, and the digits of a timestamp's second.
 fn round_for_cast(value: &mut Operand, to: &DataType) {
+    for whole in [DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0), DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0)]
+    {
+        let for_integers = with_leaves(to, |leaf| if leaf.is_integer() { whole.clone() } else { DataType::Null });
+        let is_as_wide = |from: &DataType, to: &DataType| has_places(from) && discriminant(from) == discriminant(to);
+        value.cast(partly_cast(&value.data_type, &for_integers, false, is_as_wide));
+    }
     match (&value.data_type, to) {
-        (DataType::Decimal128(_, 1..), _) if to.is_integer() => {
-            value.cast(DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0));
-        }
-        (DataType::Decimal256(_, 1..), _) if to.is_integer() => {
-            value.cast(DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0));
+        (from, _) if from.is_nested() => {
+            let is_coarser = |from: &DataType, to: &DataType| matches!((from, to), (DataType::Timestamp(own, a), DataType::Timestamp(unit, b)) if own > unit && a == b);
+            let coarser = partly_cast(from, to, false, is_coarser);
+            if coarser != *from {
+                *value =
+                    Operand::new(kernels::round_inside(&coarser).call(vec![std::mem::take(&mut value.expr)]), coarser);
+            }
         }
         (DataType::Utf8, DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone)) => {
             value.cast(DataType::Timestamp(TimeUnit::Microsecond, zone.clone()));

@@ -1,13 +1,13 @@
 //! Values that must get one type: those of a comparison, a `CASE`, a `UNION` or a function such as `coalesce`.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::DataType;
 use datafusion_common::{DFSchema, Result, ScalarValue};
-use datafusion_expr::{Expr, LogicalPlan, Projection};
+use datafusion_expr::{Expr, ExprSchemable, LogicalPlan, Projection};
 
 use super::{
-    expression::as_decimal,
+    expression::{as_decimal, is_constant, typed},
     operand::{Operand, Origin, decimal},
 };
 use crate::{query::texts_for_times::select_list, sql_error::refusal};
@@ -20,6 +20,9 @@ pub enum Meeting {
 }
 
 pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) -> Result<()> {
+    if meeting == Meeting::Comparison {
+        meet_inside(values, schema)?;
+    }
     let Some(number) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_numeric) else { return Ok(()) };
     for value in values.iter_mut() {
         if let Some(known) = value.text().and_then(|text| read_number(text.trim(), &number)) {
@@ -54,6 +57,26 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
     Ok(())
 }
 
+/// Rows that are written out meet field by field, and the items of such lists all meet each other.
+fn meet_inside(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
+    let written = |value: &&mut Operand| match &value.expr {
+        Expr::ScalarFunction(call) if matches!(call.name(), "struct" | "make_array") => Some(call.clone()),
+        _ => None,
+    };
+    let Some(calls) = values.iter().map(written).collect::<Option<Vec<_>>>() else { return Ok(()) };
+    let parts = calls.iter().map(|call| call.args.iter().map(|part| typed(part.clone(), schema)).collect());
+    let (mut parts, mut meetings) = (parts.collect::<Result<Vec<Vec<_>>>>()?, BTreeMap::<_, Vec<_>>::new());
+    for (place, part) in parts.iter_mut().flat_map(|own| own.iter_mut().enumerate()) {
+        meetings.entry((calls[0].name() == "struct").then_some(place)).or_default().push(part);
+    }
+    meetings.values_mut().try_for_each(|parts| meet(parts, Meeting::Comparison, schema))?;
+    for ((value, call), parts) in values.iter_mut().zip(calls).zip(parts) {
+        value.data_type = call.func.call(parts.iter().map(Operand::stand_in).collect()).get_type(schema)?;
+        value.expr = call.func.call(parts.into_iter().map(|part| part.expr).collect());
+    }
+    Ok(())
+}
+
 /// The same for one column of some queries, and perhaps a `value` that they are compared with.
 pub fn meet_in_queries(
     value: Option<(&mut Operand, &DFSchema)>,
@@ -67,7 +90,12 @@ pub fn meet_in_queries(
     }
     let lists = Vec::from_iter(queries.iter().map(select_list));
     let item = |items: &[Expr]| items[column].clone().unalias_nested().data;
-    let mut operands = Vec::from_iter(lists.iter().zip(types).map(|((items, _), it)| Operand::new(item(items), it)));
+    let operand = |item: Expr, data_type: DataType| match data_type.is_floating() && is_constant(&item) {
+        true => typed(item, &DFSchema::empty()),
+        false => Ok(Operand::new(item, data_type)),
+    };
+    let operands = lists.iter().zip(types).map(|((items, _), data_type)| operand(item(items), data_type));
+    let mut operands = operands.collect::<Result<Vec<_>>>()?;
     let (value, schema) = value.unzip();
     let mut all = Vec::from_iter(value.into_iter().chain(&mut operands));
     meet(&mut all, meeting, schema.unwrap_or(&DFSchema::empty()))?;

@@ -3,9 +3,10 @@
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::{
-    Expr, ExprSchemable, cast,
-    planner::{ExprPlanner, PlannerResult, RawBinaryExpr},
+    Expr, ExprSchemable, GetFieldAccess, cast,
+    planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr},
 };
+use datafusion_functions_nested::expr_fn::array_element;
 use datafusion_sql::sqlparser::ast::BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
 
 use crate::kernels;
@@ -16,6 +17,16 @@ const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub struct Operators;
 
 impl ExprPlanner for Operators {
+    /// DataFusion would make its own aggregate `nth_value` of an item of `array_agg`.
+    fn plan_field_access(&self, access: RawFieldAccessExpr, _: &DFSchema) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        Ok(match (&access.expr, &access.field_access) {
+            (Expr::AggregateFunction(call), GetFieldAccess::ListIndex { key }) if call.func.name() == "array_agg" => {
+                PlannerResult::Planned(array_element(access.expr.clone(), (**key).clone()))
+            }
+            _ => PlannerResult::Original(access),
+        })
+    }
+
     fn plan_binary_op(&self, expr: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         let RawBinaryExpr { op, mut left, mut right } = expr;
         let type_of = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
