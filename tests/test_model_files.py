@@ -178,3 +178,21 @@ def test_a_threshold_may_be_infinite(baton):
     model.save_model(baton.file)
     assert "Infinity" in baton.file.read_text()
     baton.gives(model.predict_proba(rows)[:, 1], rows)
+
+
+def test_a_booster_uses_all_rounds_unless_the_workflow_says_otherwise(baton):
+    held_out, rows = [(xgboost.DMatrix(*claims(2)), "held_out")], claims(3)[0]
+    model = xgboost.train({"nthread": 1}, xgboost.DMatrix(*claims(1)), 200, evals=held_out, early_stopping_rounds=3)
+    model.save_model(baton.file)
+    baton.gives(model.predict(xgboost.DMatrix(rows)), rows)
+    baton.gives(model[: model.best_iteration + 1].predict(xgboost.DMatrix(rows)), rows, rounds="best")
+
+
+@pytest.mark.parametrize("regions", [[1, 2, 3, 4, 5], [7]])
+def test_a_category_that_training_saw_in_part_is_not_paired_by_a_guess(baton, regions):
+    frame, label = claims(1, int)
+    rows, label = frame[kept := frame.region.isin(regions)], label[kept]
+    model = lightgbm.LGBMClassifier(**LIGHT).fit(rows, label, categorical_feature=["lines"])
+    model.booster_.save_model(baton.file)
+    baton.refuses("categories: [", rows)
+    baton.gives(model.predict_proba(rows)[:, 1], rows, categories=["region"])

@@ -29,7 +29,7 @@ export async function change({ place, signal, draw, live }) {
     ...tables.map(([name, rows]) => [`state.${name}`, `[\n${rows.map((row) => JSON.stringify(row)).join(",\n")}\n]`]),
     ["workflow.text", given.workflow.replaceAll("\r\n", "\n")],
   ]);
-  const send = (verb, body) => post(["runs", place.run, verb], { uid: status.uid }, body, signal);
+  const send = (verb, body, quote) => post(["runs", place.run, verb], { uid: status.uid, ...quote }, body, signal);
   const fork = async (fields, edited) => {
     const [params, state, { text: workflow }] = [edited("params"), edited("state", parseRows), edited("workflow")];
     const [id, refresh, deliver] = [fields.id || newId("fork"), Object.keys(edited("refresh")), "deliver" in fields];
@@ -39,7 +39,10 @@ export async function change({ place, signal, draw, live }) {
   const amend = async (fields, edited) => {
     const rows = edited("state", parseRows)[fields.amend];
     if (!rows) throw new Refusal(`Edit the rows of ${fields.amend} first.`);
-    const { version } = await send("amend", { id: newId("amendment"), table: fields.amend, rows, by: NAME });
+    // Should the request be held up, any later order voids it.
+    const { orders } = await get(["runs", place.run], {}, signal);
+    const amendment = { id: newId("amendment"), table: fields.amend, rows, by: NAME };
+    const { version } = await send("amend", amendment, { orders });
     return `${fields.amend} has these rows in version ${version}.`;
   };
   const submit = async (fields) => {

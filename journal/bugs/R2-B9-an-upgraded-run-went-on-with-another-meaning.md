@@ -20,9 +20,12 @@ fails if any answer differs without being listed as changed, and another if a ch
 
 **Test.** `crates/sql/tests/editions.rs`, `tests/editions/test_editions.py`, and `tests/faults/test_upgrades.py` with the real earlier binary.
 
-**Cost.** Some runs pause although their rows would not have changed: those with a function that no frozen expression calls, and from fc3fce1
-those with `ifnull`, `to_date`, `regexp_replace`, `regexp_match`, `SIMILAR TO` and a few more. In a rolling upgrade a run has only one release's workers, so a
+**Cost.** Some runs pause although their rows would not have changed: those with a row or a list beside decimals, and from fc3fce1
+those with `to_date`, `regexp_match`, a `CASE` that gives `'0'`, `SIMILAR TO` and a few more. In a rolling upgrade a run has only one release's workers, so a
 fleet of two machines waits until both are upgraded. The gate builds the release before.
+
+**The review of this fix** found the first lists too short: 33 unchanged functions paused a run of a42355aa, and `ifnull` or `lpad(code, 5, '0')` one of fc3fce1. They
+were frozen and listed. It also found that `amend` accepted a rule that then paused the run, which is refused.
 
 **What was not built.** An upgraded run could prove itself, by computing its saved versions again and comparing their digest. That needs no list, but
 an endless run has no first version left to begin from, and a stream's old batches may be gone. Those are the runs that cannot be waited out.

@@ -13,3 +13,5 @@
 **Cost.** Every classifier that stopped early needs the option.
 
 **Tried.** No field of the file tells the two apart: from version 2 on it does not hold `early_stopping_rounds`. The sums of the hessians change with the data, but that would be a guess.
+
+The first version ignored `rounds: best` for a `Booster`'s own file, which the review of this fix found.

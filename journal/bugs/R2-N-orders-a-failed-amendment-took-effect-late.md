@@ -11,3 +11,5 @@
 **Test.** `test_an_amendment_that_was_held_up_is_void_after_another_order` in `tests/faults/test_late_orders.py`.
 
 **Cost.** Amendments that race each other are sent again.
+
+The review of this fix found that the console quoted no count. It does.

@@ -111,3 +111,15 @@ def test_no_run_with_a_new_meaning_is_accepted_while_an_older_worker_could_compu
         run = wait_for("the new level", lambda: baton("submit", *words, check=False).stdout.strip())
         fleet.wait_for_phase(run, "finished")
         assert values(fleet, run) == [1, 3] * 4
+
+
+def test_a_rule_that_would_pause_an_upgraded_run_is_refused(fleet):
+    rules = "state: {rules: {start: \"SELECT 1 AS rule_id, 'true' AS predicate, 1 AS weight\"}}"
+    (path := fleet.folder / "ruled.yaml").write_text(STREAM % "rule_score(rules)" + rules)
+    (rows := fleet.folder / "rules.csv").write_text(f'rule_id,predicate,weight\n1,"{UNLISTED} > 1",1\n')
+    with fleet:
+        feed(fleet, 1)
+        run = fleet.submit(path, fleet.folder / "data")
+        fleet.wait_for_version(run, 1)
+        upgrade(fleet, fleet.workers)
+        assert "may have changed" in fleet.command("amend", run, "--state", f"rules={rows}", check=False).stderr

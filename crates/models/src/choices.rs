@@ -50,7 +50,9 @@ impl Forest {
                 format!("give the codes that they had in training, and write `{{path: ..., codes: [{open:.1000}]}}`"),
             ));
         }
-        coded.into_iter().for_each(|at| forest.features[at].labels = Some(Labels::Codes));
+        for at in coded {
+            forest.features[at].labels.iter_mut().for_each(|labels| *labels = Labels::Codes);
+        }
         if *choices != Choices::default() {
             forest.digest = Digest::of(format!("{self:?} {choices:?}").as_bytes()).0;
         }
@@ -58,9 +60,12 @@ impl Forest {
     }
 
     fn choose_rounds(&mut self, rounds: Option<Rounds>) -> Result<(), Unsettled> {
-        let Library::XgBoostEstimator { best_trees: Some(trees), .. } = self.library else { return Ok(()) };
+        let Library::XgBoostMarked { best_trees: Some(trees), may_be_estimator, .. } = self.library else {
+            return Ok(());
+        };
         match rounds {
             Some(Rounds::All) => {}
+            None if !may_be_estimator => {}
             Some(Rounds::Best) => {
                 // A tree has one more leaf than splits.
                 let (mut nodes, mut leaves) = (0, 0);

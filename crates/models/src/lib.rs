@@ -97,8 +97,10 @@ enum Library {
     XgBoost,
     /// With lists of categories that may be of one feature or of another.
     LightGbmUnpaired(Vec<Labels>),
-    /// With the marks of `XGBClassifier` or its kin.
-    XgBoostEstimator {
+    /// With attributes that bear on its scores.
+    XgBoostMarked {
+        /// Whether it has those of `XGBClassifier` or its kin.
+        may_be_estimator: bool,
         /// The number that stands for a missing value, or NaN.
         missing: f32,
         /// How many trees the rounds up to the best have, if there are more.
@@ -108,7 +110,7 @@ enum Library {
 
 impl Library {
     fn is_xgboost(&self) -> bool {
-        matches!(self, Self::XgBoost | Self::XgBoostEstimator { .. })
+        matches!(self, Self::XgBoost | Self::XgBoostMarked { .. })
     }
 }
 

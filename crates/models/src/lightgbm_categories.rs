@@ -68,12 +68,12 @@ pub(crate) fn add_labels(features: &mut [Feature], infos: &str, rest: &str) -> R
         return Ok(Library::LightGbm);
     };
     let labels = lists.iter().map(|list| read_labels(list)).collect::<Result<Vec<_>>>()?;
-    // A number is never taken for a text, so a wrong pair with texts could not be called.
-    let rivals = |list: usize| if let Labels::Texts(_) = labels[list] { &[][..] } else { &seen[..] };
-    let is_its_own = |(list, &at): (usize, &usize)| {
-        let fit = |seen: &Seen| seen.last_code_among(lists[list].len());
-        let fits_as_well = |other: &Seen| matches!(other, Seen::Numbers { .. }) && fit(other) >= fit(&seen[at]);
-        fit(&seen[at]).is_some() && !rivals(list).iter().any(fits_as_well)
+    let is_its_own = |(list, &own): (usize, &usize)| {
+        let fit = |at: usize| seen[at].last_code_among(lists[list].len());
+        let is_full = |at: usize| fit(at) == Some(lists[list].len() as f64 - 1.0);
+        let is_rival = |at: usize| !declared.contains(&at) && fit(at).is_some() && (is_full(at) || !is_full(own));
+        // A number is never taken for a text, so a wrong pair with texts could not be called.
+        fit(own).is_some() && (matches!(labels[list], Labels::Texts(_)) || !(0..seen.len()).any(is_rival))
     };
     if !labels.is_empty() && (declared.len() != labels.len() || !declared.iter().enumerate().all(is_its_own)) {
         return Ok(Library::LightGbmUnpaired(labels));

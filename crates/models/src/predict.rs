@@ -85,7 +85,7 @@ impl Forest {
         match self.library {
             Library::LightGbm | Library::LightGbmUnpaired(_) if given.abs() <= TINY => 0.0,
             Library::LightGbm | Library::LightGbmUnpaired(_) => given,
-            Library::XgBoostEstimator { missing, .. } if given as f32 == missing => f64::NAN,
+            Library::XgBoostMarked { missing, .. } if given as f32 == missing => f64::NAN,
             // LightGBM cuts -0.5 to the code 0.
             _ if feature.labels.is_some() && (given as f32) < 0.0 => -1.0,
             _ => f64::from(given as f32),

@@ -181,7 +181,8 @@ fn as_json(text: &str) -> Cow<'_, str> {
 
 /// After early stopping, an estimator predicts with the rounds up to the best. A `Booster` uses all.
 fn library(attributes: &Attributes, trees_before: &[u32], per_round: u32, trees: usize) -> Result<Library> {
-    let Some(estimator) = &attributes.scikit_learn else { return Ok(Library::XgBoost) };
+    let (may_be_estimator, estimator) =
+        (attributes.scikit_learn.is_some(), attributes.scikit_learn.as_deref().unwrap_or("{}"));
     let Estimator { missing } = serde_json::from_str(&as_json(estimator)).map_err(damaged)?;
     let number = |text: &Option<String>| text.as_deref().map(str::parse::<u32>).transpose().map_err(damaged);
     let rounds = number(&attributes.best_iteration)?.map(|best| best.saturating_add(1));
@@ -189,7 +190,7 @@ fn library(attributes: &Attributes, trees_before: &[u32], per_round: u32, trees:
     let best_trees = listed.or(number(&attributes.best_ntree_limit)?).or(rounds.map(|it| it.saturating_mul(per_round)));
     Ok(match (missing.map_or(f32::NAN, |it| it.0), best_trees.filter(|&best| (best as usize) < trees)) {
         (missing, None) if missing.is_nan() => Library::XgBoost,
-        (missing, best_trees) => Library::XgBoostEstimator { missing, best_trees },
+        (missing, best_trees) => Library::XgBoostMarked { may_be_estimator, missing, best_trees },
     })
 }
 

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Basis, Captor, KeptTypes, Plans, Summary, Tuning, demand,
-    dry_run::{self, VettedPredicates},
+    dry_run::{self, InEdition, VettedPredicates},
     filters,
     pinning::{self, Pinning},
     reach::Reach,
@@ -260,7 +260,7 @@ impl Definition {
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
         Ok(Arc::new(Graph {
-            predicates: Arc::new(VettedPredicates(workflow.predicates(), Edition(self.edition))),
+            predicates: Arc::new(VettedPredicates(InEdition(workflow.predicates(), Edition(self.edition)))),
             ..graph
         }))
     }

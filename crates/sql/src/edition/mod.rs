@@ -11,7 +11,7 @@ mod typed;
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, Graph, Node};
+use baton_plan::{Expr, Graph, Node, Relation};
 
 use self::syntax::Context;
 use crate::{
@@ -48,7 +48,8 @@ impl Edition {
         }
         let declared = Vec::from_iter(sections.functions.iter().map(|(function, _)| &*function.name));
         let has_such = |node: &Node| {
-            node.schema.fields().iter().any(|field| retypes_constants(field.data_type()))
+            matches!(node.relation, Relation::Values(_) | Relation::Union(_))
+                && node.schema.fields().iter().any(|field| retypes_constants(field.data_type()))
                 || node.relation.exprs().iter().any(|expr| expr.any(&|part| retypes_constants(&part.data_type)))
         };
         let context = Context { declared: &declared, retypes_constants: graph.nodes.iter().any(has_such) };

@@ -178,7 +178,9 @@ fn state_rows(
     table: usize,
     rows: &StateRows,
 ) -> Result<Result<Bytes, String>, Vec<Diagnostic>> {
-    let graph = compile(&definition.parse()?, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
+    let (workflow, edition) = (definition.parse()?, baton_sql::Edition(definition.edition));
+    let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
+    graph.predicates = Arc::new(super::InEdition(workflow.predicates(), edition));
     Ok(rows.check(&graph, table).map_err(|cause| format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())))
 }
 
