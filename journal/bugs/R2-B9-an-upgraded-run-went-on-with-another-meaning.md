@@ -25,7 +25,8 @@ those with `to_date`, `regexp_match`, a `CASE` that gives `'0'`, `SIMILAR TO` an
 fleet of two machines waits until both are upgraded. The gate builds the release before.
 
 **The review of this fix** found the first lists too short: 33 unchanged functions paused a run of a42355aa, and `ifnull` or `lpad(code, 5, '0')` one of fc3fce1. They
-were frozen and listed. It also found that `amend` accepted a rule that then paused the run, which is refused.
+were frozen and listed. It also found that `amend` accepted a rule that then paused the run, which is refused; and that the fix for F3
+changed the rows of a stored fork whose frozen rules still differ between versions, which pauses.
 
 **What was not built.** An upgraded run could prove itself, by computing its saved versions again and comparing their digest. That needs no list, but
 an endless run has no first version left to begin from, and a stream's old batches may be gone. Those are the runs that cannot be waited out.

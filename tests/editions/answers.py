@@ -7,6 +7,7 @@ python -m editions.answers compare           writes the lists of those to which 
 import hashlib
 import json
 import lzma
+import re
 import sys
 import tempfile
 from pathlib import Path
@@ -33,7 +34,8 @@ def answers(engine, expressions):
 
 
 def described(column):
-    return f"{column.type} {column.to_pylist()!r}"
+    # The type of a map has its column's name.
+    return re.sub(r" \('v\d+'\)", "", str(column.type)) + repr(column.to_pylist())
 
 
 def answers_by_expression(engine, expressions):

@@ -123,3 +123,25 @@ def test_a_rule_that_would_pause_an_upgraded_run_is_refused(fleet):
         fleet.wait_for_version(run, 1)
         upgrade(fleet, fleet.workers)
         assert "may have changed" in fleet.command("amend", run, "--state", f"rules={rows}", check=False).stderr
+
+
+def test_a_fork_that_is_amid_the_versions_of_its_frozen_rules_pauses(fleet):
+    def write(name, feedback):
+        (path := fleet.folder / name).write_text(f"""
+            inputs: {{today: "days/{{iteration}}/"}}
+            loop: {{iterations: 9, in_flight: 3}}
+            state:
+              rules: {{start: "SELECT 1 AS rule_id, 'true' AS predicate, 1 AS weight"{feedback}}}
+              score: {{start: SELECT 0 AS total, next: SELECT sum(rule_score(rules)) FROM codes}}
+            steps: {{codes: SELECT code FROM today}}""")
+        return path
+
+    with fleet:
+        feed(fleet, 1, 2, 3)
+        growing = write("parent.yaml", ', next: "SELECT rule_id, predicate, weight + 1 FROM rules"')
+        parent = fleet.submit(growing, fleet.folder / "data")
+        fleet.wait_for_version(parent, 3)
+        fork = fleet.command("fork", parent, "--at", 2, "--file", write("fork.yaml", "")).stdout.strip()
+        fleet.wait_for_version(fork, 3)
+        upgrade(fleet, fleet.workers)
+        fleet.wait_for_pause(fork, "another version of a rule set")

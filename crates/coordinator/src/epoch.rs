@@ -167,7 +167,7 @@ impl Coordinating<'_> {
         let began = Instant::now();
         let (executor, holdings) = self.start_worker_group(start).await?;
         let halt = |cause: String| Outcome::RetryableFailure(self.rank, RetryableFailure::Halted(cause));
-        submission.check_types(&executor.plan.graph).map_err(|cause| halt(cause.to_string()))?;
+        submission.check_continuation(&executor.plan.graph, &head).map_err(|cause| halt(cause.to_string()))?;
         let start_time = began.elapsed();
         let (recovery, split_pool) = (timings.recovery(&executor), &self.loop_end.split_pool);
         let work =

@@ -12,6 +12,8 @@ pub(super) fn admit(edition: Edition, input: &InputPath, pinned: &Snapshot) -> R
     admit_options(edition, input, pinned)?;
     let (since, kind) = match &input.spec.service {
         Some(Service::Kafka(_)) => (1, "the topic"),
+        // A column in doubt is of a type that this edition reads or compares otherwise, such as an address.
+        Some(Service::Postgres(_)) if !pinned.doubts.is_empty() => (2, "the PostgreSQL table"),
         Some(Service::Postgres(_)) => (1, "the PostgreSQL table"),
         Some(Service::Run { .. }) => (1, "the run's table"),
         Some(Service::Iceberg(_)) | None if pinned.table.is_some() && !pinned.is_plain_table() => (2, "the lake table"),

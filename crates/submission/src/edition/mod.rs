@@ -6,8 +6,11 @@
 mod inputs;
 
 use baton_columns::ipc;
-use baton_plan::Graph;
-use baton_protocol::view::{Diagnostic, EmptyTables};
+use baton_plan::{Graph, Relation};
+use baton_protocol::{
+    checkpoint::Head,
+    view::{Diagnostic, EmptyTables},
+};
 use baton_sql::{Edition, Workflow};
 
 use crate::{Definition, NoPlan, Submission};
@@ -26,13 +29,27 @@ impl Definition {
 }
 
 impl Submission {
-    /// What is saved with other types than those that the run was accepted with could never be read.
-    pub fn check_types(&self, graph: &Graph) -> Result<(), NoPlan> {
-        match with_other_types(&self.columns, graph) {
-            Some(table) => Err(NoPlan::OtherRelease(format!("`{table}` would get other types"))),
-            None => Ok(()),
+    /// Whether this release, which has made this `graph`, may go on from the checkpoint `head`.
+    pub fn check_continuation(&self, graph: &Graph, head: &Head) -> Result<(), NoPlan> {
+        // What is saved with other types than those that the run was accepted with could never be read.
+        if let Some(table) = with_other_types(&self.columns, graph) {
+            return Err(NoPlan::OtherRelease(format!("`{table}` would get other types")));
         }
+        let is_fork_of_edition_1 = self.inheritance.head.is_some() && self.inheritance.parent.is_none();
+        if is_fork_of_edition_1 && applies_frozen_rules_that_differ(graph, head) {
+            return Err(NoPlan::OtherRelease("its `next` would apply another version of a rule set".into()));
+        }
+        Ok(())
     }
+}
+
+/// Edition 1 took all versions of a rule set without a `next` for equal, and so did not apply the newest.
+fn applies_frozen_rules_that_differ(graph: &Graph, head: &Head) -> bool {
+    graph.nodes.iter().flat_map(|node| node.relation.rule_calls()).any(|call| {
+        call.is_newest
+            && graph.nodes[graph.state[call.state].next].relation == Relation::NewestState(call.state)
+            && head.pending.iter().any(|state| state.get(call.state) != head.pending[0].get(call.state))
+    })
 }
 
 fn with_other_types<'a>(accepted: &'a EmptyTables, graph: &Graph) -> Option<&'a str> {
