@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
     access::{Clearance, Sources},
-    delivery::{ADDED_COLUMNS, variable},
+    delivery::{is_written_by_runs, variable},
     view::{Read, Refusal},
 };
 use baton_submission::Captor;
@@ -132,8 +132,8 @@ impl Capturing<'_> {
         };
         let earlier = self.tables.iter().find(|(other, _)| other == table).and_then(|(_, earlier)| earlier.as_deref());
         let (columns, doubts) = reading.open(&table.table, earlier).await?;
-        let is_delivered_to = ADDED_COLUMNS.iter().all(|name| columns.index_of(name).is_ok());
-        if is_delivered_to && self.worker.clearance.is_limited() {
+        // This comes before any row, which an error might quote.
+        if is_written_by_runs(|name| columns.index_of(name).is_ok()) && self.worker.clearance.is_limited() {
             let cause =
                 "holds the rows of runs, which may have read data that is restricted to groups that you are not in";
             return Err(Refusal::Forbidden(format!("{} {cause}; read a view of it, or the run itself", table.table)));

@@ -1,13 +1,12 @@
 //! Fixes a run's inputs anew, for its coordinator. That derives one submission from another, as a fork does.
 
-use baton_connectors::{File, Snapshot};
+use baton_connectors::Snapshot;
 use baton_coordinator::{RefreshRequest, Refreshed, inherited_refreshes};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest, Version,
     access::Sources,
     checkpoint::{FileName, RunKey},
-    delivery::ADDED_COLUMNS,
     provenance::RefreshedInput,
     record::RunRecord,
     refreshes::{Refresh, Refreshes},
@@ -71,9 +70,8 @@ impl Worker {
         // A scratch run copies only what it cannot read otherwise.
         let most_bytes = if holder == run { parts.coordinator.tuning.copied_input_bytes } else { 0 };
         self.copy_inputs_up_to(&mut submission, holder, most_bytes).await?;
-        // A run whose table it reads may have come to read more since.
-        let mut real_places = sources.inherited().clone();
-        real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
+        // No client's rights are at hand, so the run closes to those who may not read what its inputs have come to hold.
+        let real_places = sources.inherited().clone();
         Ok(Refreshed { refreshes: self.list_refresh(record, (&submission, &graph), &due, version).await?, real_places })
     }
 
@@ -110,7 +108,7 @@ impl Worker {
         let descent = Descent { kinship: Kinship::Refresh, base: version - 1, refresh: refresh.into() };
         let (mut submission, summary, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
-        pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
+        pairs.try_for_each(|(input, (old, new))| check_same_run(&input.name, input.spec.service.as_ref(), old, new))?;
         if submission.columns != previous.columns || check_fit(graph, &*self.graph_of(&submission).await?, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";
@@ -196,18 +194,13 @@ fn without_data(Diagnostic { line, cause, .. }: &Diagnostic) -> String {
     }
 }
 
-/// No client's rights are at hand, so an input must still be what those were checked for at submission.
-fn check_source(name: &str, service: Option<&Service>, old: &Snapshot, new: &Snapshot) -> Result<(), Refusal> {
+/// An id may pass to another run.
+fn check_same_run(name: &str, service: Option<&Service>, old: &Snapshot, new: &Snapshot) -> Result<(), Refusal> {
     let uid = |snapshot: &Snapshot| snapshot.table.as_ref().map(|table| table.id.clone());
-    let is_delivered_to = |snapshot: &Snapshot| ADDED_COLUMNS.iter().all(|it| snapshot.schema().index_of(it).is_ok());
-    let cause = match service {
+    match service {
         Some(Service::Run { id, .. }) if uid(old) != uid(new) => {
-            format!("run {id} was deleted, and another has its id")
+            Err(Refusal::Invalid(format!("input `{name}`: run {id} was deleted, and another has its id")))
         }
-        Some(Service::Postgres(_)) if is_delivered_to(new) && !is_delivered_to(old) => {
-            "it now holds the rows of runs".into()
-        }
-        _ => return Ok(()),
-    };
-    Err(Refusal::Invalid(format!("input `{name}`: {cause}")))
+        _ => Ok(()),
+    }
 }

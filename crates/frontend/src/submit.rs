@@ -4,7 +4,6 @@ use std::pin::pin;
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Entry, run_errors};
-use baton_connectors::File;
 use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
 use baton_inputs::DataRoot;
 use baton_protocol::{
@@ -110,7 +109,6 @@ impl Worker {
             .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
         let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref());
         record.note_command(quote.command);
-        record.real_places.add(submission.inputs.iter().flat_map(|input| &input.files).filter_map(File::real_place));
         self.check_access(&record)?;
         Ok(record)
     }

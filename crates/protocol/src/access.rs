@@ -4,8 +4,8 @@
 //! groups. A run's record names its [`Sources`], and each request is judged by the restrictions that hold at that
 //! moment. So a change of them applies to old runs too.
 //!
-//! A submission is judged by names, and `baton-connectors` sees to it that no symbolic link gives a restricted file a name
-//! that is not restricted. A link that was read before the restriction shows in the run's [`RealPlaces`].
+//! A submission is judged first by names, and `baton-connectors` sees to it that no symbolic link gives a restricted file a
+//! name that is not restricted. It is judged again by its [`RealPlaces`], as links, logs and catalogs lead to them.
 
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
@@ -20,6 +20,8 @@ use crate::{
 /// The most connections that one run reads from.
 pub(crate) const MAX_READ_CONNECTIONS: usize = 16;
 const SYNTHETIC: &str = "synthetic:";
+/// The place of rows that may have come from any folder, bucket or connection. Every other place is within it.
+pub const ANYWHERE: &str = "";
 
 /// For each name, the moment up to which the tokens that were made for it are revoked, in milliseconds since 1970.
 pub type Revocations = std::collections::BTreeMap<String, u64>;
@@ -60,7 +62,7 @@ pub struct Sources {
     /// The connections that it has read from, or a run whose table it reads.
     #[serde(default)]
     pub(crate) connections: BTreeSet<String>,
-    /// What those runs have read.
+    /// Where its rows have come from, if `paths` do not show that. It includes what those runs have read.
     #[serde(default)]
     pub(crate) inherited: RealPlaces,
 }
@@ -94,6 +96,17 @@ impl Clearance {
         sources.check_size()
     }
 
+    /// Notes that the rows of an `input` come from these `places`, if the client may read them. A refusal names none, as a
+    /// path may hold a partition's value.
+    pub fn add_places(&self, sources: &mut Sources, input: &str, places: &BTreeSet<&str>) -> Result<(), Refusal> {
+        if !places.iter().all(|place| self.may_read_at(Path::new(place))) {
+            let cause = "has data that is restricted to groups that you are not in";
+            return Err(Refusal::Forbidden(format!("input `{input}` {cause}")));
+        }
+        sources.inherited.add(places);
+        Ok(())
+    }
+
     /// Whether the client may read a run with these sources.
     pub fn may_read(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
         let Restrictions { data, connections } = &*self.restrictions;
@@ -101,11 +114,10 @@ impl Clearance {
             let mut known = data.iter().chain(connections);
             known.find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
         };
-        let places = || real_places.iter().chain(sources.inherited.iter());
-        let applies = |it: &Restriction| it.applies_to(sources) || places().any(|place| it.overlaps(place));
         self.groups.is_none()
             || (sources.restricted_by.iter().all(is_known_and_met)
-                && data.iter().all(|it| self.meets(it) || !applies(it))
+                && data.iter().all(|it| self.meets(it) || !it.applies_to(sources))
+                && real_places.iter().chain(sources.inherited.iter()).all(|place| self.may_read_at(place))
                 && sources.connections.iter().all(|name| self.check_connection(name).is_ok()))
     }
 
@@ -118,6 +130,13 @@ impl Clearance {
     pub fn check_connection(&self, name: &str) -> Result<(), Refusal> {
         let mut applying = self.restrictions.connections.iter().filter(|it| it.name == name);
         applying.try_for_each(|it| self.require(it, "the connection"))
+    }
+
+    fn may_read_at(&self, place: &Path) -> bool {
+        match place == Path::new(ANYWHERE) {
+            true => !self.is_limited(),
+            false => self.restrictions.data.iter().all(|it| self.meets(it) || !it.overlaps(place)),
+        }
     }
 
     fn meets(&self, restriction: &Restriction) -> bool {
@@ -138,7 +157,7 @@ impl Sources {
         self.take_in(&Self { paths: Vec::new(), ..other.clone() }, &RealPlaces::default())
     }
 
-    /// What the runs whose tables it reads have read.
+    /// Where its rows have come from, if the paths of its inputs do not show that.
     pub fn inherited(&self) -> &RealPlaces {
         &self.inherited
     }

@@ -24,6 +24,11 @@ pub const PROGRESS_TABLE: &str = "baton_progress";
 /// The columns that come ahead of a sink's own in its table.
 pub const ADDED_COLUMNS: [&str; 4] = ["_run", "_uid", "_version", "_row"];
 
+/// Whether a table is one that runs deliver to, or the [`PROGRESS_TABLE`]. That goes by its columns, as it may have many names.
+pub fn is_written_by_runs(has_column: impl Fn(&str) -> bool) -> bool {
+    [ADDED_COLUMNS, ["uid", "connection", "run", "version"]].into_iter().any(|names| names.into_iter().all(&has_column))
+}
+
 /// Whether `name` can be a connection's. It is part of an environment variable, and of a session's name.
 pub fn is_valid_connection(name: &str) -> bool {
     (1..=24).contains(&name.len()) && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))

@@ -8,14 +8,15 @@ use std::{future::ready, mem::take};
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_inputs::{DataRoot, InputScope, Origin, Surveyed, pin_input, survey_input};
 use baton_protocol::{
-    access::Sources,
     codec,
     view::{Diagnostic, Refusal},
 };
 use baton_sql::InputPath;
 use futures::{FutureExt, StreamExt, stream};
 
-use crate::{Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach};
+use crate::{
+    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach, sources::Cleared,
+};
 
 const INPUTS_AT_ONCE: usize = 8;
 
@@ -31,16 +32,21 @@ pub(crate) async fn survey(
     inherited: impl Fn(usize) -> Option<Surveyed>,
     table_bytes: u64,
     mut captor: impl Captor,
-    sources: &mut Sources,
+    cleared: &mut Cleared,
 ) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<(InputScope, Origin)>), Refusal> {
     let mut surveys = Vec::new();
     for (position, input) in paths.iter().enumerate() {
         surveys.push(if let Some(surveyed) = inherited(position) {
             ready(Ok(surveyed)).left_future()
         } else if input.spec.is_captured() {
-            let snapshot = captor.capture(&input.spec, sources).await.map_err(|refusal| uncaptured(input, refusal))?;
+            let snapshot = captor
+                .capture(&input.spec, &mut cleared.sources)
+                .await
+                .map_err(|refusal| uncaptured(input, refusal))?;
             let scope = InputScope { path: input.spec.path.clone(), ..InputScope::default() };
             ready(Ok((snapshot, scope, Origin::Here))).left_future()
+        } else if let Err(error) = cleared.locate(root, input).await? {
+            ready(Err(error)).left_future()
         } else {
             survey_input(root, &input.spec).right_future()
         });
@@ -51,6 +57,7 @@ pub(crate) async fn survey(
     let (mut snapshots, mut scopes) = (Vec::new(), Vec::new());
     while let Some(surveyed) = surveys.next().await {
         if let Ok((snapshot, scope, origin)) = &surveyed {
+            cleared.add(&paths[snapshots.len()], snapshot)?;
             room.take(&paths[snapshots.len()], snapshot)?;
             scopes.push((scope.clone(), *origin));
         }
@@ -79,6 +86,7 @@ impl Pinning<'_> {
         inputs: &mut [PinnedInput],
         scopes: Vec<(InputScope, Origin)>,
         summary: Summary,
+        cleared: &mut Cleared,
     ) -> Result<Summary, Refusal> {
         let (checked, mut pins) = (as_compiled(definition), Vec::new());
         for (position, (input, (scope, origin))) in inputs.iter_mut().zip(scopes).enumerate() {
@@ -102,6 +110,7 @@ impl Pinning<'_> {
         while let Some((position, pin)) = pins.next().await {
             let (input, snapshot) = (&mut inputs[position], &mut definition.inputs[position]);
             (*snapshot, input.scope) = pin?;
+            cleared.add(&self.paths[position], snapshot)?;
             room.take(&self.paths[position], snapshot)?;
             (input.pruned, input.files) = take(&mut snapshot.files).into_iter().partition(File::is_pruned);
         }

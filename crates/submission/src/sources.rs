@@ -1,12 +1,17 @@
 //! What a submission reads, and whether its client may.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
-use baton_connectors::{InputSpec, Snapshot};
+use baton_connectors::{File, InputError, InputSpec, Snapshot};
+use baton_inputs::DataRoot;
 use baton_protocol::{
-    access::{Clearance, Sources},
+    access::{ANYWHERE, Clearance, Sources},
+    delivery::is_written_by_runs,
     view::Refusal,
 };
 use baton_sql::InputPath;
+use baton_types::Service;
 
 /// Reads the inputs that are not files, for one client.
 #[async_trait]
@@ -24,11 +29,44 @@ pub trait Captor: Send {
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal>;
 }
 
-/// This comes before any input is looked at, as even a diagnostic would tell of its columns.
-pub(crate) fn cleared(clearance: &Clearance, data: &str, inputs: &[InputPath]) -> Result<Sources, Refusal> {
-    let paths = inputs.iter().filter(|input| input.spec.service.is_none()).map(|input| input.spec.path.clone());
-    let mut sources = clearance.sources(data, &Vec::from_iter(paths))?;
-    let mut connections = inputs.iter().filter_map(|input| input.spec.service.as_ref()?.connection());
-    connections.try_for_each(|name| clearance.add_connection(&mut sources, name))?;
-    Ok(sources)
+/// The sources of a submission so far, all of which its client may read.
+pub(crate) struct Cleared {
+    clearance: Clearance,
+    pub sources: Sources,
+}
+
+impl Cleared {
+    /// This comes before any input is looked at, as even a diagnostic would tell of its columns.
+    pub fn by_names(clearance: &Clearance, data: &str, inputs: &[InputPath]) -> Result<Self, Refusal> {
+        let paths = inputs.iter().filter(|input| input.spec.service.is_none()).map(|input| input.spec.path.clone());
+        let mut sources = clearance.sources(data, &Vec::from_iter(paths))?;
+        let mut connections = inputs.iter().filter_map(|input| input.spec.service.as_ref()?.connection());
+        connections.try_for_each(|name| clearance.add_connection(&mut sources, name))?;
+        Ok(Self { clearance: clearance.clone(), sources })
+    }
+
+    /// The same for a table whose place only its catalog knows. The inner error is the input's own.
+    pub async fn locate(&mut self, root: DataRoot<'_>, input: &InputPath) -> Result<Result<(), InputError>, Refusal> {
+        let Some(Service::Iceberg(table)) = input.spec.service.clone() else { return Ok(Ok(())) };
+        let path = input.spec.path.clone();
+        let places = match root.with(move |_| baton_connectors::places_in_catalog(&table, &path)).await {
+            Ok(places) => places,
+            Err(error) => return Ok(Err(error)),
+        };
+        self.clearance.add_places(&mut self.sources, &input.name, &places.iter().map(String::as_str).collect()).map(Ok)
+    }
+
+    /// Every snapshot passes here before anything is made of it. Files count that are pruned, as their names and statistics show.
+    pub fn add(&mut self, input: &InputPath, snapshot: &Snapshot) -> Result<(), Refusal> {
+        let places = match &input.spec.service {
+            None | Some(Service::Iceberg(_)) => snapshot.files.iter().filter_map(File::real_place).collect(),
+            Some(Service::Postgres(_)) => {
+                let columns = snapshot.schema();
+                BTreeSet::from_iter(is_written_by_runs(|name| columns.index_of(name).is_ok()).then_some(ANYWHERE))
+            }
+            // A topic has only its connection, and a run's sources are added with its [capture](Captor::capture).
+            Some(Service::Kafka(_) | Service::Run { .. }) => BTreeSet::new(),
+        };
+        self.clearance.add_places(&mut self.sources, &input.name, &places)
+    }
 }

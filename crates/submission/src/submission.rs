@@ -29,6 +29,7 @@ use crate::{
     filters,
     pinning::{self, Pinning},
     reach::Reach,
+    sources::Cleared,
 };
 
 /// Checks a workflow against the inputs under the data root, as a submission would. `look_at` surveys one.
@@ -298,11 +299,11 @@ impl Submission {
         let mut settings = basis.as_ref().map(|basis| basis.settings(&needs.defaults)).unwrap_or_default();
         settings.extend(request.params.clone());
         let (params, mut paths) = (needs.params(&settings)?, needs.paths);
-        let mut sources = crate::sources::cleared(captor.clearance(), &request.data, &paths)?;
+        let mut cleared = Cleared::by_names(captor.clearance(), &request.data, &paths)?;
         let root = DataRoot { inputs, name: &request.data, turn };
         let inherited = match &basis {
             Some(basis) => {
-                sources.add(basis.sources)?;
+                cleared.sources.add(basis.sources)?;
                 let old = plans.needs(turn, &basis.parent.definition.workflow).await?.paths;
                 basis.inherited(root, &old, &paths).await?
             }
@@ -320,7 +321,7 @@ impl Submission {
         }
         let edition = captor.edition().await?;
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
-        let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut sources).await?;
+        let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
         let earlier =
             Vec::from_iter((0..paths.len()).map(|at| parent?.inputs.get(at).filter(|_| inherited[at].is_none())));
         let pins = pins.into_iter().enumerate().map(|(at, pin)| pin?.following(earlier[at], &paths[at].spec)).collect();
@@ -337,7 +338,7 @@ impl Submission {
         }
         basis.iter().for_each(|basis| basis.keep_pins(&mut reaches, &summary, &inherited));
         let pinning = Pinning { plans, root, paths: &paths, earlier: &earlier, reaches: &reaches, table_bytes };
-        let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary).await?;
+        let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary, &mut cleared).await?;
         definition.drop_values(&summary);
 
         let Summary { rows, footprint_bytes, .. } = summary;
@@ -357,6 +358,6 @@ impl Submission {
             nonce,
         };
         basis.iter().for_each(|basis| basis.finish(&mut submission, &inherited));
-        Ok((submission, summary, sources))
+        Ok((submission, summary, cleared.sources))
     }
 }

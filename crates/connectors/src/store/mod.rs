@@ -68,6 +68,11 @@ pub(crate) trait Store: Send + Sync {
         Ok(None)
     }
 
+    /// Where each of the `files` of the table at `path` is, if a link leads to it. None is opened, and none need exist.
+    fn real_places(&self, _path: &str, files: &[File]) -> Result<Vec<Option<String>>> {
+        Ok(vec![None; files.len()])
+    }
+
     /// Whether the pinned file at `path` is gone for good, although opening it has only said that it is missing. Its
     /// `neighbours` are files that were there with it.
     fn is_removed(&self, _path: &str, _neighbours: &[String]) -> Result<bool> {

@@ -80,24 +80,38 @@ fn newest_metadata(store: &dyn Store, folder: &str, spec: &InputSpec) -> Result<
     Ok(Some(join(folder, &hint::follow(String::from_utf8_lossy(&hint).trim(), &names, spec)?)))
 }
 
+/// The names of the folder of a table in a REST catalog. No file is read for this. Messages call the table `path`.
+pub fn places_in_catalog(table: &ConnectedTable, path: &str) -> Result<Vec<String>> {
+    in_own_store(&places::plain(rest::load(table, path)?.location()), path, names_of_root)
+}
+
 /// Finds the `files` of a table in a REST catalog. Its own folder takes the place of the data root.
 pub(crate) fn survey_in_catalog(table: &ConnectedTable, spec: &InputSpec, files: &mut Vec<File>) -> Result<Survey> {
     let metadata = rest::load(table, &spec.path)?;
     let root = std::sync::Arc::<str>::from(places::plain(metadata.location()));
-    let unknown = || InputError::path(&spec.path, format!("is at {root}, which is neither a folder nor in S3"));
-    let source =
-        (root.starts_with('/') || root.starts_with("s3://")).then(|| source::open(&root)).ok_or_else(unknown)??;
     let metadata = baton_sandbox::catch_panic(|| serde_json::to_vec(&metadata).ok()).ok().flatten();
-    let metadata = metadata.ok_or_else(|| InputError::damaged(&spec.path, replay::IMPOSSIBLE))?;
+    let metadata = metadata.ok_or_else(|| InputError::damaged(&spec.path, replay::IMPOSSIBLE));
     let survey;
-    (*files, survey) = survey_from(source.store().ok_or_else(unknown)?, Metadata::Given(metadata), spec)?;
+    (*files, survey) = in_own_store(&root, &spec.path, |store| survey_from(store, Metadata::Given(metadata?), spec))?;
     files.iter_mut().for_each(|file| file.part.root = Some(root.clone()));
     Ok(survey)
 }
 
+fn in_own_store<T>(root: &str, path: &str, work: impl FnOnce(&dyn Store) -> Result<T>) -> Result<T> {
+    let unknown = || InputError::path(path, format!("is at {root}, which is neither a folder nor in S3"));
+    let source =
+        (root.starts_with('/') || root.starts_with("s3://")).then(|| source::open(root)).ok_or_else(unknown)??;
+    work(source.store().ok_or_else(unknown)?)
+}
+
+/// The last is where it really is.
+fn names_of_root(store: &dyn Store) -> Result<Vec<String>> {
+    Ok(store.locations("")?.iter().map(|location| places::plain(&(store.top() + location))).collect())
+}
+
 fn survey_from(store: &dyn Store, metadata: Metadata, spec: &InputSpec) -> Result<(Vec<File>, Survey)> {
     let (path, is_remote) = (&spec.path, store.is_remote());
-    let roots = Vec::from_iter(store.locations("")?.iter().map(|location| places::plain(&(store.top() + location))));
+    let roots = names_of_root(store)?;
     let real_root = roots.last().expect("a root is somewhere").clone();
     let request =
         Request { path: path.clone(), metadata, snapshot: spec.version, filter: spec.filter.clone(), roots, is_remote };

@@ -3,6 +3,8 @@
 pub(crate) mod pins;
 mod sandboxed;
 
+use std::path::Path;
+
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use baton_sandbox::Task;
 use bytes::Bytes;
@@ -79,8 +81,9 @@ pub(super) fn replay<Request: Serialize + Send, Outcome: DeserializeOwned + Send
 impl Replayed {
     /// The manifest and the columns of the table at `path`.
     pub fn survey(self, store: &dyn Store, path: &str) -> Result<(Vec<File>, Survey)> {
-        let Self { table, schema, mapping, files } = self;
+        let Self { table, schema, mapping, mut files } = self;
         ListedBytes::default().add(path, &files)?;
+        follow_links(store, path, &mut files)?;
         let stored = schema.fields().iter().zip(mapping.stored.iter().flatten());
         let stored = Vec::from_iter(stored.map(|(field, it)| Field::new(&it.name, field.data_type().clone(), true)));
         let survey = Survey::new(Schema::new(stored), estimate_rows(&files));
@@ -91,6 +94,15 @@ impl Replayed {
         let survey = format::parquet::with_guesses(survey, &format::Opener::Store(store), &ends);
         Ok((files, Survey { schema: schema.as_ref().clone(), mapping, table: Some(table), ..survey }))
     }
+}
+
+/// A log does not show that a link leads a partition or a file out of the table's folder.
+fn follow_links(store: &dyn Store, path: &str, files: &mut [File]) -> Result<()> {
+    for (real, file) in store.real_places(path, files)?.into_iter().zip(files) {
+        let is_news = |real: &String| file.real_place().is_none_or(|known| !Path::new(real).starts_with(known));
+        file.real_place = real.filter(is_news).or(file.real_place.take());
+    }
+    Ok(())
 }
 
 /// All of a file that the log consists of, or refers to.

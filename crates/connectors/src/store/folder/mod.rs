@@ -2,6 +2,7 @@
 
 mod absence;
 mod digests;
+mod links;
 mod listed_file;
 mod local_file;
 mod mount;
@@ -108,6 +109,14 @@ impl Store for Folder {
     fn real_place(&self, path: &str) -> Result<Option<String>> {
         let real = self.locations(path)?.pop().map(|location| format!("/{location}"));
         Ok(real.filter(|real| Path::new(real) != self.0.join(path)))
+    }
+
+    fn real_places(&self, path: &str, files: &[File]) -> Result<Vec<Option<String>>> {
+        let places = parallel::map(&Vec::from_iter(files.chunks(NAMES_PER_CALL)), 1, |files| {
+            let files = Vec::from_iter(files.iter().map(|file| file.path.clone()));
+            mount::call(&self.0, path, 0, move |root, path| links::real_places(root, path, &files))
+        });
+        Ok(places.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
     fn is_removed(&self, path: &str, neighbours: &[String]) -> Result<bool> {

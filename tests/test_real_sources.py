@@ -1,0 +1,127 @@
+"""Rights go by where a run's rows really come from, whatever its workflow calls them."""
+
+import shutil
+
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+from pyiceberg.catalog.rest import RestCatalog
+
+from harness import baton
+from harness.postgres import Postgres
+from harness.seaweed import IcebergCatalog
+from harness.secured import SecuredCluster
+from harness.small_runs import SmallRuns
+from lake.conftest import Lake
+from lake.test_iceberg import create, newest, store_options
+
+ROWS = pa.table({"informant": ["Joe", "Eve"], "unit": ["motor", "siu"]})
+REFUSED = "restricted to groups"
+
+
+def reading(source, query="SELECT * FROM t", **sink):
+    parts = {"inputs": {"t": source}, "loop": {"iterations": 2}, "steps": {"s": query}}
+    return parts | {"sinks": {"out": {"from": "s"} | sink}}
+
+
+def table(name, connection="claims"):
+    return {"postgres": {"connection": connection, "table": name}}
+
+
+def people(cluster, folder):
+    """An insider and an outsider. Their data root holds no restricted folder."""
+    (root := cluster.data / "open").mkdir(exist_ok=True)
+    return [SmallRuns(it, folder, root) for it in (cluster.analyst("ann", "--groups", "siu"), cluster.analyst("bob"))]
+
+
+def refusal(runs, workflow):
+    return runs.refusal("submit", runs.file(workflow), "--data", runs.root)
+
+
+@pytest.mark.parametrize("restricted", ["data", "postgres"])
+def test_a_run_over_what_runs_have_delivered_is_only_for_those_whom_no_restriction_binds(restricted, tmp_path):
+    (tmp_path / "data/siu").mkdir(parents=True)
+    options = f"--restrict-{restricted}", f"{tmp_path}/data/siu=siu" if restricted == "data" else "cases=siu"
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        insider, outsider = people(cluster, tmp_path)
+        database.query("CREATE TABLE plain AS SELECT 1 AS n")
+        first = insider.finish(reading(table("plain"), **table("queue")))
+        outsider.cluster.command("status", first, "--follow")
+        for name in "queue", "baton_progress", "public.baton_progress":
+            run = insider.finish(reading(table(name), "SELECT count(*) AS n FROM t"))
+            for made in run, insider.fork(run, 1), insider.finish(reading({"run": run, "table": "sinks/out"})):
+                assert REFUSED in outsider.refusal("status", made)
+
+
+def test_the_progress_of_deliveries_is_refused_like_their_rows(tmp_path):
+    options = "--restrict-postgres", "cases=siu"
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        insider, outsider = people(cluster, tmp_path)
+        insider.put("open/a.parquet", ROWS)
+        insider.cluster.command("status", insider.submit(reading("a.parquet", **table("queue"))), "--follow")
+        for name in "baton_progress", "public.baton_progress":
+            assert REFUSED in refusal(outsider, reading(table(name)))
+
+
+def test_a_run_closes_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_path):
+    options = "--restrict-postgres", "cases=siu"
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        insider, outsider = people(cluster, tmp_path)
+        database.query("CREATE TABLE queue AS SELECT 1 AS n")
+        inputs = {"t": table("queue") | {"refresh": 1}, "days": "days/{iteration}/"}
+        outsider.batch(1, {"day": [1]}, "open/days")
+        run = outsider.submit(reading(None, "SELECT n FROM t, days") | {"inputs": inputs, "loop": {"iterations": 3}})
+        outsider.cluster.wait_for_version(run, 1)
+        database.query("ALTER TABLE queue ADD _run text, ADD _uid text, ADD _version bigint, ADD _row bigint")
+        for day in 2, 3:
+            outsider.batch(day, {"day": [day]}, "open/days")
+        ended = insider.cluster.wait_for_status(
+            run, "its end", lambda it: it["phase"] == "finished" or "of runs" in (it["reason"] or "")
+        )
+        assert ended["phase"] == "finished" and REFUSED in outsider.refusal("status", run)
+
+
+def test_an_open_catalog_tells_nothing_of_a_table_in_a_restricted_place(tmp_path):
+    with IcebergCatalog(tmp_path) as server:
+        address = server.create_warehouse()
+        catalog = RestCatalog("lake", uri=address, warehouse="s3://warehouse/", **store_options(server.environment))
+        catalog.create_namespace("core")
+        catalog.create_table("core.empty", ROWS.schema)
+        catalog.create_table("core.full", ROWS.schema).append(ROWS)
+        settings = {"BATON_ICEBERG_LAKE": f"{address}?warehouse=s3://warehouse/", **server.environment}
+        options = "--restrict-data", "s3://warehouse=siu"
+        with SecuredCluster(tmp_path, 2, *options, more_roots=["s3://warehouse"], **settings) as cluster:
+            insider, outsider = people(cluster, tmp_path)
+            for name in "core.full", "core.empty":
+                source = {"iceberg": {"connection": "lake", "table": name}}
+                pruned = reading(source, "SELECT * FROM t WHERE unit > 'z'")
+                for workflow in pruned, reading(source, "SELECT nope FROM t"), reading(source | {"version": 1}):
+                    assert REFUSED in (said := refusal(outsider, workflow)) and "informant" not in said
+                assert REFUSED in outsider.refusal("status", insider.finish(pruned))
+
+
+@pytest.mark.parametrize("format", ["delta", "iceberg"])
+@pytest.mark.parametrize("linked", ["**/unit=siu", "**/unit=siu/*.parquet"], ids=["partition", "file"])
+def test_a_table_is_restricted_with_the_place_that_a_link_in_it_leads_to(format, linked, tmp_path):
+    (tmp_path / "data/siu").mkdir(parents=True)
+    with SecuredCluster(tmp_path, 2) as cluster:
+        insider, outsider = people(cluster, tmp_path)
+        if format == "delta":
+            write_deltalake(insider.root / (source := "t"), ROWS, partition_by=["unit"])
+        else:
+            (lake := Lake(cluster, tmp_path)).root = insider.root
+            made = create(lake, ROWS[:1])
+            made.update_spec().add_identity("unit").commit()
+            made.append(ROWS[1:])
+            source = newest(made)
+        [link] = insider.root.glob(linked)
+        link.symlink_to(shutil.move(link, cluster.data / "siu"))
+        workflows = reading(source), reading(source, "SELECT * FROM t WHERE unit = 'motor'")
+        runs = [outsider.finish(workflow) for workflow in workflows]
+        baton("down", "--dir", cluster.folder)
+        cluster.options += ["--restrict-data", f"{cluster.data}/siu=siu"]
+        cluster.up()
+        insider, outsider = people(cluster, tmp_path)
+        assert "Eve" in insider.column(runs[0], "informant")
+        for run, workflow in zip(runs, workflows, strict=True):
+            assert REFUSED in outsider.refusal("status", run) and REFUSED in refusal(outsider, workflow)
