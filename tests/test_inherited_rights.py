@@ -10,7 +10,7 @@ def test_a_fork_follows_a_later_restriction_of_the_connection_that_its_state_cam
     def workflow(source):
         return {"inputs": {"t": source}, "loop": {"iterations": 2}, "state": {"watched": {"start": "SELECT * FROM t"}}}
 
-    with Postgres() as database, SecuredCluster(tmp_path, 2, BATON_POSTGRES_CASES=database.url) as cluster:
+    with Postgres() as database, SecuredCluster(tmp_path, 2, **database.for_secured("cases")) as cluster:
         database.query("CREATE TABLE suspects AS SELECT text 'Eve' AS name")
         runs, outsider = SmallRuns(cluster.analyst("ann", "--groups", "siu"), tmp_path), cluster.token("bob")
         runs.put("open/a.parquet", {"name": ["Joe"]})

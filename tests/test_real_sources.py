@@ -42,7 +42,7 @@ def refusal(runs, workflow):
 def test_a_run_over_what_runs_have_delivered_is_only_for_those_whom_no_restriction_binds(restricted, tmp_path):
     (tmp_path / "data/siu").mkdir(parents=True)
     options = f"--restrict-{restricted}", f"{tmp_path}/data/siu=siu" if restricted == "data" else "cases=siu"
-    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, **database.for_secured("claims")) as cluster:
         insider, outsider = people(cluster, tmp_path)
         database.query("CREATE TABLE plain AS SELECT 1 AS n")
         first = insider.finish(reading(table("plain"), **table("queue")))
@@ -55,7 +55,7 @@ def test_a_run_over_what_runs_have_delivered_is_only_for_those_whom_no_restricti
 
 def test_the_progress_of_deliveries_is_refused_like_their_rows(tmp_path):
     options = "--restrict-postgres", "cases=siu"
-    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, **database.for_secured("claims")) as cluster:
         insider, outsider = people(cluster, tmp_path)
         insider.put("open/a.parquet", ROWS)
         insider.cluster.command("status", insider.submit(reading("a.parquet", **table("queue"))), "--follow")
@@ -65,7 +65,7 @@ def test_the_progress_of_deliveries_is_refused_like_their_rows(tmp_path):
 
 def test_a_run_closes_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_path):
     options = "--restrict-postgres", "cases=siu"
-    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, **database.for_secured("claims")) as cluster:
         insider, outsider = people(cluster, tmp_path)
         database.query("CREATE TABLE queue AS SELECT 1 AS n")
         inputs = {"t": table("queue") | {"refresh": 1}, "days": "days/{iteration}/"}

@@ -165,6 +165,11 @@ class Postgres:
                 finally:
                     pooler.kill()
 
+    def for_secured(self, *names):
+        """The variables with which a secured cluster delivers to it, and reads from it, under these names."""
+        urls = {f"BATON_POSTGRES_{name.upper()}": f"{self.url}?sslrootcert={self.authority}" for name in names}
+        return urls | {"BATON_READABLE_POSTGRES": ",".join(names)}
+
     def connect(self, user="baton", database="claims"):
         return psycopg.connect(host=str(self.folder), port=self.port, user=user, dbname=database, autocommit=True)
 

@@ -168,8 +168,7 @@ def test_rows_stay_with_those_who_may_use_their_connection(database, tmp_path):
         2,
         "--restrict-postgres",
         "claims=siu",
-        BATON_POSTGRES_CLAIMS=database.url,
-        BATON_POSTGRES_OPEN=database.url,
+        **database.for_secured("claims", "open"),
     ) as cluster:
         insider, outsider = (
             Lake(cluster.analyst("ann", "--groups", "siu"), tmp_path),

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, env, path::PathBuf, sync::OnceLock, time::Durat
 use anyhow::{Result, anyhow, bail};
 use baton_client::Identity;
 use baton_columns::{Kernels, simd::Level};
+use baton_delivery::{Connection, Trust};
 use baton_node::{CacheBudgets, Tuning};
 use baton_optimizer::{DisabledRules, Replanning};
 use baton_plan::Strategy;
@@ -92,6 +93,9 @@ pub struct Config {
         ("never", Replanning::Never), ("auto", Replanning::IfItPays), ("eagerly", Replanning::Eagerly),
     ]))]
     replan: Replanning,
+    /// The PostgreSQL connections, with commas between them, that inputs may read on a secured cluster
+    #[arg(long, env = "BATON_READABLE_POSTGRES", value_name = "NAMES", help_heading = NODES)]
+    readable_postgres: Option<String>,
     /// The URL in each `BATON_POSTGRES_<NAME>`, by the name that workflows use.
     #[arg(skip)]
     pub postgres: BTreeMap<String, String>,
@@ -218,8 +222,17 @@ pub fn refuse_unknown_variables(cli: &Command) -> Result<()> {
 impl Config {
     /// See the field.
     pub fn reference_machines(&self) -> Vec<String> {
-        let labels = self.reference_machines.iter().flat_map(|list| list.split(',')).map(str::trim);
-        labels.filter(|label| !label.is_empty()).map(String::from).collect()
+        words(&self.reference_machines).map(String::from).collect()
+    }
+
+    /// A worker's, to PostgreSQL.
+    pub fn connections(&self, is_secured: bool) -> Result<Vec<Connection>> {
+        let readable = Vec::from_iter(words(&self.readable_postgres).map(str::to_lowercase));
+        let connection = |(name, url): (&String, &String)| {
+            let trust = if is_secured { Trust::Secured { is_readable: readable.contains(name) } } else { Trust::Open };
+            Ok(Connection::new(name, url, trust)?)
+        };
+        self.postgres.iter().map(connection).collect()
     }
 
     fn from_env() -> Result<Self> {
@@ -266,6 +279,11 @@ impl Config {
             ..defaults
         }
     }
+}
+
+/// Of a list with commas between them.
+fn words(list: &Option<String>) -> impl Iterator<Item = &str> {
+    list.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|word| !word.is_empty())
 }
 
 /// The variables that are set, and not empty.

@@ -4,7 +4,6 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use baton_api::Guard;
-use baton_delivery::Connection;
 use baton_host::{
     Host,
     crash::{Note, die_by, leave_notes},
@@ -154,13 +153,12 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
                 .await
                 .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?,
         };
-        let connections = config::get().postgres.iter().map(|(name, url)| Connection::new(name, url));
-        let connections = connections.collect::<Result<Vec<_>, _>>()?;
         let bound = listener.local_addr()?;
         let mut config = configure(&args, bound, trace);
         check_names(&config)?;
-        config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
         let credentials = args.exposure.credentials(&args.listen, &config.address)?;
+        let connections = config::get().connections(credentials.is_some())?;
+        config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
         let catalog = baton_catalog::connect(&args.catalog, credentials.as_deref())?;
         let (host, clients) = Host::real(&args.dir, listener, threads, credentials.clone())
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;

@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
-use baton_frontend::Readable;
-use baton_protocol::delivery::{is_valid_connection, variable};
+use async_trait::async_trait;
+use baton_frontend::{Readable, Reading};
+use baton_protocol::{
+    delivery::{is_valid_connection, variable},
+    view::Refusal,
+};
 
 use crate::sink::{KINDS, Sink};
 
@@ -13,6 +17,19 @@ pub struct Connection {
     /// Its place in [`KINDS`].
     pub(crate) kind: usize,
     pub(crate) sink: Arc<dyn Sink>,
+    trust: Trust,
+}
+
+/// What kind of cluster a connection serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    /// Whoever reaches it may do anything.
+    Open,
+    /// Its analysts do not have the role's password.
+    Secured {
+        /// Whether the operator lets them read through the connection, and not only deliver.
+        is_readable: bool,
+    },
 }
 
 /// A connection's variable cannot be used. This never quotes its value.
@@ -25,8 +42,8 @@ pub struct BadConnection {
 
 impl Connection {
     /// From the `url` in the variable `BATON_POSTGRES_<NAME>`. An argument would show in the list of processes.
-    pub fn new(name: &str, url: &str) -> Result<Self, BadConnection> {
-        Self::parse(name, url).map_err(|cause| BadConnection { variable: variable(name), cause })
+    pub fn new(name: &str, url: &str, trust: Trust) -> Result<Self, BadConnection> {
+        Self::parse(name, url, trust).map_err(|cause| BadConnection { variable: variable(name), cause })
     }
 
     /// The name that workflows use.
@@ -36,17 +53,31 @@ impl Connection {
 
     /// The way to its tables.
     pub fn readable(&self) -> Arc<dyn Readable> {
-        self.sink.clone()
+        match self.trust {
+            Trust::Open | Trust::Secured { is_readable: true } => self.sink.clone(),
+            Trust::Secured { is_readable: false } => Arc::new(OnlyForDelivery(self.name.clone())),
+        }
     }
 
-    fn parse(name: &str, url: &str) -> Result<Self, String> {
+    fn parse(name: &str, url: &str, trust: Trust) -> Result<Self, String> {
         if !is_valid_connection(name) {
             return Err("a connection's name is 1 to 24 letters, digits and underscores".into());
         }
         let Some(kind) = KINDS.iter().position(|kind| kind.schemes.iter().any(|scheme| url.starts_with(scheme))) else {
             return Err(format!("write {}", Vec::from_iter(KINDS.iter().map(|kind| kind.usage)).join("; or ")));
         };
-        Ok(Self { name: name.into(), kind, sink: (KINDS[kind].parse)(url)?.into() })
+        Ok(Self { name: name.into(), kind, sink: (KINDS[kind].parse)(url, trust != Trust::Open)?.into(), trust })
+    }
+}
+
+/// It has the connection's name.
+struct OnlyForDelivery(String);
+
+#[async_trait]
+impl Readable for OnlyForDelivery {
+    async fn begin(&self, _tables: &[&str]) -> Result<Box<dyn Reading>, Refusal> {
+        let advice = "an operator opens it for inputs by naming it in BATON_READABLE_POSTGRES";
+        Err(Refusal::Forbidden(format!("the connection `{}` is only for delivery; {advice}", self.0)))
     }
 }
 
@@ -55,6 +86,6 @@ fn a_bad_url_is_refused_and_not_quoted() {
     let bad =
         ["hunter2", "postgres://u:hunter2@h:port/d", "postgres://u:x?hunter2=1@h", "postgres://h?sslmode=hunter2"];
     for url in bad {
-        assert!(Connection::parse("queue", url).is_err_and(|cause| !cause.contains("hunter2")), "{url}");
+        assert!(Connection::parse("queue", url, Trust::Open).is_err_and(|cause| !cause.contains("hunter2")), "{url}");
     }
 }

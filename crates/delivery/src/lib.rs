@@ -40,6 +40,6 @@ mod sink;
 mod sink_writer;
 mod transaction;
 
-pub use connection::{BadConnection, Connection};
+pub use connection::{BadConnection, Connection, Trust};
 pub use lease::start;
 pub use sandboxed::ENCODE_TASK;

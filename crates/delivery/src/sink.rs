@@ -27,13 +27,15 @@ pub struct Kind {
     /// How to write such a URL.
     pub usage: &'static str,
     /// Reads a URL, and connects to nothing. An error must not quote the URL, which may hold a password.
-    pub parse: fn(url: &str) -> Result<Box<dyn Sink>, String>,
+    /// For a cluster that `is_secured`, the server must prove who it is, unless the URL says otherwise.
+    pub parse: Parse,
     /// Turns rows into the pieces that [`Session::append`] gets, and hands each to `emit`. It runs in a sandbox.
     pub encode: Encode,
     /// The exclusive or of a hash of each row in such a piece. So it does not depend on where the pieces are cut.
     pub digest: fn(&[u8]) -> u64,
 }
 
+type Parse = fn(url: &str, is_secured: bool) -> Result<Box<dyn Sink>, String>;
 type Encode = fn(&RecordBatch, &Origin, emit: fn(&[u8])) -> Result<(), ArrowError>;
 
 /// One database.

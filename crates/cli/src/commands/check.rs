@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use baton_connectors::{Capture, InputError, InputSpec, Snapshot};
-use baton_delivery::Connection;
+use baton_delivery::{Connection, Trust};
 use baton_plan::Graph;
 use baton_protocol::{delivery::variable, view::Refusal};
 use baton_types::{ConnectedTable, Service};
@@ -48,7 +48,7 @@ pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
 fn without_rows(spec: &InputSpec, ConnectedTable { connection, table }: &ConnectedTable) -> Result<Snapshot> {
     let url = crate::config::get().postgres.get(connection);
     let url = url.with_context(|| format!("set {} here too, or submit the workflow", variable(connection)))?;
-    let database = Connection::new(connection, url)?.readable();
+    let database = Connection::new(connection, url, Trust::Open)?.readable();
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let ask = || anyhow::Ok(runtime()?.block_on(async { database.begin(&[table]).await?.open(table, None).await })?);
     // This thread may be in a runtime already.

@@ -37,7 +37,7 @@ use crate::sink::{Kind, Result, RetryableFailure, Session, Sink};
 pub const KIND: Kind = Kind {
     schemes: &["postgres://", "postgresql://"],
     usage: "postgres://USER:PASSWORD@HOST:PORT/DATABASE, with odd characters as %XX",
-    parse: |url| Ok(Box::new(url::parse(url)?)),
+    parse: |url, is_secured| Ok(Box::new(url::parse(url, is_secured)?)),
     digest: receipts::digest,
     encode: rows::encode,
 };

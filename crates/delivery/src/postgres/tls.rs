@@ -23,10 +23,10 @@ pub(super) struct Tls {
 }
 
 impl Tls {
-    pub fn new(options: &mut Options) -> Result<Self, String> {
+    pub fn new(options: &mut Options, is_secured: bool) -> Result<Self, String> {
         let authorities = options.remove("sslrootcert");
         // libpq would go on in plain text if these authorities do not vouch for the server.
-        let default = if authorities.is_some() { "verify-full" } else { "prefer" };
+        let default = if is_secured || authorities.is_some() { "verify-full" } else { "prefer" };
         let sslmode = options.remove("sslmode").unwrap_or(default.into());
         let (mode, fallback) = match &*sslmode {
             "disable" => (SslMode::Disable, None),

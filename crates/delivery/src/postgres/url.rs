@@ -14,7 +14,7 @@ const WITHOUT_EFFECT: [&str; 6] =
 /// By name. Whoever acts on one removes it.
 pub(super) type Options = BTreeMap<String, String>;
 
-pub(super) fn parse(url: &str) -> Result<Postgres, String> {
+pub(super) fn parse(url: &str, is_secured: bool) -> Result<Postgres, String> {
     let (base, query) = url.split_once('?').unwrap_or((url, ""));
     let address: Config = base.parse().map_err(|_| malformed())?;
     // That `?` is a part of the password.
@@ -22,7 +22,7 @@ pub(super) fn parse(url: &str) -> Result<Postgres, String> {
         return Err(malformed());
     }
     let mut options = options(query)?;
-    let tls = Tls::new(&mut options)?;
+    let tls = Tls::new(&mut options, is_secured)?;
     if options.remove("gssencmode").is_some_and(|mode| !matches!(&*mode, "disable" | "prefer")) {
         return Err("`gssencmode` must be `disable` or `prefer`, as Baton encrypts only with TLS".into());
     }
@@ -80,7 +80,7 @@ fn last<'a, T>(all: &'a [T], first: &[T]) -> &'a [T] {
 
 #[test]
 fn options_mean_what_they_do_in_libpq() {
-    let hosts = |url: &str| parse(url).map(|database| database.hosts);
+    let hosts = |url: &str| parse(url, false).map(|database| database.hosts);
     let plain = hosts("postgres://u%40x:a%40b+@h1:7,h2:7/d").unwrap();
     assert_eq!((plain.len(), plain[1].get_password()), (2, Some(&b"a@b+"[..])));
     let spelled_out = "postgres://h0/d?host=h1,h2&port=6&port=7&user=u@x&password=a@b+&sslrootcert=\
