@@ -1,5 +1,6 @@
 """Each machine has a copy of its own of a Delta or Iceberg table, and a minority of them decides nothing."""
 
+import itertools
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -184,6 +185,28 @@ def test_a_shared_table_is_submitted_while_commits_keep_coming(tmp_path):
         finally:
             is_over.set()
         writer.result()
+
+
+def test_also_if_a_commit_falls_into_every_vote(tmp_path):
+    folder, is_over, versions = tmp_path / "run/data/t", Event(), itertools.count(1)
+
+    def keep_committing():
+        while not is_over.wait(0.002):
+            (draft := folder / "_delta_log/.tmp").write_text('{"commitInfo": {}}')
+            draft.rename(draft.with_name(f"{next(versions):020}.json"))
+
+    write_deltalake(folder, pa.table({"id": [7]}))
+    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
+        for version in itertools.islice(versions, 1000):
+            (folder / f"_delta_log/{version:020}.json").write_text('{"commitInfo": {}}')
+        DeltaTable(folder).create_checkpoint()
+        writer = pool.submit(keep_committing)
+        try:
+            run = fleet.submit(workflow(tmp_path, "sum(id)"), ROOT)
+        finally:
+            is_over.set()
+        writer.result()
+        assert total_of(fleet, run) == 7
 
 
 def test_the_main_job_over_a_stale_and_a_damaged_copy_outlasts_a_kill(claims, tmp_path):

@@ -6,7 +6,7 @@ import pytest
 
 from harness.command import TIMEOUT_S
 
-from .topics import now_ms, rows_of
+from .topics import Topic, now_ms, rows_of
 
 HOUR = 3_600_000
 
@@ -21,9 +21,37 @@ def outcome(cluster, topic, run):
 def test_records_dated_ahead_at_the_start_are_rejects_and_let_no_old_ones_in(cluster, topic):
     ahead = topic.now() + 2 * HOUR
     topic.send((0, 0), (1, ahead), (1, ahead), (2, -9), (2, ahead), (2, -8), (2, ahead), (2, 1), (2, -7))
-    rejects = [(1, 0), (1, 1), (2, 1), (2, 3)]
+    rejects = [(1, 0), (1, 1), (2, 3)]
     assert outcome(cluster, topic, topic.submit(cluster, 3, rejects=True)) == ([1, 8, 9], rejects)
     assert cluster.wait_for_phase(topic.submit(cluster, 3), "failed")["saved_version"] == 0
+
+
+def test_one_that_has_old_records_behind_it_is_old_itself(cluster, topic):
+    topic.send((0, -9 * HOUR), (0, 9000 * HOUR), (0, -8 * HOUR), (0, 0))
+    cluster.wait_for_phase(run := topic.submit(cluster, 1), "finished")
+    assert topic.output(cluster, run) == rows_of({4: 1})
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A1-records-dated-ahead-vanished.md")
+def test_but_not_one_that_has_only_a_late_record_behind_it(cluster, topic):
+    topic.start = now_ms()
+    topic.send((0, 2 * HOUR), (0, -1))
+    assert outcome(cluster, topic, topic.submit(cluster, 1, rejects=True))[1] == [(0, 0)]
+
+
+def test_late_records_behind_one_dated_ahead_are_rows_of_a_live_first_batch(cluster, broker, tmp_path):
+    # Nothing shows when the run has found its start. If the first late record is a row, it had.
+    for wait_s in (1, 4, 16):
+        topic = Topic(broker, tmp_path, 2)
+        topic.start, topic.every = now_ms(), 3000 * wait_s
+        run = topic.submit(cluster, 1, rejects=True)
+        time.sleep(wait_s)
+        topic.send((1, -60_000))
+        topic.send((0, 2 * HOUR), (0, -60_000), (0, -60_000))
+        was_in_time = topic.now() < topic.every
+        if 1 in (got := outcome(cluster, topic, run))[0] and was_in_time:
+            break
+    assert got == ([1, 3, 4], [(0, 0)])
 
 
 def test_nor_do_they_vanish_where_a_fork_begins_in_a_new_topic(cluster, broker, topic):
@@ -49,6 +77,19 @@ def test_a_from_whose_records_were_removed_is_refused_whatever_the_retention(rem
     assert "give a later `from`" in refused.stderr
 
 
+def test_an_emptied_partition_allows_a_from_after_its_last_record(cluster, broker, topic):
+    topic.send((0, 0), (1, -1))
+    broker.expire(topic.name, 1, before=1)
+    assert outcome(cluster, topic, topic.submit(cluster, 1, rejects=True)) == ([1], [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-kafka-an-emptied-partition-refused-any-past-from.md")
+def test_also_once_the_brokers_cannot_tell_the_date_of_that(cluster, broker, topic):
+    topic.send((1, -1), (1, 0))
+    broker.expire(topic.name, 1, before=1)
+    assert cluster.command("submit", topic.workflow(1), "--data", topic.folder, check=False).returncode == 0
+
+
 def after_an_outage(cluster, topic, records):
     """`records` is given a time that is over an hour ahead of the run's last batch, and no longer of the clock."""
     topic.start = now_ms() + 3000
@@ -68,6 +109,15 @@ def test_an_outage_does_not_let_a_record_dated_ahead_hold_back_its_partition(clu
         return (0, 0), (0, ahead), (0, ahead), (0, 1), (0, ahead), (0, 250), (1, ahead), (1, 2)
 
     assert after_an_outage(cluster, topic, records) == ([1, 4, 6, 8], [(0, 1), (0, 2), (0, 4), (1, 0)])
+
+
+def test_nor_does_a_late_record_make_rejects_of_those_before_it(cluster, topic):
+    assert after_an_outage(cluster, topic, lambda later: [(0, 0), (0, later), (0, later), (0, 1)]) == ([1], [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md")
+def test_not_even_of_a_single_one(cluster, topic):
+    assert after_an_outage(cluster, topic, lambda later: [(0, 0), (0, later), (0, 1)]) == ([1], [])
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A20-an-outage-decided-what-was-rejected.md")

@@ -121,13 +121,46 @@ def test_a_new_column_has_no_values_of_a_dropped_one_in_other_capitals(folder_la
     assert read(folder_lake, newest(table)) == rows(table.scan().to_arrow()) == [[("id", 1), ("score", None)]]
 
 
-def test_without_ids_and_a_mapping_a_name_counts_only_if_no_other_column_has_had_it(folder_lake):
+def test_without_ids_and_a_mapping_a_name_counts_only_if_it_has_never_changed(folder_lake):
     old = pa.table({"id": [1], "score": [90]})
     add_file(folder_lake, table := partitioned(folder_lake, old.schema, []), old)
+    assert read(folder_lake, newest(table)) == rows(old)
     table.update_schema().rename_column("score", "risk").commit()
-    assert read(folder_lake, newest(table)) == [[("id", 1), ("risk", 90)]]
+    assert "schema.name-mapping.default" in folder_lake.refusal(newest(table))
+    table.update_schema().delete_column("risk").commit()
     table.update_schema().add_column("score", LongType()).commit()
     assert "schema.name-mapping.default" in folder_lake.refusal(newest(table))
+
+
+def test_other_capitals_that_no_column_has_had_are_refused_in_a_file_without_ids(folder_lake):
+    table = partitioned(folder_lake, pa.schema({"id": pa.int64(), "score": pa.int64()}), [])
+    add_file(folder_lake, table, pa.table({"id": [1], "SCORE": [90]}))
+    assert "may or may not be `SCORE`" in folder_lake.refusal(newest(table))
+
+
+def test_a_data_dictionary_is_no_iceberg_table(lake, tmp_path):
+    for name in ("plain", "metadata"):
+        (tmp_path / "made" / name).mkdir(parents=True)
+    pq.write_table(want := pa.table({"id": [1]}), tmp_path / "made/plain/a.parquet")
+    (tmp_path / "made/metadata/claims.metadata.json").write_text("{}")
+    lake.put(tmp_path / "made", "all")
+    assert read(lake, "all/plain/") == rows(want)
+
+
+def test_credentials_may_be_for_one_prefix_of_the_data_root(seaweed, readers, tmp_path):
+    lake = Lake(readers, tmp_path, seaweed)
+    write_deltalake(tmp_path / "d", pa.table({"id": [1], "year": [2026]}), partition_by=["year"])
+    lake.put(tmp_path / "d", "ours/d")
+    lake.put(tmp_path / "d/year=2026", "ours/plain")
+
+    def policy(_, path):
+        is_denied = "prefix=" in path and f"prefix={lake.prefix}/ours/" not in unquote(path)
+        return (403, "AccessDenied") if is_denied else None
+
+    with Proxy(seaweed) as proxy:
+        proxy.fault, environment = policy, seaweed.environment | {"AWS_ENDPOINT": proxy.environment["AWS_ENDPOINT"]}
+        assert check(lake, "ours/plain/", **environment).returncode == 0
+        assert "is a Delta table" in check(lake, "ours/d/year=2026/", **environment).output
 
 
 def test_a_list_of_manifests_that_ends_after_its_header_is_no_empty_table(folder_lake, tmp_path):

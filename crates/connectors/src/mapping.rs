@@ -21,7 +21,8 @@ pub struct ColumnMapping {
 pub(crate) struct StoredColumn {
     /// It is empty if only its id can tell it from other columns.
     pub name: String,
-    /// Of an Iceberg table, every name that it may have in a file without ids. Capitals count only if there are any.
+    /// Of an Iceberg table, the other names that it may have in a file without ids. `name` is among them if that, in other
+    /// capitals, is known to mean another column.
     pub aliases: Vec<String>,
     /// Its Parquet field id, if that counts and not its name.
     pub id: Option<i64>,
@@ -32,9 +33,13 @@ pub(crate) struct StoredColumn {
 }
 
 impl StoredColumn {
-    fn has_one_plain_name(&self) -> bool {
-        let is_plain = self.name.is_ascii() && !self.name.is_empty() && self.aliases.is_empty();
-        is_plain && self.default.is_none() && self.children.iter().all(Self::has_one_plain_name)
+    pub fn has_namesake(&self) -> bool {
+        self.aliases.contains(&self.name)
+    }
+
+    /// In any file, editions 1 and 2 find the same values for such a column, or edition 2 refuses the file.
+    fn is_plain(&self) -> bool {
+        !self.has_namesake() && self.default.is_none() && self.children.iter().all(Self::is_plain)
     }
 }
 
@@ -48,7 +53,7 @@ impl Snapshot {
             (Some(value), field) => field.is_ok_and(|field| parse_as_delta(value, field.data_type()).is_some()),
         };
         let values = BTreeSet::from_iter(self.files.iter().flat_map(|file| &file.part.partition));
-        self.mapping.stored.iter().flatten().all(StoredColumn::has_one_plain_name) && values.into_iter().all(is_plain)
+        self.mapping.stored.iter().flatten().all(StoredColumn::is_plain) && values.into_iter().all(is_plain)
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DataRoot, Origin, Surveyed,
-    pin::{confirm, list_one, narrow},
+    pin::{confirm, list_one, narrow, pin_listed},
     view::Source,
 };
 
@@ -43,12 +43,25 @@ pub(crate) async fn survey(root: DataRoot<'_>, source: Source) -> Result<Surveye
                 own = list_one(root, &source).await;
                 if own.digest == voted {
                     return Err(error);
+                } else if let Some(surveyed) = survey_shared(root, &source).await {
+                    return Ok(surveyed);
                 }
+                own = list_one(root, &source).await;
             }
             surveyed => return surveyed,
         }
     }
     confirm(root, &source, own).await
+}
+
+/// The newest version of a Delta table that is being written to, if most machines see the very same log up to there. They
+/// then share it with this one, which therefore does not lag. No later commit disturbs this vote.
+async fn survey_shared(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> {
+    let table = pin_listed(root, source, Vec::new()).await.ok()?.table.filter(|table| table.format == "delta")?;
+    let mut source = source.clone();
+    source.spec.version = Some(table.version);
+    let surveyed = confirm(root, &source, list_one(root, &source).await).await;
+    surveyed.ok().filter(|(.., origin)| *origin == Origin::Here)
 }
 
 /// Prunes and pins the `snapshot` as most machines do.

@@ -84,8 +84,8 @@ pub(crate) trait Store: Send + Sync {
     fn locations(&self, path: &str) -> Result<Vec<String>>;
 
     /// Whether the folder at such a `location` holds a name that `is_wanted`, or else any name. It is an error if that
-    /// cannot be told, unless the folder is outside the data root and closed to this worker. An error names `path`, for
-    /// whose sake it is looked at.
+    /// cannot be told, unless the folder is closed to this worker and outside the data root, or outside the prefix that its
+    /// credentials are for. An error names `path`, for whose sake it is looked at.
     fn has_name_at(&self, path: &str, location: &str, is_wanted: Option<fn(&str) -> bool>) -> Result<bool>;
 
     /// Pins files that [need it](File::needs_digest) to their contents: all of each, unless it has a coverage.

@@ -107,16 +107,22 @@ impl Found<'_> {
         if stored.id.is_some() && ids.clone().any(|id| id.is_some()) {
             return Ok(ids.position(|id| id == stored.id));
         }
-        let mut names = self.meant.iter().map(|field| field.name());
-        let is_own = |name: &String| !name.is_empty() && (*name == stored.name || stored.aliases.contains(name));
-        match (names.clone().position(is_own), stored.name.is_empty()) {
-            (Some(_), true) => Err("may be another column of the same name, as the file has no field ids; \
-                                    give the table a `schema.name-mapping.default`"
-                .into()),
-            (None, false) if stored.aliases.is_empty() => {
-                Ok(names.position(|it| is_same_in_any_case(it, &stored.name)))
-            }
-            (exact, _) => Ok(exact),
+        let own = || stored.aliases.iter().chain([&stored.name]).filter(|name| !name.is_empty());
+        let find = |is_same: fn(&str, &str) -> bool| {
+            self.meant.iter().position(|field| own().any(|name| is_same(name, field.name())))
+        };
+        let exact = find(|one, other| one == other);
+        if stored.has_namesake() || (exact.is_some() && !stored.name.is_empty()) {
+            return Ok(exact);
+        }
+        let Some(similar) = find(is_same_in_any_case) else { return Ok(None) };
+        let name = self.meant[similar].name();
+        match stored.id {
+            Some(_) => Err(format!(
+                "may or may not be `{name}`, as the file has no field ids; name it in the table's `schema.name-mapping.default`"
+            )),
+            None if name.eq_ignore_ascii_case(&stored.name) => Ok(Some(similar)),
+            None => Err(format!("is spelled `{name}` in this file; use one spelling")),
         }
     }
 }

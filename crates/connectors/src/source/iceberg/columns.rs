@@ -52,12 +52,25 @@ fn default(value: &Literal, meant: &Type) -> Option<String> {
     text(&value, meant)
 }
 
-/// Every name that a field has had, and whether another has had any of them too.
+/// Every name that a field has had, and whether that leaves a doubt: it has had several, or another has had one of them too.
 fn names_so_far(table: &TableMetadata, id: i32) -> (Vec<String>, bool) {
     let names = BTreeSet::from_iter(table.schemas_iter().filter_map(|it| Some(&it.field_by_id(id)?.name)));
-    let paths = BTreeSet::from_iter(table.schemas_iter().filter_map(|it| it.name_by_field_id(id)));
+    let paths = paths_so_far(table, id);
     let mut owners = paths.iter().flat_map(|path| table.schemas_iter().filter_map(|it| it.field_id_by_name(path)));
-    (names.into_iter().cloned().collect(), owners.any(|owner| owner != id))
+    let is_ambiguous = names.len() > 1 || owners.any(|owner| owner != id);
+    (names.into_iter().cloned().collect(), is_ambiguous)
+}
+
+/// Whether another field has had its name in other capitals.
+fn has_namesake(table: &TableMetadata, id: i32) -> bool {
+    paths_so_far(table, id).into_iter().any(|path| {
+        let without = table.schemas_iter().filter(|it| it.field_id_by_name(path).is_none());
+        without.filter_map(|it| it.field_by_name_case_insensitive(path)).any(|other| other.id != id)
+    })
+}
+
+fn paths_so_far(table: &TableMetadata, id: i32) -> BTreeSet<&str> {
+    table.schemas_iter().filter_map(|it| it.name_by_field_id(id)).collect()
 }
 
 /// A column, and how the files name it. `siblings` is its level of the table's name mapping, for files that have no ids.
@@ -97,12 +110,15 @@ pub(super) fn column(
         other => return Err(format!("its column `{}` has the type {other}, which is not supported", field.name)),
     };
     // A column that the mapping leaves out is in no file without ids, even if one has a dropped column of that name.
-    let (aliases, is_ambiguous) = match mapped {
+    let (mut aliases, is_ambiguous) = match mapped {
         Some(own) => (own.map_or(&[][..], |it| it.names()).to_vec(), false),
         None => names_so_far(table, field.id),
     };
     let name = aliases.iter().find(|it| **it == field.name).or(aliases.last()).filter(|_| !is_ambiguous);
     let name = name.cloned().unwrap_or_default();
+    if !has_namesake(table, field.id) {
+        aliases.retain(|alias| *alias != name);
+    }
     let refusal = || format!("the default value of `{}` is of a kind that is not supported", field.name);
     let default = field.initial_default.as_ref().map(|it| default(it, &field.field_type).ok_or_else(refusal));
     let stored = StoredColumn { name, aliases, id: Some(field.id.into()), default: default.transpose()?, children };

@@ -38,6 +38,11 @@ pub(super) fn follow(hint: &str, names: &[String], InputSpec { path, version, ..
     }
 }
 
+/// Whether it is a name that Iceberg's writers give a metadata file. Other programs use the same ending.
+pub(super) fn is_numbered(name: &str) -> bool {
+    is_metadata(name) && committed_number(stem(name)).or(proposed_number(name)).is_some()
+}
+
 fn stem(name: &str) -> &str {
     name.trim_end_matches(".gz").trim_end_matches(".metadata.json").trim_end_matches(".gz")
 }

@@ -46,7 +46,7 @@ pub(super) fn is_at_location(store: &dyn Store, path: &str, location: &str) -> R
     // Manifests and their lists count too, so that a long listing can end early.
     let is_icebergs = |name: &str| match name.strip_suffix(".avro") {
         Some(stem) => stem.starts_with("snap-") || stem.rsplit_once("-m").is_some_and(|it| it.1.parse::<u32>().is_ok()),
-        None => is_metadata(name) || name == HINT,
+        None => hint::is_numbered(name) || name == HINT,
     };
     store.has_name_at(path, &join(location, METADATA), Some(is_icebergs))
 }

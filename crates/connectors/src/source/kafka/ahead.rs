@@ -2,7 +2,8 @@
 //! it in its partition would wait for its time.
 //!
 //! A record is dated ahead if it was there over an hour before its timestamp. Kafka does not keep when it came. So the
-//! evidence is a record behind it that is dated so early, which no outage changes, or else that it is still so early.
+//! evidence is that it is still so early, or else the records behind it that are dated so early. Those may as well have come
+//! late, so the reading wins by which fewer records are out of place.
 
 use std::{sync::Arc, time::Instant};
 
@@ -30,7 +31,7 @@ pub(super) struct Dated {
 /// What the last search behind a record of one partition has found.
 pub(super) enum Evidence {
     None,
-    /// The first record that was dated over an hour earlier.
+    /// The first of enough records that were dated over an hour earlier.
     Earlier(Dated),
     NothingBehind(Dated),
 }
@@ -59,7 +60,8 @@ impl Evidence {
     }
 }
 
-/// The first such record from an offset to the partition's end. A client has only one cursor for a partition, so this takes its own.
+/// The first such record from an offset on, if the partition has as many of them as there are others before that one.
+/// A client has only one cursor for a partition, so this takes its own.
 fn search(
     Cutting { topic, pinned, .. }: &Cutting,
     (partition, offset): (usize, i64),
@@ -68,13 +70,21 @@ fn search(
     let client = Arc::new(Client::new(topic, &TUNING)?);
     let end = client.edges(partition + 1, Offset::End)?[partition];
     let mut cursor = Cursor::open(&client, partition, offset).map_err(|code| client.explain(code))?;
-    let mut moved_at = Instant::now();
+    let (mut moved_at, mut first, mut unmatched) = (Instant::now(), None, 0_i64);
     while cursor.position < end {
         let place = (partition, cursor.position);
         let next = cursor.peek(GLANCE).map_err(|code| client.explain_fetch(code, &pinned.id, place))?;
         match next.map(|record| Dated { offset: record.offset, timestamp_ms: record.timestamp_ms }) {
-            Some(record) if is_wanted(&record) => return Ok(Some(record)),
-            Some(_) => {
+            Some(record) => {
+                if is_wanted(&record) {
+                    first.get_or_insert(record);
+                    unmatched -= 1;
+                    if unmatched <= 0 {
+                        return Ok(first);
+                    }
+                } else if first.is_none() {
+                    unmatched += 1;
+                }
                 cursor.advance();
                 moved_at = Instant::now();
             }

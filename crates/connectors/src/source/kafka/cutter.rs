@@ -128,7 +128,7 @@ impl<'a> Following<'a> {
         let mut this = Self { cutting, cuts, cursors, records: 0, fetcher, inquirer, described_ms: -1, ends };
         this.follow(starts)?;
         if this.cutting.previous.is_none() {
-            // This cut is thrown away. A fork's parent may not have come to the records dated ahead that it ends with.
+            // This cut is thrown away, but for the records dated ahead that it ends with: nothing shows those to be old.
             let cut = this.cut(this.cutting.version - 1)?;
             if cut.partitions.iter().any(|slice| slice.dated_ahead > 0) {
                 let starts = this.cursors.drain(..).map(|partition| partition.into_inner().with_ahead).collect();
@@ -191,8 +191,6 @@ impl<'a> Following<'a> {
     fn slice(&self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
         let Partition { cursor, next, with_ahead, evidence } = &mut *self.cursors[partition].lock();
         let mut slice = *next;
-        // No run has read what comes before the first batch.
-        let may_reject = until_ms > self.cutting.topic.from_ms;
         let mut moved_ms = now_ms();
         while !self.cuts.is_closed() {
             let now_ms = now_ms();
@@ -205,9 +203,7 @@ impl<'a> Following<'a> {
                 *with_ahead = Slice::empty(last.offset + 1, Some(last));
             }
             let code = match stop {
-                Ok(Stop::Later(record))
-                    if may_reject && evidence.is_ahead(&self.cutting, partition, record, until_ms)? =>
-                {
+                Ok(Stop::Later(record)) if evidence.is_ahead(&self.cutting, partition, record, until_ms)? => {
                     add(&mut slice, &cursor.peek(GLANCE).ok().flatten().expect("it has just been seen"), until_ms);
                     cursor.advance();
                     moved_ms = super::now_ms();

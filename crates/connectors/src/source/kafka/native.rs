@@ -13,6 +13,7 @@ use std::{
 
 use baton_sandbox::Supervisor;
 use rdkafka::{
+    TopicPartitionList,
     bindings::*,
     consumer::{BaseConsumer, Consumer},
     error::{KafkaError, RDKafkaErrorCode as Code},
@@ -93,6 +94,22 @@ impl Handle {
             check(rd_kafka_ConfigResource_error(topic))?;
             let entries = list(rd_kafka_ConfigResource_configs, topic).into_iter();
             Ok(entries.map(|it| (text(rd_kafka_ConfigEntry_name(it)), text(rd_kafka_ConfigEntry_value(it)))).collect())
+        }
+    }
+
+    /// The greatest timestamp in a partition's log, if that has any.
+    pub fn newest_ms(&self, partition: usize, limit: Duration) -> Result<Option<i64>, Code> {
+        let (queue, asked) = (self.queue()?, TopicPartitionList::new());
+        // SAFETY: as in `describe`. The new entry belongs to `asked`.
+        unsafe {
+            let entry = rd_kafka_topic_partition_list_add(asked.ptr(), self.name.as_ptr(), partition as i32);
+            (*entry).offset = rd_kafka_OffsetSpec_t::RD_KAFKA_OFFSET_SPEC_MAX_TIMESTAMP as i64;
+            rd_kafka_ListOffsets(self.consumer.client().native_ptr(), asked.ptr(), null(), queue.0);
+            let event = self.answer(&queue, limit)?;
+            let result = rd_kafka_event_ListOffsets_result(event.0);
+            let found = *list(rd_kafka_ListOffsets_result_infos, result).first().ok_or(Code::BadMessage)?;
+            check((*rd_kafka_ListOffsetsResultInfo_topic_partition(found)).err)?;
+            Ok(Some(rd_kafka_ListOffsetsResultInfo_timestamp(found)).filter(|time| *time >= 0))
         }
     }
 

@@ -68,8 +68,7 @@ pub(crate) fn decode(pinned: &PinnedSlice, wanted: Wanted) -> Result<Box<dyn Dec
     let (client, slice) = (pool::take(&topic, &pinned.topic_id)?, pinned.slice);
     let cursor = Approach::new(&client, pinned.partition, &slice)?.finish(&pinned.topic_id)?;
     let seen = Slice { end: slice.end, ..Slice::empty(slice.start, slice.after) };
-    let lead = if pinned.until_ms == topic.until_ms(1) { Lead::Unseen } else { Lead::Over };
-    Ok(Box::new(SliceReader { topic, pinned: pinned.clone(), wanted, fetching: Some((cursor, client)), seen, lead }))
+    Ok(Box::new(SliceReader { topic, pinned: pinned.clone(), wanted, fetching: Some((cursor, client)), seen }))
 }
 
 struct SliceReader {
@@ -79,16 +78,6 @@ struct SliceReader {
     /// Until all has been fetched.
     fetching: Option<(Cursor, Arc<Client>)>,
     seen: Slice,
-    lead: Lead,
-}
-
-/// The first batch may begin with a record that is dated ahead, and that was written long before `from`. The old records
-/// between that and the first ordinary one are no part of the input.
-#[derive(PartialEq)]
-enum Lead {
-    Unseen,
-    DatedAhead,
-    Over,
 }
 
 /// A record whose value is in a buffer.
@@ -131,16 +120,11 @@ impl SliceReader {
                 continue;
             };
             cutter::add(&mut self.seen, &record, until_ms);
-            let is_old = self.lead == Lead::DatedAhead && record.timestamp_ms < self.topic.from_ms;
-            let leads = is_old || (self.lead != Lead::Over && record.timestamp_ms >= until_ms);
-            self.lead = if leads { Lead::DatedAhead } else { Lead::Over };
-            if !is_old {
-                let value = record.value.map(|value| {
-                    values.extend_from_slice(value);
-                    values.len() - value.len()..values.len()
-                });
-                records.push(Fetched { offset: record.offset, timestamp_ms: record.timestamp_ms, value });
-            }
+            let value = record.value.map(|value| {
+                values.extend_from_slice(value);
+                values.len() - value.len()..values.len()
+            });
+            records.push(Fetched { offset: record.offset, timestamp_ms: record.timestamp_ms, value });
             cursor.advance();
             silent_since = None;
         }

@@ -6,7 +6,7 @@ use baton_types::Topic;
 use rdkafka::Offset;
 use serde::{Deserialize, Serialize};
 
-use super::{connection::Client, now_ms, reader::rejects_schema};
+use super::{connection::Client, now_ms, reader::rejects_schema, retries::patiently};
 use crate::{InputError, InputSpec, error::Result, source::Survey};
 
 /// A topic that is quiet now may not stay so, and a plan for no rows would suit it badly then.
@@ -41,10 +41,16 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
         Ok(found.into_iter().zip(&ends).map(|(found, end)| found.unwrap_or(*end)).collect())
     };
     let (first, oldest) = (offsets_at(topic.from_ms)?, client.edges(partitions, Offset::Beginning)?);
-    // The topic's retention proves nothing: it may have been shorter, and records can be deleted on request.
-    if let Some(partition) = (0..partitions).find(|&it| oldest[it] > 0 && first[it] <= oldest[it])
-        && !topic.begins_later
+    // The topic's retention proves nothing: it may have been shorter, and records can be deleted on request. But the
+    // brokers know the dates of deleted records for as long as they keep the segment.
+    let ended_before = |partition| {
+        let newest_ms = patiently(|limit| client.handle.newest_ms(partition, limit));
+        matches!(newest_ms, Ok(Some(newest_ms)) if newest_ms < topic.from_ms)
+    };
+    if !topic.begins_later
         && topic.from_ms < now_ms
+        && let Some(partition) =
+            (0..partitions).find(|&it| oldest[it] > 0 && first[it] <= oldest[it] && !ended_before(it))
     {
         let problem = format!(
             "may no longer have all records since `from`: those before offset {} of partition {partition} have expired; \

@@ -50,16 +50,27 @@ impl Snapshot {
     }
 }
 
-/// Another machine has the same only if it sees the very same log, with no commit more or less.
+/// Another machine has the same only if it sees the very same log, with no commit more or less. Of a Delta
+/// table, those after the `spec`'s version do not count.
 pub fn log_stamp(root: &str, spec: &InputSpec) -> Result<u128, InputError> {
-    in_store(root, &inside(&spec.path)?, |store, path| {
+    let version = spec.version;
+    in_store(root, &inside(&spec.path)?, move |store, path| {
         if iceberg::is_metadata(path) {
             return Ok(fingerprint(stat(store, path)?.revision));
         }
         let of_delta = join(path, delta::LOG);
-        let log = if store.exists(&of_delta)? { of_delta } else { join(path, iceberg::METADATA) };
+        let (log, last) =
+            if store.exists(&of_delta)? { (of_delta, version) } else { (join(path, iceberg::METADATA), None) };
         let Found::Folder(mut entries) = store.find(&log)? else { return Err(InputError::path(&log, "is no folder")) };
         entries.retain(|entry| !entry.is_folder && !entry.name.starts_with('.') && !entry.name.ends_with(".tmp"));
+        if let Some(last) = last {
+            let number = |name: &str| name.split('.').next()?.parse::<u64>().ok();
+            let is_needed = |name: &str| number(name).is_some_and(|number| number <= last);
+            // Without any file, all copies would have one stamp.
+            if entries.iter().any(|entry| is_needed(&entry.name)) {
+                entries.retain(|entry| is_needed(&entry.name));
+            }
+        }
         entries.sort_unstable();
         stamp(store, &Vec::from_iter(entries.iter().map(|entry| join(&log, &entry.name))))
     })

@@ -109,11 +109,11 @@ impl Store for Prefix {
             return Ok(false);
         }
         let (store, folder) = (self.store()?, parse_key(path, location)?);
-        let is_outside = !folder.prefix_matches(&self.key("")?);
         let look = || wait(has_name(store.clone(), folder.clone(), is_wanted));
-        // Credentials may be good for the data root alone. A policy says so every time.
+        // A policy refuses every time.
         match look().or_else(|error| if is_forbidden(&error) { look() } else { Err(error) }) {
-            Err(error) if is_absent(&error) || (is_outside && is_forbidden(&error)) => Ok(false),
+            Err(error) if is_absent(&error) => Ok(false),
+            Err(error) if is_forbidden(&error) && self.is_above_grant(path, location)? => Ok(false),
             found => found.map_err(|error| match request_error(path, &error) {
                 InputError::Denied { cause, .. } => {
                     InputError::denied(path, format!("it {}: {cause}", may_be_a_log(location)))
@@ -187,6 +187,18 @@ impl Prefix {
             }
             error => request_error(path, &error),
         })
+    }
+
+    /// Credentials may be good for the data root alone, or for a part of it that has `path`. Whether the folder that holds
+    /// `location` lies above that.
+    fn is_above_grant(&self, path: &str, location: &str) -> Result<bool> {
+        if !parse_key(path, location)?.prefix_matches(&self.key("")?) {
+            return Ok(true);
+        }
+        // This fails while the credentials are refused altogether.
+        self.list(path)?;
+        let (store, outer) = (self.store()?, parse_key(path, location.rsplit_once('/').map_or("", |it| it.0))?);
+        Ok(wait(async move { store.list_with_delimiter(Some(&outer)).await }).is_err_and(|error| is_forbidden(&error)))
     }
 
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
