@@ -10,7 +10,7 @@ for 45 s gave one row, as the record then held back its partition.
 **Cause.** The timestamp was compared with the clock at the moment of the cut.
 
 **Fix.** `kafka/ahead.rs`. A record within an hour of its batch's end, or of the submission, is never dated ahead. One
-beyond that is, if a record behind it is dated over an hour earlier and is not itself late. No outage changes either.
+beyond that is, if enough records behind it are dated over an hour earlier, and not before its batch. No outage changes either.
 
 What is left is a record beyond that hour with no such record behind it. It is rejected if it is over an hour ahead of
 the clock when it is cut, and is otherwise a row of the batch that it is dated in. No rule can do without the clock
@@ -22,8 +22,8 @@ late, or within an hour of it. A topic with `message.timestamp.type=LogAppendTim
 `test_quiet_hours_and_disorder_in_a_topics_past_make_no_rejects`.
 `test_nor_does_it_decide_about_one_that_is_the_last_of_its_partition` is expected to fail.
 
-**Cost.** A run that catches up reads a partition's backlog once more for each quiet hour in it. If a record then comes
-over an hour late, and is dated in that quiet time, those between the quiet time and it are taken to be dated ahead.
+**Cost.** A run that catches up reads a partition's backlog once more for each quiet hour in it. Late records
+[can pass for such evidence](R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md).
 
 **Attempts that failed.** On paper, to judge by the batch's end alone. That rejects every record that follows a quiet
 hour, whenever a run reads a topic's past.

@@ -18,4 +18,4 @@ never list is read as plain files. Nothing that they can see tells it from a pla
 
 **Test.** `tests/lake/test_lookups.py::test_a_listing_that_fails_is_not_one_without_a_log`.
 
-**Cost.** Workers must be allowed to list all of the data root, and not only its inputs.
+**Cost.** It first refused [credentials for one prefix](R2-N-lake-credentials-for-one-prefix-were-refused.md) of the data root.

@@ -15,5 +15,5 @@ in the past is refused.
 **Test.** `tests/kafka/test_positions.py::test_a_from_whose_records_were_removed_is_refused_whatever_the_retention`.
 
 **Cost.** While a partition is empty because all its records have expired, only a `from` that has yet to come is
-accepted. The brokers keep no date of what they have removed. For that reason too, a late record that is the oldest one
+accepted ([open](R2-N-kafka-an-emptied-partition-refused-any-past-from.md)). The brokers keep no date of what they have removed. For that reason too, a late record that is the oldest one
 left still vouches for those before it.

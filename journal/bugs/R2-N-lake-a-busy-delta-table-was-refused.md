@@ -1,0 +1,16 @@
+# A busy Delta table could not be submitted
+
+**State:** fixed.
+
+**Found by** the review of the fix for A7, which caused it.
+
+**How it showed.** Fifteen machines shared a log of 60,000 commits that got ten more a second. Every submission was refused, as they saw "different files".
+
+**Cause.** Each voter answered for its own newest version, so no commit might fall into a vote.
+
+**Fix.** After a vote that a commit has disturbed, the next is on one version. It counts only if most machines see the very same files of the log up to there,
+so a copy that lags still decides nothing.
+
+**Test.** `tests/faults/test_table_copies.py::test_also_if_a_commit_falls_into_every_vote`.
+
+**Cost.** That submission took 8 s on four busy cores, and 0.8 s with a42355aa. An Iceberg folder, and copies, still need one of eight votes without a commit.
