@@ -48,7 +48,7 @@ impl OldFiles {
 
     pub async fn set(&self, disk: &dyn Disk, files: Files) -> io::Result<()> {
         if self.0.lock().as_ref() != Some(&files) {
-            disk.write_durably(PATH, seal(&List(files.clone().into_iter().collect()))).await?;
+            disk.write_record(PATH, seal(&List(files.clone().into_iter().collect()))).await?;
             *self.0.lock() = Some(files);
         }
         Ok(())

@@ -21,11 +21,13 @@ use crate::{
     naming::Namings,
     pending_name::{self, PendingName},
     reads::Reads,
+    reserve::Reserve,
     spill::{self, SpillFiles},
 };
 
 const LOCK: &str = ".lock";
 const SPILL: &str = ".spill";
+const RESERVE: &str = ".reserve";
 const INCOMING: &str = ".incoming";
 
 #[derive(Clone)]
@@ -42,6 +44,7 @@ struct Files {
     failed_names: Mutex<Vec<PendingName>>,
     reads: Reads,
     spill: SpillFiles,
+    reserve: Reserve,
 }
 
 /// Creates a folder durably, and keeps other processes from claiming it while the returned file is open.
@@ -71,8 +74,9 @@ impl Folder {
         let lock = Mutex::new(claim_folder(root)?);
         let root = std::path::absolute(root)?;
         let spill = SpillFiles::new(root.join(SPILL));
+        let reserve = Reserve::new(root.join(RESERVE));
         let (layout, writes, namings, failed_names, reads) = Default::default();
-        let files = Files { root, spill, lock, layout, writes, namings, failed_names, reads };
+        let files = Files { root, spill, reserve, lock, layout, writes, namings, failed_names, reads };
         let incoming = files.root.join(INCOMING);
         for name in unless_absent(pending_name::left_in(&incoming, &files.root))?.into_iter().flatten() {
             files.take_back(&name)?;
@@ -120,12 +124,15 @@ impl Disk for Folder {
     }
 
     async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()> {
-        let fill = move |temporary: &Path| {
-            let mut file = File::create(temporary)?;
-            file.write_all(&contents)?;
-            file.sync_all()
-        };
-        self.at(path, |files, path| files.stage(fill, |temporary| files.move_in_durably(temporary, path))).await
+        self.at(path, move |files, path| {
+            files.write_durably(path, &contents, |file, bytes| files.reserve.check(file, bytes))
+        })
+        .await
+    }
+
+    async fn write_record(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        self.at(path, move |files, path| files.reserve.lend_to(|| files.write_durably(path, &contents, |_, _| Ok(()))))
+            .await
     }
 
     async fn probe(&self) {
@@ -199,6 +206,24 @@ impl Disk for Folder {
 impl Files {
     fn write(&self, path: &Path, fill: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         self.stage(fill, |temporary| self.move_in(temporary, path))
+    }
+
+    /// `check` says whether a file may grow by so many bytes.
+    fn write_durably(
+        &self,
+        path: &Path,
+        contents: &[u8],
+        check: impl Fn(&File, usize) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let fill = |temporary: &Path| {
+            let mut file = File::create(temporary)?;
+            check(&file, contents.len())?;
+            file.write_all(contents)?;
+            // Other writes may have counted on the same room.
+            check(&file, 0)?;
+            file.sync_all()
+        };
+        self.stage(fill, |temporary| self.move_in_durably(temporary, path))
     }
 
     /// Has a temporary file filled, and then moved into its place.

@@ -16,6 +16,7 @@ mod pool;
 mod port;
 mod reads;
 mod real;
+mod reserve;
 mod resident;
 mod shared;
 mod spill;
@@ -232,6 +233,10 @@ pub trait Disk: Send + Sync {
     /// once they are fsynced, so no one, and no later process, can read back bytes that the disk has failed to take.
     /// After [`stalled`] it may be either.
     async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()>;
+    /// The same, for the few records that it takes to delete a run. They may use room that other files must leave free.
+    async fn write_record(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        self.write_durably(path, contents).await
+    }
     /// Has the device take a byte, only to see whether it answers.
     async fn probe(&self) {}
     /// How large and how full the file system is, if it tells.

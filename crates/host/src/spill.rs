@@ -5,7 +5,7 @@ use std::{
     io,
     mem::MaybeUninit,
     os::{fd::AsRawFd, unix::fs::FileExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, LazyLock, mpsc},
     thread,
 };
@@ -21,7 +21,7 @@ const FILE_BYTES: u64 = 256 << 20;
 const OPEN_FILES: usize = 4;
 /// Only whole blocks can be given back to the file system.
 const BLOCK_BYTES: u64 = 4 << 10;
-/// This part of the disk is never spilled to, up to so many bytes.
+/// This part of the disk is never spilled to, up to so many bytes, so that every run can still save.
 const RESERVE_DIVISOR: u64 = 8;
 const MOST_RESERVE_BYTES: u64 = 1 << 30;
 
@@ -48,7 +48,7 @@ impl SpillFiles {
 
     pub fn write(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
         let extent = self.allocate(contents.len())?;
-        check_reserve(&extent.file, contents.len())?;
+        leave_free(&extent.file, contents.len(), RESERVE_DIVISOR, MOST_RESERVE_BYTES)?;
         extent.file.write_all_at(contents, extent.offset)?;
         Ok(Box::new(extent))
     }
@@ -57,11 +57,7 @@ impl SpillFiles {
         let mut open = self.open.lock();
         let (file, offset) = match open[0].take().filter(|(_, length)| *length < FILE_BYTES) {
             Some(filling) => filling,
-            None => {
-                let file = File::options().read(true).write(true).create(true).truncate(true).open(&self.path)?;
-                std::fs::remove_file(&self.path)?;
-                (Arc::new(file), 0)
-            }
+            None => (Arc::new(unnamed_file(&self.path)?), 0),
         };
         open[0] = Some((file.clone(), offset + (bytes as u64).next_multiple_of(BLOCK_BYTES)));
         open.rotate_left(1);
@@ -69,11 +65,16 @@ impl SpillFiles {
     }
 }
 
-/// Spilling leaves part of the disk free, so that every run can still save.
-fn check_reserve(file: &File, bytes: usize) -> io::Result<()> {
-    let is_low =
-        |disk: Space| disk.free_bytes < (disk.size_bytes / RESERVE_DIVISOR).min(MOST_RESERVE_BYTES) + bytes as u64;
-    if space(file)?.is_some_and(is_low) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+/// An empty file, which has this path only while it is being created.
+pub(crate) fn unnamed_file(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+    std::fs::remove_file(path).map(|()| file)
+}
+
+/// Fails unless so many more `bytes` in `file` leave one part in `divisor` of its disk free, or else `most_bytes`.
+pub(crate) fn leave_free(file: &File, bytes: usize, divisor: u64, most_bytes: u64) -> io::Result<()> {
+    let is_low = |disk: Space| disk.free_bytes < (disk.size_bytes / divisor).min(most_bytes) + bytes as u64;
+    if space(file)?.is_some_and(is_low) { Err(io::Error::from_raw_os_error(libc::ENOSPC)) } else { Ok(()) }
 }
 
 /// Of the file system that the file is on. Some give no size.

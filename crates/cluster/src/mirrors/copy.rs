@@ -86,7 +86,7 @@ impl Contents {
             bytes_of(&self.tail) - self.tail.get(REVOKED).into_iter().flatten().map(|it| it.len()).sum::<usize>();
         if bytes > TAIL_BYTES {
             let segment = Segment(self.path(self.segments), self.tail.clone());
-            disk.write_durably(&segment.0, in_place(bytes, || stored::seal(&segment))).await?;
+            disk.write_record(&segment.0, in_place(bytes, || stored::seal(&segment))).await?;
             (self.segments, self.bytes) = (self.segments + 1, self.bytes + bytes);
             self.tail.retain(|key, _| key == REVOKED);
         }
@@ -180,7 +180,7 @@ impl Files {
         self.is_synced = false;
         let file = HeadFile(self.writes + 1, head);
         let bytes = in_place(bytes_of(&file.1.contents.tail), || stored::seal(&file));
-        self.disk.write_durably(HEADS[file.0 % 2], bytes).await?;
+        self.disk.write_record(HEADS[file.0 % 2], bytes).await?;
         let former = std::mem::replace(&mut self.head, file.1);
         (self.is_synced, self.writes, self.is_in_both) = (true, file.0, false);
         if former.contents.id != self.head.contents.id && former.contents.segments > 0 {

@@ -191,6 +191,11 @@ impl Disk for Watched {
         self.0.call(call, async |disk, path| disk.write_durably(&path, contents).await).await
     }
 
+    async fn write_record(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        let call = (Kind::Sync, path, contents.len());
+        self.0.call(call, async |disk, path| disk.write_record(&path, contents).await).await
+    }
+
     async fn space(&self) -> Option<Space> {
         self.0.call((Kind::Look, ".", 0), async |disk, _| Ok(disk.space().await)).await.ok()?
     }
