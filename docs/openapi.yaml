@@ -360,6 +360,7 @@ paths:
       summary: Asks a worker to hand over its work and its copies. For an admin.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: life, in: query, schema: {type: integer}, description: "The process that is meant. Any other number, such as 0, is refused as `outdated`."}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -370,6 +371,7 @@ paths:
       description: While a recovery waits, the token must be made for it. The refusal says how.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: life, in: query, schema: {type: integer}, description: "The process that is meant. Any other number, such as 0, is refused as `outdated`."}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -556,7 +558,7 @@ components:
         unauthenticated: {type: string, description: 401. The token is missing or bad.}
         forbidden: {type: string, description: "403. Only the run's owner, an admin or certain groups may do that; or the request is from another site's page."}
         not_found: {type: string, description: 404. There is no such thing.}
-        outdated: {type: integer, description: "409. The request has not been carried out, as the id has had other orders. To go on, quote this number as `orders`."}
+        outdated: {type: integer, description: "409. The request has not been carried out, as the id has had other orders. To go on, quote this number as `orders`, or for a worker as `life`."}
         diagnostics: {type: array, items: {$ref: "#/components/schemas/Diagnostic"}, description: 422. The workflow has errors.}
         unavailable: {type: string, description: 503. This worker cannot answer now.}
     Diagnostic:

@@ -239,22 +239,30 @@ async fn workers(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<Worker
     Ok(Json(worker.workers().await?))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProcessQuery {
+    life: Option<u64>,
+}
+
 async fn drain(
     Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    query: Result<Query<ProcessQuery>, QueryRejection>,
 ) -> Answer<Json<()>> {
     caller.must_be_admin("drain a worker")?;
-    Ok(Json(worker.drain(&name).await?))
+    Ok(Json(worker.drain_process(&name, query?.life).await?))
 }
 
 async fn forget(
     Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    query: Result<Query<ProcessQuery>, QueryRejection>,
 ) -> Answer<Json<()>> {
     caller.must_be_admin("declare a worker gone")?;
-    Ok(Json(worker.forget(&name).await?))
+    Ok(Json(worker.forget_process(&name, query?.life).await?))
 }
 
 async fn whoami(Extension(caller): Extension<Caller>) -> Json<Value> {

@@ -188,12 +188,24 @@ impl Client {
 
     /// Asks a worker to hand over its work and its copies.
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
-        self.call(Request::new(Method::POST, &["v1", "workers", worker, "drain"])).await
+        self.order_worker(worker, "drain").await
     }
 
     /// Declares that a worker and its disk are gone for good.
     pub async fn forget(&self, worker: &str) -> Result<(), Error> {
-        self.call(Request::new(Method::POST, &["v1", "workers", worker, "forget"])).await
+        self.order_worker(worker, "forget").await
+    }
+
+    /// The order names the worker's process, which the first refusal tells. So no late copy of it touches a later one.
+    async fn order_worker(&self, worker: &str, verb: &str) -> Result<(), Error> {
+        let mut life = 0;
+        loop {
+            let query = vec![("life", life.to_string())];
+            match self.call(Request { query, ..Request::new(Method::POST, &["v1", "workers", worker, verb]) }).await {
+                Err(Error::Refused(Refusal::Outdated(current))) => life = current,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Who this client is to the cluster.

@@ -14,15 +14,20 @@ use baton_protocol::copies::{DURABLE_COPIES, Member};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use crate::{Registry, Reply, Request, fleet::member_key, mirrors::enrolment::enrol};
+use crate::{
+    Registry, Reply, Request,
+    fleet::{member_key, started_again},
+    mirrors::{enrolment::enrol, silence::LONG_SILENCE},
+};
 
-/// The entry of a worker that has not answered by then is believed.
+/// The entry of a worker that has not answered by then is believed, unless it has long been silent.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
 
 impl Registry {
     /// Lists a worker as asked to hand over its work and its files. Gives `false` if too few machines would stay.
-    pub async fn drain(&self, member: &Member) -> Result<bool, Unavailable> {
+    /// With a `life`, only that process is asked.
+    pub async fn drain(&self, member: &Member, life: Option<u64>) -> Result<bool, Unavailable> {
         loop {
             // An old list may count on machines that have left.
             self.gate.read(&[]).await?;
@@ -30,6 +35,9 @@ impl Registry {
             let (renewed, leaving) = tokio::join!(self.renew_entry(member), self.find_draining(member));
             renewed?;
             let (member, revision) = self.fleet.entry(member).await?;
+            if life.is_some_and(|life| life != member.life) {
+                return Err(started_again(&member.name));
+            }
             let staying = self.find_staying(&member, &leaving).await?;
             if self.catalog.era() != era {
                 continue;
@@ -50,7 +58,9 @@ impl Registry {
         except: &Member,
         leaving: &BTreeSet<String>,
     ) -> Result<Option<Vec<Condition>>, Unavailable> {
-        let stays = |it: &Member| !it.draining && !it.gone && it.name != except.name && !leaving.contains(&it.name);
+        // A small fleet strikes no one off, however long the silence.
+        let is_lost = |it: &Member| it.has_left() || self.fleet.silence_of(&it.name) > LONG_SILENCE;
+        let stays = |it: &Member| !it.draining && !is_lost(it) && it.name != except.name && !leaving.contains(&it.name);
         let members = self.fleet.read_all().await?;
         let mut others = Vec::from_iter(members.iter().filter(|it| stays(it)));
         others.sort_by_cached_key(|_| self.fleet.host.runtime.random());
@@ -85,7 +95,7 @@ impl Registry {
     /// The others that drain or are outside the cluster, whatever is listed. It asks no more once two machines have said that they stay.
     async fn find_draining(&self, except: &Member) -> BTreeSet<String> {
         let (members, mut draining, mut staying) = (self.fleet.known(), BTreeSet::new(), BTreeSet::new());
-        let others = members.iter().filter(|it| !it.gone && it.name != except.name);
+        let others = members.iter().filter(|it| !it.has_left() && it.name != except.name);
         let ask = async |member: &Member| (member.name.clone(), self.ask_process(member).await);
         let mut answers = stream::iter(Vec::from_iter(others.map(ask))).buffer_unordered(ASKED_AT_ONCE);
         let _ = timeout(ANSWER_TIMEOUT, async {

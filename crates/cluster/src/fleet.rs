@@ -67,7 +67,8 @@ pub struct Fleet {
     list_reads: SharedReads<Arc<[Member]>>,
     /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
-    suspects: Mutex<BTreeSet<String>>,
+    /// Since when each has answered no call.
+    suspects: Mutex<BTreeMap<String, Instant>>,
     /// When each last answered a call.
     answered_at: Mutex<BTreeMap<String, Instant>>,
     /// For [`Fleet::outsiders`]: whether each is one, and whether it is being asked.
@@ -103,6 +104,11 @@ pub(crate) fn find<'a>(members: &'a [Member], name: &str) -> Option<&'a Member> 
 
 pub(crate) fn member_key(name: &str) -> String {
     format!("{MEMBERS}{name}")
+}
+
+/// Ends an order that was meant for an earlier process of this name.
+pub(crate) fn started_again(name: &str) -> Unavailable {
+    Unavailable(format!("{name} has started again meanwhile"))
 }
 
 /// The first few of these names.
@@ -164,7 +170,7 @@ impl Fleet {
     /// Whether fewer than two machines have answered their last call.
     pub(crate) fn is_alone(&self) -> bool {
         let suspects = self.suspects.lock();
-        !self.known().iter().any(|it| !it.gone && it.machine != self.me.machine && !suspects.contains(&it.name))
+        !self.known().iter().any(|it| !it.gone && it.machine != self.me.machine && !suspects.contains_key(&it.name))
     }
 
     /// Whether a member on another machine answers now.
@@ -357,16 +363,16 @@ impl Fleet {
         self.catalog.swap(MEMBERS_CHANGED, roster, Default::default()).await.map(drop)
     }
 
-    /// This worker, as the catalog lists it.
-    async fn listing(&self) -> Result<Option<Member>, Unavailable> {
-        let entry = self.catalog.get(&member_key(&self.me.name)).await?;
+    /// A worker, as the catalog lists it.
+    async fn listing(&self, name: &str) -> Result<Option<Member>, Unavailable> {
+        let entry = self.catalog.get(&member_key(name)).await?;
         Ok(entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
     }
 
     /// Lists this worker again if the catalog has lost it, and keeps a request to drain. The entry also follows the
     /// failures of the whole machine, so that the next one is counted on from them, whichever worker has it.
     pub async fn stay_registered(&self) -> Result<(), Unavailable> {
-        let listed = self.listing().await?;
+        let listed = self.listing(&self.me.name).await?;
         self.observe_failures(&listed);
         let me = Member {
             failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
@@ -407,9 +413,18 @@ impl Fleet {
         self.change_roster().await.map(|()| true)
     }
 
-    /// Lists a worker as gone for good. If it is running after all, it soon undoes that.
-    pub async fn forget(&self, member: &Member) -> Result<(), Unavailable> {
-        self.register(&Member { gone: true, ..member.clone() }).await
+    /// The [`Member::life`] of the process that has this name now, or 0 if none is known.
+    pub async fn life_of(&self, name: &str) -> Result<u64, Unavailable> {
+        Ok(self.listing(name).await?.or_else(|| self.named(name)).map_or(0, |member| member.life))
+    }
+
+    /// Lists a worker as gone for good, unless it has another `life` by now. If it is running after all, it soon undoes that.
+    pub(crate) async fn forget(&self, member: &Member, life: Option<u64>) -> Result<(), Unavailable> {
+        let entry = |listed: Option<Member>| match listed {
+            Some(listed) if life.is_some_and(|life| life != listed.life) => listed,
+            listed => Member { gone: true, ..member.clone() }.in_place_of(listed),
+        };
+        self.rewrite(&member.name, entry).await
     }
 
     /// Has this worker listed as gone, now that it has handed everything over.
@@ -472,7 +487,12 @@ impl Fleet {
 
     /// Takes a worker to be dead, until it answers a call.
     pub fn suspect(&self, name: &str) {
-        self.suspects.lock().insert(name.into());
+        self.suspects.lock().entry(name.into()).or_insert_with(Instant::now);
+    }
+
+    /// For how long this worker's calls to another have been failing.
+    pub(crate) fn silence_of(&self, name: &str) -> Duration {
+        self.suspects.lock().get(name).map(Instant::elapsed).unwrap_or_default()
     }
 
     /// If so, whoever has just given this worker up for its silence is only cut off from it.
@@ -569,7 +589,7 @@ impl LocalStores for Fleet {
     }
 
     fn is_suspect(&self, member: &Member) -> bool {
-        self.suspects.lock().contains(&member.name)
+        self.suspects.lock().contains_key(&member.name)
     }
 
     async fn ask(&self, member: &Member, request: baton_store::Request) -> baton_store::Reply {

@@ -44,9 +44,9 @@ impl Membership {
 
     /// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog may wait for that
     /// worker without listing it.
-    pub async fn forget(&self, name: &str) -> Result<bool, Unavailable> {
+    pub async fn forget(&self, name: &str, life: Option<u64>) -> Result<bool, Unavailable> {
         let Registry { fleet, confirmer, .. } = &*self.registry;
-        let is_closed = enrolment::forget(fleet, confirmer, name).await?;
+        let is_closed = enrolment::forget(fleet, confirmer, name, life).await?;
         Ok(is_closed || (fleet.named(name).is_none() && rescue::forget(&self.registry, name).await?))
     }
 }

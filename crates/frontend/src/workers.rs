@@ -132,12 +132,18 @@ impl Worker {
 
     /// Asks a worker to hand over its work and its copies. [`WorkerStatus::drained`] says when it has.
     pub async fn drain(&self, name: &str) -> Result<(), Refusal> {
+        self.drain_process(name, None).await
+    }
+
+    /// The same, but with a `life` it is [`Refusal::Outdated`] for any other process of that name.
+    pub async fn drain_process(&self, name: &str, life: Option<u64>) -> Result<(), Refusal> {
         let fleet = &self.parts.fleet;
         let members = fleet.refresh().await.map_err(unavailable)?;
         let member = members.iter().find(|member| member.name == name);
         let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
         self.check_permission().await?;
-        if !self.parts.registry.drain(member).await.map_err(unavailable)? {
+        self.check_life(name, life).await?;
+        if !self.parts.registry.drain(member, life).await.map_err(unavailable)? {
             return Err(Refusal::Invalid(format!(
                 "without {name} there would be fewer than two machines; add one first"
             )));
@@ -148,9 +154,15 @@ impl Worker {
     /// Takes an operator's word that a worker and its disk are gone for good, so that no recovery of the catalog waits
     /// for it.
     pub async fn forget(&self, name: &str) -> Result<(), Refusal> {
+        self.forget_process(name, None).await
+    }
+
+    /// The same, with a `life` as for [`Worker::drain_process`].
+    pub async fn forget_process(&self, name: &str, life: Option<u64>) -> Result<(), Refusal> {
         let fleet = &self.parts.fleet;
         let members = fleet.refresh().await.map_err(unavailable)?;
         let member = members.iter().find(|member| member.name == name);
+        self.check_life(name, life).await?;
         // One that is cut off from the catalog, or cannot use its disk, can be in the way although it answers.
         if let Some(member) = member
             && matches!(fleet.call(member, &Request::CanMirror).await, Ok(Reply::Yes))
@@ -158,9 +170,16 @@ impl Worker {
             return Err(Refusal::Invalid(format!("{name} answers, so it is not gone; `baton drain` takes it away")));
         }
         self.check_permission().await?;
-        if !self.parts.membership.forget(name).await.map_err(unavailable)? && member.is_none() {
+        if !self.parts.membership.forget(name, life).await.map_err(unavailable)? && member.is_none() {
             return Err(Refusal::NotFound(format!("there is no worker {name}")));
         }
         Ok(())
+    }
+
+    /// A frozen node may carry out its copy of a request long after another has, when the worker has started again.
+    async fn check_life(&self, name: &str, life: Option<u64>) -> Result<(), Refusal> {
+        let Some(meant) = life else { return Ok(()) };
+        let life = self.parts.fleet.life_of(name).await.map_err(unavailable)?;
+        if life == meant { Ok(()) } else { Err(Refusal::Outdated(life)) }
     }
 }

@@ -353,6 +353,7 @@ pub enum Refusal {
     NotFound(String),
     /// A request quoted another count of orders than the id has had, which is this. It may be a late copy, such as of the
     /// submission of a run that has since been deleted. A client that still wants it carried out quotes this count.
+    /// For an order about a worker, the number is the `life` of its process.
     #[error("the id has had other orders, and its run may have been deleted; to go on, quote orders={0}")]
     Outdated(u64),
     /// This node cannot answer now. Another may, or this one later. A change may or may not have been made.

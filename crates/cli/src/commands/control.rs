@@ -1,8 +1,11 @@
 //! `pause`, `resume`, `cancel`, `drain` and `forget`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use baton_protocol::{
     copies::DURABLE_COPIES,
     view::{Control, WorkerStatus},
@@ -52,7 +55,7 @@ pub async fn control(OrderArgs { run, uid }: OrderArgs, control: Control, format
 pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
     let (client, name) = (args.cluster.client()?, &args.worker);
     client.drain(name).await?;
-    let mut said = None;
+    let (mut said, mut silent_since) = (None, None);
     loop {
         let workers = client.workers().await?;
         let worker = workers.iter().find(|worker| worker.name == *name).with_context(|| format!("{name} has left"))?;
@@ -60,6 +63,15 @@ pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
             let text = if worker.drained { "is drained, and can be stopped" } else { "is draining" };
             format.answer(worker, format_args!("{name} {text}"));
             return Ok(());
+        }
+        // Only the worker can say that it has handed over, and it may never return.
+        silent_since = (!worker.up).then(|| silent_since.unwrap_or_else(Instant::now));
+        if silent_since.is_some_and(|since| since.elapsed().as_secs() >= args.cluster.timeout) {
+            bail!(
+                "{name} has not answered for {} s. If it was drained or forgotten before, nothing is left to do. Otherwise \
+                 start it and drain it again, or `baton forget` it",
+                args.cluster.timeout
+            );
         }
         // A worker that has started again is listed afresh.
         if !worker.draining {
@@ -90,7 +102,8 @@ fn obstacle(draining: &WorkerStatus, workers: &[WorkerStatus]) -> String {
     if !draining.up {
         ", but it does not answer".into()
     } else if machines.len() < DURABLE_COPIES {
-        ", which needs two other machines to be up".into()
+        ", which needs two other machines to be up. To take the drain back, end this command and restart the worker"
+            .into()
     } else {
         draining.reason.as_ref().map_or_else(String::new, |reason| format!(", but {reason}"))
     }

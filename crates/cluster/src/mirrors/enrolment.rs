@@ -13,7 +13,7 @@ use super::{
     roster::members,
     state::{GATE, Look, Swaps, is_overtaken, restarted},
 };
-use crate::fleet::{Fleet, member_key};
+use crate::fleet::{Fleet, member_key, started_again};
 
 /// The key and the value of a member's copy. Its failures are not worth a batch.
 pub(crate) fn enrolment(member: &Member) -> (String, Bytes) {
@@ -40,16 +40,27 @@ pub(crate) async fn enrol(catalog: &dyn Catalog, confirmer: &Confirmer, name: &s
 
 /// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog is closed, in which case
 /// only a copy may know the name.
-pub(crate) async fn forget(fleet: &Fleet, confirmer: &Confirmer, name: &str) -> Result<bool, Unavailable> {
+pub(crate) async fn forget(
+    fleet: &Fleet,
+    confirmer: &Confirmer,
+    name: &str,
+    life: Option<u64>,
+) -> Result<bool, Unavailable> {
     let catalog = &*fleet.catalog;
     if let Some(member) = fleet.named(name) {
-        fleet.forget(&member).await?;
+        fleet.forget(&member, life).await?;
     }
     let look = loop {
         let look = Look::at(catalog).await?;
         let (mut swaps, mut state) = (Swaps::after(catalog, &look), look.state.clone());
         if !look.is_current() {
             return Err(restarted());
+        }
+        // After the look, so that the commit fails if a later process has enrolled since.
+        if let Some(life) = life
+            && life != fleet.life_of(name).await?
+        {
+            return Err(started_again(name));
         }
         state.control.forgotten.insert(name.into());
         swaps.push(Write::Remove(report_key(name))).await?;

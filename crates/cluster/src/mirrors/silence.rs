@@ -22,7 +22,7 @@ use crate::{
 
 const PAUSE: Duration = Duration::from_secs(2);
 /// A worker that is only being restarted is back sooner.
-const LONG_SILENCE: Duration = Duration::from_secs(30);
+pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(30);
 /// A longer row of silent workers is struck off in several steps.
 const MAX_WATCHED: usize = 32;
 
