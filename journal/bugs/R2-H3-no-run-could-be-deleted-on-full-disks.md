@@ -11,6 +11,9 @@ record.
 use (`Disk::write_record`). Other programs keep to no margin, so each worker also holds 512 KiB in a file without a name, and
 gives them up when a record finds no room.
 
+That alone failed: submissions are records too, and 205 of them used up the reserve. So a worker whose records have reached its
+margin takes a new run only if two machines can keep a file (`Room::check`). One that has room itself does not ask.
+
 **Test.** `tests/faults/test_operator_orders.py`: `test_a_run_can_be_deleted_once_it_has_filled_the_disks` and
 `test_or_once_another_program_has`.
 

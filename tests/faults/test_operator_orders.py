@@ -48,8 +48,12 @@ def test_a_run_can_be_deleted_once_it_has_filled_the_disks(namespaces, tmp_path)
     with fleet:
         run = submit_copies(fleet, 1_000_000)
         fleet.wait_for_pause(run, "No space left")
-        assert min(shutil.disk_usage(disk).free for disk in disks) > 256 << 10
+        # Each new run's record takes room too.
+        again = ["submit", tmp_path / "copies.yaml", "--data", "synthetic:claims=1", "--timeout", 1]
         fleet.command("cancel", run)
+        (tmp_path / "copies.yaml").write_text(COPIES % 1)
+        wait_for("a refusal", lambda: "no room for another run" in fleet.command(*again, check=False).stderr)
+        assert min(shutil.disk_usage(disk).free for disk in disks) > 256 << 10
         delete_and_go_on(fleet, run, disks)
 
 

@@ -1,7 +1,7 @@
-//! Keeps new runs out of a catalog that is filling up.
+//! Keeps new runs out of a catalog, and off disks, that are filling up.
 //!
 //! At its quota etcd takes no write at all: no run can save, and none can be deleted. So only submissions are refused, and
-//! long before that.
+//! long before that. The same goes for the workers' disks, which mirror each run's record and submission.
 
 use std::sync::{
     Arc,
@@ -35,6 +35,12 @@ impl Room {
 
     /// Fails if there is no room for a new run. It then sees to it that nothing is in the way but runs that can be deleted.
     pub async fn check(self: &Arc<Self>) -> Result<(), Unavailable> {
+        let fleet = &self.registry.fleet;
+        if fleet.host.disk.is_full() && !fleet.has_room_for_files().await {
+            return Err(Unavailable(
+                "the workers' disks have no room for another run. Delete runs that are no longer needed".into(),
+            ));
+        }
         self.refusal(self.registry.catalog.used_bytes().await?).map_or(Ok(()), Err)
     }
 

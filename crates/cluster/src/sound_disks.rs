@@ -1,13 +1,16 @@
-//! Whether enough machines have disks that answer, for a checkpoint to be kept.
+//! Whether enough machines have disks that answer and have room, for a checkpoint to be kept.
 
 use std::time::Duration;
 
 use baton_host::stalled;
 use baton_protocol::copies::{DURABLE_COPIES, Member};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Fleet, machines};
+use crate::{Fleet, Reply, Request, machines};
 
 /// Members are asked in waves, each so many times as large as the one before, until enough have sound disks.
 const WAVE_GROWTH: usize = 8;
@@ -15,6 +18,23 @@ const WAVE_GAP: Duration = Duration::from_millis(200);
 const LAST_WAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Fleet {
+    /// Whether enough machines can keep a new file.
+    pub(crate) async fn has_room_for_files(&self) -> bool {
+        let known = self.known();
+        let mut members = Vec::from_iter(known.iter().filter(|it| !it.has_left() && !it.draining));
+        members.sort_by_cached_key(|member| self.silence_of(&member.name));
+        let ask = async |member| (member, self.call(member, &Request::CanKeepFiles).await);
+        let mut answers = stream::iter(Vec::from_iter(members.into_iter().map(ask))).buffer_unordered(WAVE_GROWTH);
+        let mut roomy = Vec::new();
+        while let Some((member, answer)) = answers.next().await {
+            roomy.extend(matches!(answer, Ok(Reply::Yes)).then_some(member));
+            if machines(roomy.iter().copied()) >= DURABLE_COPIES {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Why no run can save, if stalled disks are the cause. Only `other`, of another machine, is asked, unless its disk
     /// or this worker's has stalled. Members that do not answer at all are for the failure detector to judge, so they
     /// alone give no reason.

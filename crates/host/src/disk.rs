@@ -105,6 +105,10 @@ impl Folder {
 
 #[async_trait]
 impl Disk for Folder {
+    fn is_full(&self) -> bool {
+        self.0.reserve.is_reached()
+    }
+
     fn bytes_read(&self, path: &str) -> u64 {
         self.locate(path).map_or(0, |path| self.0.reads.progress(&path))
     }
@@ -131,8 +135,14 @@ impl Disk for Folder {
     }
 
     async fn write_record(&self, path: &str, contents: Bytes) -> io::Result<()> {
-        self.at(path, move |files, path| files.reserve.lend_to(|| files.write_durably(path, &contents, |_, _| Ok(()))))
-            .await
+        let write = move |files: &Files, path: &Path| {
+            let note = |file: &File, bytes| {
+                files.reserve.note(file, bytes);
+                Ok(())
+            };
+            files.reserve.lend_to(|| files.write_durably(path, &contents, note))
+        };
+        self.at(path, write).await
     }
 
     async fn probe(&self) {

@@ -215,6 +215,10 @@ pub trait Disk: Send + Sync {
     fn is_stalled(&self) -> bool {
         false
     }
+    /// Whether the last [`Disk::write_record`] needed the room that other files must leave free.
+    fn is_full(&self) -> bool {
+        false
+    }
     /// How many calls have failed after they were given up, so that their callers never saw the errors.
     fn unseen_errors(&self) -> u64 {
         0

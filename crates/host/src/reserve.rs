@@ -8,6 +8,7 @@ use std::{
     io::{self, ErrorKind},
     os::fd::AsRawFd,
     path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -23,11 +24,12 @@ pub(crate) struct Reserve {
     /// The name that the file has while it is being created.
     path: PathBuf,
     held: Mutex<Option<File>>,
+    is_reached: AtomicBool,
 }
 
 impl Reserve {
     pub fn new(path: PathBuf) -> Self {
-        let reserve = Self { path, held: Mutex::default() };
+        let reserve = Self { path, held: Mutex::default(), is_reached: false.into() };
         // A full disk must not keep a node down.
         let _ = reserve.hold();
         reserve
@@ -37,6 +39,15 @@ impl Reserve {
     pub fn check(&self, file: &File, bytes: usize) -> io::Result<()> {
         leave_free(file, bytes, MARGIN_DIVISOR, MOST_MARGIN_BYTES)?;
         self.hold().or_else(|error| if lacks_room(&error) { Err(error) } else { Ok(()) })
+    }
+
+    /// Notes whether a record's `file`, with so many more `bytes`, reaches into the margin.
+    pub fn note(&self, file: &File, bytes: usize) {
+        self.is_reached.store(leave_free(file, bytes, MARGIN_DIVISOR, MOST_MARGIN_BYTES).is_err(), Relaxed);
+    }
+
+    pub fn is_reached(&self) -> bool {
+        self.is_reached.load(Relaxed)
     }
 
     /// If `write` finds no room, it is given what is held, and tried again.

@@ -168,6 +168,10 @@ impl Disk for Watched {
         self.0.calls.peek(Calls::is_stalled)
     }
 
+    fn is_full(&self) -> bool {
+        self.0.disk.is_full()
+    }
+
     fn unseen_errors(&self) -> u64 {
         self.0.calls.peek(|calls| calls.unseen_errors)
     }
