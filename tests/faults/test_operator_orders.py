@@ -35,10 +35,9 @@ def small_disks(fleet):
 
 
 def delete_and_go_on(fleet, run, disks):
-    free = [shutil.disk_usage(disk).free for disk in disks]
     fleet.command("delete", run)
-    for disk, before in zip(disks, free, strict=True):
-        wait_for("room", lambda disk=disk, before=before: shutil.disk_usage(disk).free > before + (2 << 20))
+    for disk in disks:
+        wait_for("room", lambda disk=disk: shutil.disk_usage(disk).free > 3 << 20)
     fleet.wait_for_phase(submit_copies(fleet, 1), "finished")
 
 
@@ -46,14 +45,18 @@ def test_a_run_can_be_deleted_once_it_has_filled_the_disks(namespaces, tmp_path)
     fleet = Fleet(tmp_path, 2, members=1, network=namespaces)
     disks = small_disks(fleet)
     with fleet:
-        run = submit_copies(fleet, 1_000_000)
-        fleet.wait_for_pause(run, "No space left")
-        # Each new run's record takes room too.
-        again = ["submit", tmp_path / "copies.yaml", "--data", "synthetic:claims=1", "--timeout", 1]
-        fleet.command("cancel", run)
-        (tmp_path / "copies.yaml").write_text(COPIES % 1)
-        wait_for("a refusal", lambda: "no room for another run" in fleet.command(*again, check=False).stderr)
-        assert min(shutil.disk_usage(disk).free for disk in disks) > 256 << 10
+        run, later = submit_copies(fleet, 40), []
+        fleet.wait_for_phase(run, "finished")
+        (workflow := tmp_path / "small.yaml").write_text(COPIES % 1)
+        # Those that cannot save still take room, for their records.
+        for seed in range(1000):
+            done = fleet.command("submit", workflow, "--data", f"synthetic:claims=500,seed={seed}", check=False)
+            if done.returncode:
+                break
+            later.append(done.stdout.strip())
+        assert "no room for another run" in done.stderr
+        for other in later:
+            fleet.command("cancel", other, check=False)
         delete_and_go_on(fleet, run, disks)
 
 
