@@ -38,6 +38,7 @@ function supersede(place) {
   document.title = place.run ? `${place.run} · Baton` : "Baton";
   if (place.run !== shown?.run) render(heading);
   if (place.run !== shown?.run || place.tab !== shown?.tab) render(view, h("div.loading"));
+  render(document.getElementById("not-downloaded"));
   view.ariaBusy = true;
   shown = place;
 }

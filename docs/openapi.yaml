@@ -278,12 +278,14 @@ paths:
   /v1/runs/{id}/sinks/{sink}/diff/{other}:
     get:
       operationId: diff
-      summary: The rows in which a sink differs between the newest saved versions of two runs. Over 16 MiB it is refused.
+      summary: The rows in which a sink differs between two runs. Over 16 MiB it is refused.
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/sink"
         - {name: other, in: path, required: true, schema: {type: string}}
         - {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: The columns that tell the rows apart.}
+        - $ref: "#/components/parameters/version"
+        - {name: other_version, in: query, schema: {type: integer}, description: The same for `other`.}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Difference"}}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -514,7 +516,7 @@ components:
     key: {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: "`VALUE` or `COLUMN=VALUE`."}
     version: {name: version, in: query, schema: {type: integer}, description: "A saved one, or the one in which the run has failed. Left out, the newest that is saved."}
     refresh: {name: refresh, in: query, schema: {type: array, items: {type: string}}, description: The inputs to read as they are now.}
-    filter: {name: filter, in: query, schema: {type: string}, description: "`COLUMN=VALUE`, or a text that some value must contain. Like `sort`, it is for tables of up to 16 MiB."}
+    filter: {name: filter, in: query, schema: {type: string}, description: "`COLUMN=VALUE`, or a text that some value must contain. Other conditions are refused. Like `sort`, it is for tables of up to 16 MiB."}
     sort: {name: sort, in: query, schema: {type: string}, description: A column.}
     descending: {name: descending, in: query, schema: {type: boolean}}
     wait_ms: {name: wait_ms, in: query, schema: {type: integer}, description: How long to wait for it to be saved. At most 30 s count.}

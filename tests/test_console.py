@@ -1,27 +1,25 @@
 """The web console, in a real browser against a real cluster. Any error in a page fails its test."""
 
-import contextlib
 import csv
 import json
 import os
 import re
-import shutil
 import signal
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 import oracle
 from harness import Cluster, baton, load_cases
-from harness.command import ROOT, TIMEOUT_S
+from harness.browser import address, answers_held_back, card, cells, growing_rules, show_queue
+from harness.command import ROOT
 from harness.experiments import CASE, answers, check_output
 from harness.feed import FedRun
 from harness.postgres import Postgres
 from harness.secured import SecuredCluster
 
-expect.set_options(timeout=TIMEOUT_S * 1000)
+pytest_plugins = ["harness.browser"]
 
-QUIET = "--disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update"
 MARKUP = '<img src=x onerror="document.title=1">'
 BIG = 2**53 + 1
 
@@ -58,39 +56,6 @@ steps:
     FROM keyed WHERE hot = 0
   total: SELECT count(*) AS n FROM numbered WHERE place % 1000 = claim_id % 1000
 """
-
-
-@pytest.fixture(scope="module")
-def browser():
-    path = os.environ.get("CHROMIUM") or shutil.which("chromium") or shutil.which("chromium-browser")
-    assert path, "run scripts/setup, or set CHROMIUM to a browser's path"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=QUIET.split())
-
-
-@pytest.fixture
-def page(browser):
-    context = browser.new_context(viewport={"width": 1440, "height": 900}, ignore_https_errors=True)
-    context.set_default_timeout(TIMEOUT_S * 1000)
-    page, problems = context.new_page(), []
-    page.on("pageerror", lambda error: problems.append(error.stack))
-    page.on("console", lambda line: "Content Security Policy" in line.text and problems.append(line.text))
-    page.on("request", lambda request: "//127.0.0.1:" in request.url or problems.append(request.url))
-    yield page
-    context.close()
-    assert not problems
-
-
-def address(cluster, place="", scheme="http"):
-    return f"{scheme}://{cluster.nodes('worker')[0]['address']}/#/{place}"
-
-
-def card(page, title):
-    return page.locator("section.card", has=page.get_by_role("heading", name=title, exact=True))
-
-
-def cells(rows):
-    return [[cell.strip() for cell in row.split("\t") if cell.strip()] for row in rows.all_inner_texts()]
 
 
 def test_from_the_list_of_runs_to_why_a_claim_was_flagged(page, cluster, claims, tmp_path):
@@ -161,14 +126,6 @@ def test_rule_sets_are_compared_and_data_is_only_ever_text(page, cluster, tmp_pa
         page.evaluate("document.body.innerHTML = 'markup'")
 
 
-def show_queue(page, cluster, folder, query):
-    workflow = {"loop": {"iterations": 1}, "steps": {"s": query}, "sinks": {"s": {"from": "s"}}}
-    (folder / "queue.yaml").write_text(json.dumps(workflow))
-    run = cluster.submit(folder / "queue.yaml", folder)
-    cluster.wait_for_phase(run, "finished")
-    page.goto(address(cluster, f"runs/{run}/queue"))
-
-
 def test_a_long_decimal_keeps_its_digits_and_opens_its_own_claim(page, cluster, tmp_path):
     amount = "0.12345678901234567891"
     columns = f"CAST(id AS DECIMAL(38, 10)) AS claim_id, holder, CAST('{amount}' AS DECIMAL(38, 20)) AS amount"
@@ -177,7 +134,8 @@ def test_a_long_decimal_keeps_its_digits_and_opens_its_own_claim(page, cluster, 
     page.locator("tr.clickable", has_text="suspect").click()
     expect(page.locator("aside")).to_contain_text("The row in version 1")
     assert "suspect" in page.locator("aside").inner_text()
-    assert cells(page.locator("tr.clickable")) == [[f"{BIG - 1}", "honest", amount], [f"{BIG}", "suspect", amount]]
+    want = [[f"{BIG - 1}.0000000000", "honest", amount], [f"{BIG}.0000000000", "suspect", amount]]
+    assert cells(page.locator("tr.clickable")) == want
 
 
 def test_why_says_when_it_leaves_rows_out(page, cluster, tmp_path):
@@ -215,7 +173,8 @@ def test_a_view_follows_a_run_and_shows_only_what_is_saved(page, cluster, tmp_pa
     run = FedRun(cluster, tmp_path)
     run.advance(3)
     page.goto(address(cluster, f"runs/{run.id}/queue?version=5"))
-    expect(page.get_by_label("Version", exact=True)).to_have_value("3")
+    expect(page.locator("#view .bad")).to_contain_text("has not saved version 5")
+    expect(page.locator("tr.clickable")).to_have_count(0)
     assert page.request.get(address(cluster).replace("#/", f"v1/runs/{run.id}/sinks/so_far?version=4")).status == 404
     page.get_by_role("link", name="State").click()
     expect(card(page, "knob")).to_contain_text("versions 1 to 3")
@@ -278,27 +237,6 @@ def test_a_page_whose_worker_hangs_claims_nothing_about_the_present(page, tmp_pa
         expect(claims[0]).to_be_visible()
 
 
-def growing_rules(cluster, folder, rules):
-    """A run of 40 versions. Each has so many rules, of which three are new, whose weight is the version."""
-    start = f"SELECT value AS rule_id, 'true' AS predicate, 1 AS weight FROM range({rules})"
-    state = {"rules": {"start": start, "next": "SELECT rule_id + 3, predicate, weight + 1 FROM rules"}}
-    steps = {"s": f"SELECT {rules} + $iteration AS claim_id"}
-    workflow = {"loop": {"iterations": 40}, "state": state, "steps": steps, "sinks": {"s": {"from": "s"}}}
-    (folder / "growing.yaml").write_text(json.dumps(workflow))
-    cluster.wait_for_phase(run := cluster.submit(folder / "growing.yaml", folder), "finished")
-    return run
-
-
-@contextlib.contextmanager
-def answers_held_back(page, pattern):
-    held, is_holding = [], True
-    page.route(pattern, lambda route: held.append(route) if is_holding else route.continue_())
-    yield
-    is_holding = False
-    for route in held:
-        route.continue_()
-
-
 def test_the_boxes_name_the_versions_that_the_table_shows(page, cluster, tmp_path):
     page.goto(address(cluster, f"runs/{growing_rules(cluster, tmp_path, 120)}/rules"))
     boxes, rule = [page.get_by_label(f"{end} version") for end in ("From", "To")], page.locator("tr.changed").first
@@ -313,6 +251,8 @@ def test_the_boxes_name_the_versions_that_the_table_shows(page, cluster, tmp_pat
             assert box.input_value() == str(version)
 
     pick(boxes[1], 100)
+    expect(page.locator("#view .bad")).to_contain_text("has not saved version 100")
+    pick(boxes[1], 40)
     expect_versions(1, 40)
     with answers_held_back(page, "**/state?*"):
         pick(boxes[0], 5)
@@ -428,7 +368,7 @@ def test_a_run_is_amended_forked_previewed_and_compared(page, tmp_path):
 
         page.goto(address(cluster, f"runs/{run.id}/state?version=9"))
         expect(card(page, "knob").locator("tbody td.number")).to_have_text([str(it) for it in knobs[8].values()][1:])
-        page.goto(address(cluster, "runs/stricter/preview?version=1&step=enriched"))
+        page.goto(address(cluster, "runs/stricter/preview?version=5&step=enriched"))
         expect(page.locator("tbody tr")).to_have_count(
             len(answers(cluster, "preview", "stricter", "enriched", "--at", 5))
         )

@@ -41,6 +41,10 @@ function build(create, tag, rest) {
 }
 
 function update(old, wanted) {
+  // What was typed is an edit of one text, and does not carry over to another.
+  if (old instanceof HTMLTextAreaElement && (old.name !== wanted.name || old.defaultValue !== wanted.defaultValue)) {
+    old.value = wanted.value;
+  }
   for (const { name } of [...old.attributes]) if (!wanted.hasAttribute(name)) old.removeAttribute(name);
   for (const { name, value } of wanted.attributes) {
     if (old.getAttribute(name) === value) continue;

@@ -7,10 +7,12 @@ export const roughly = (number) => short.format(number);
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const time = (seconds) => (seconds < 1 ? `${(seconds * 1e3).toFixed(1)} ms` : `${seconds.toFixed(2)} s`);
 export const parentInWords = ({ run, version }) => `${run} at version ${version}`;
-export const isNumber = (value) => typeof value === "number" || value instanceof LongNumber;
+export const isNumber = (value) => typeof value === "number" || value instanceof ExactNumber;
+/** Two values of a table are the same if this is. Their `text` would not tell a NULL from the word. */
+export const identity = (value) => JSON.stringify(value);
 
-/** A number that a double cannot hold. It is plotted as the nearest, and shown with all its digits. */
-export class LongNumber extends Number {
+/** A number that JavaScript would write otherwise than the cluster has. It is plotted as the nearest double. */
+export class ExactNumber extends Number {
   constructor(digits) {
     super(digits);
     this.digits = digits;
@@ -21,8 +23,21 @@ export class LongNumber extends Number {
   }
 
   toJSON() {
-    return this.digits;
+    return JSON.rawJSON?.(this.digits) ?? this.digits;
   }
+}
+
+/** `after - before` with its sign, worked out exactly from the digits that are shown. */
+export function increase(before, after) {
+  const terms = [before, after].map((number) => {
+    const [, integer, fraction = "", exponent = 0] = String(number).match(/^(-?\d+)(?:\.(\d+))?(?:e(.+))?$/i);
+    return { units: BigInt(integer + fraction), places: fraction.length - exponent };
+  });
+  const scale = Math.max(0, ...terms.map(({ places }) => places));
+  const [old, now] = terms.map(({ units, places }) => units * 10n ** BigInt(scale - places));
+  const digits = String(now < old ? old - now : now - old).padStart(scale + 1, "0");
+  const point = digits.length - scale;
+  return `${now < old ? "-" : "+"}${digits.slice(0, point)}${`.${digits.slice(point)}`.replace(/\.?0*$/, "")}`;
 }
 
 export function elapsed(seconds) {

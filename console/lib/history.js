@@ -1,19 +1,23 @@
 // A run's saved state over its versions, and the lines that a plot makes of it.
 
-import { get, hasEnded, poll } from "./api.js";
-import { isNumber, text } from "./format.js";
+import { get, hasEnded, poll, Refusal } from "./api.js";
+import { identity, isNumber, text } from "./format.js";
 
 const GAP_MS = 500;
 /** The oldest versions are left out beyond either of these. */
 const MAX_VERSIONS = 2000;
 const MAX_HISTORY_ROWS = 500_000;
 
-/** Gives `onchange` the newest versions, again and again until the run has ended. So many `runs` share the room for rows. */
-export async function followHistory({ id, saved_version }, signal, onchange, runs = 1) {
+/**
+ * Gives `onchange` the newest versions and the status, again and again until the run has ended. So many `runs` share
+ * the room for rows.
+ */
+export async function followHistory({ id, uid, saved_version }, signal, onchange, runs = 1) {
   const rowsIn = (saved) => Object.values(saved.tables).reduce((sum, rows) => sum + rows.length, 1);
   let history = [];
   let from = Math.max(1, saved_version - MAX_VERSIONS + 1);
   let isBehind = false;
+  let told;
   await poll(
     () => (isBehind ? 0 : GAP_MS),
     signal,
@@ -25,14 +29,16 @@ export async function followHistory({ id, saved_version }, signal, onchange, run
         if (oldest.status.oldest_version <= from) throw refusal;
         return oldest;
       });
+      if (status.uid !== uid) throw new Refusal(`run ${id} was deleted, and another has its id now`);
       if (versions.length) {
         const room = Math.min(MAX_VERSIONS, Math.ceil(MAX_HISTORY_ROWS / runs / rowsIn(versions.at(-1))));
         history = [...history, ...versions].slice(-room);
         from = versions.at(-1).version + 1;
         // What would only be dropped again is not fetched.
         if (from <= status.saved_version - room) [history, from] = [[], status.saved_version - room + 1];
-        if (history.length) onchange(history);
       }
+      if (versions.length || told !== identity(status)) onchange(history, status);
+      told = identity(status);
       isBehind = from <= status.saved_version;
       return isBehind || !hasEnded(status);
     },
@@ -40,21 +46,39 @@ export async function followHistory({ id, saved_version }, signal, onchange, run
 }
 
 /** The columns that tell a state table's rows apart, and those others that have numbers. */
-export function shapeOf({ name, columns, is_rule_set }, history) {
-  const longest = (most, saved) => Math.max(most, keyLength(columns, saved.tables[name]));
-  const key = is_rule_set ? ["rule_id"] : columns.slice(0, history.reduce(longest, 0));
-  const hasNumbers = (column) => history.some((saved) => saved.tables[name].some((row) => isNumber(row[column])));
+export function shapeOf({ name, columns, is_rule_set }, ...histories) {
+  const runs = histories.map((history) => history.map(({ tables }) => tables[name] ?? []));
+  const key = is_rule_set ? ["rule_id"] : keyOf(columns, runs);
+  const hasNumbers = (column) => runs[0].some((rows) => rows.some((row) => isNumber(row[column])));
   return { key, values: columns.filter((column) => !key.includes(column) && hasNumbers(column)) };
 }
 
-const keyLengths = new WeakMap();
+/** A state table declares no key. It is what remains once all columns that can be spared are, the most changeable first. */
+function keyOf(columns, runs) {
+  const isKey = (key) =>
+    runs.flat().every(remembered(["is key", key], (rows) => new Set(identities(rows, key)).size === rows.length));
+  const changes = new Map(columns.map((column) => [column, countChanges(runs[0], [column])]));
+  const spare = (key, column) => [key.filter((other) => other !== column)].find(isKey) ?? key;
+  return columns.toSorted((a, b) => changes.get(a) - changes.get(b)).reduceRight(spare, columns);
+}
 
-/** A state table declares no key. It is taken to be the fewest leading columns that tell the rows apart. */
-function keyLength(columns, rows) {
-  const isKey = (length) =>
-    new Set(rows.map((row) => text(columns.slice(0, length).map((column) => row[column])))).size === rows.length;
-  if (!keyLengths.has(rows)) keyLengths.set(rows, [...columns.keys()].find(isKey) ?? columns.length);
-  return keyLengths.get(rows);
+/** How many of a table's consecutive `versions` differ from the one before in these columns. */
+export function countChanges(versions, columns) {
+  const contents = (rows) => identities(rows, columns).sort().join();
+  const differs = remembered(["differs", columns], (rows, place) => contents(rows) !== contents(versions[place]));
+  return versions.slice(1).filter(differs).length;
+}
+
+const identities = (rows, columns) => rows.map((row) => identity(columns.map((column) => row[column])));
+const answers = new WeakMap();
+
+/** `answer`, but worked out once for each version's rows. */
+function remembered(question, answer) {
+  const name = identity(question);
+  return (rows, place) => {
+    if (!answers.has(rows)) answers.set(rows, {});
+    return (answers.get(rows)[name] ??= answer(rows, place));
+  };
 }
 
 export function linesOf(history, table, key, column) {
@@ -63,7 +87,7 @@ export function linesOf(history, table, key, column) {
     for (const row of tables[table] ?? []) {
       const name = key.map((column) => `${column} ${text(row[column])}`).join(", ");
       if (!lines.has(name)) lines.set(name, { name, points: [] });
-      if (isNumber(row[column])) lines.get(name).points.push([version, Number(row[column])]);
+      if (isNumber(row[column])) lines.get(name).points.push([version, row[column]]);
     }
   }
   return [...lines.values()].filter((line) => line.points.length);

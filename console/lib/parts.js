@@ -1,6 +1,6 @@
 // What several views are made of.
 
-import { firstVersion, hasEnded } from "./api.js";
+import { firstVersion, hasEnded, nowMs } from "./api.js";
 import { h } from "./dom.js";
 import { elapsed, isNumber, text } from "./format.js";
 import { Place } from "./place.js";
@@ -10,13 +10,15 @@ export const card = (title, tools, ...body) =>
 
 export const empty = (...words) => h("p.empty.quiet", words);
 
+export const refused = (words) => h("div.card", h("p.empty.bad", words));
+
 /** Whatever has the class `now` is hidden while the page is stale. */
 export const phase = ({ phase, unconfirmed }) =>
   h("span.pill.now", { class: !unconfirmed && phase }, unconfirmed ? `${phase}, unconfirmed` : phase);
 
-/** From its beginning to its end, or else to now by the browser's clock. */
+/** From its beginning to its end, or else to now. */
 export function duration(status) {
-  const [began, ended] = [status.began_at_ms, hasEnded(status) ? status.ended_at_ms : Date.now()];
+  const [began, ended] = [status.began_at_ms, hasEnded(status) ? status.ended_at_ms : nowMs()];
   if (began === null || ended === null) return null;
   const title = `began ${new Date(began).toLocaleString()}`;
   return h("span", { class: !hasEnded(status) && "now", title }, elapsed(Math.max(0, ended - began) / 1e3));
@@ -83,7 +85,7 @@ export const switcher = (choices) =>
     choices.map(([title, place, is]) => h("a", { href: place.href, "aria-current": is }, title)),
   );
 
-/** A saved version, by number or by a step. It is `name` in the query of `here`, which spells out all that is shown. */
+/** A version, by number or by a step. It is `name` in the query of `here`, which spells out all that is shown. */
 export function versionPicker(label, name, here, status) {
   const [first, newest] = [firstVersion(status), status.saved_version];
   const version = here.query[name];
@@ -92,7 +94,7 @@ export function versionPicker(label, name, here, status) {
     (choose) =>
     ({ currentTarget }) => {
       const box = currentTarget.parentNode.querySelector("input");
-      const picked = Math.max(first, Math.min(newest, Math.round(choose(box.valueAsNumber)) || 1));
+      const picked = choose(box.value ? box.valueAsNumber : version);
       box.value = box.defaultValue = picked;
       here.with({ ...Place.current().query, [name]: picked }).go();
     };

@@ -1,3 +1,5 @@
+import { Refusal } from "./api.js";
+
 /** Where the user is: `#/runs/ID/TAB?name=value`. */
 export class Place {
   constructor(run, tab, query = {}) {
@@ -20,10 +22,12 @@ export class Place {
     return choices.includes(this.query[name]) ? this.query[name] : choices[0];
   }
 
-  /** A whole number of the query, within bounds. */
-  number(name, fallback, least, most) {
-    const number = Number.parseInt(this.query[name]);
-    return Math.max(least, Math.min(most, Number.isNaN(number) ? fallback : number));
+  /** A whole number of the query, or else the `fallback` if it has nothing under `name`. */
+  number(name, fallback) {
+    const given = this.query[name];
+    if (given === undefined) return fallback;
+    if (!/^\d{1,15}$/.test(given)) throw new Refusal(`${name} must be a whole number of up to 15 digits, not "${given}"`);
+    return Number(given);
   }
 
   get href() {

@@ -8,7 +8,7 @@ const [LEFT, RIGHT, TOP, BOTTOM] = [58, 606, 26, 244];
 export const HUES = 6;
 
 /**
- * A line is `{name, points: [[version, value]]}`. `pointed` is `{line, version}` or undefined, and `point` is told
+ * A line is `{name, points: [[version, number]]}`. `pointed` is `{line, version}` or undefined, and `point` is told
  * when the pointer changes it.
  */
 export function plot(lines, pointed, point) {
@@ -75,7 +75,8 @@ function ticks(low, high) {
   const step = [1, 2, 5, 10].map((factor) => factor * power).find((step) => step >= rough);
   const first = Math.ceil(low / step);
   const length = Math.min(8, Math.floor(high / step) - first + 1);
-  return Array.from({ length }, (_, place) => Number(((first + place) * step).toPrecision(12)));
+  const round = Array.from({ length }, (_, place) => Number(((first + place) * step).toPrecision(15)));
+  return [...new Set(round)].filter((tick) => low <= tick && tick <= high);
 }
 
 /** Short, where that loses nothing. */

@@ -1,9 +1,9 @@
 // The tab that forks a run, or amends a live one. It begins with what the run had in one version, and sends what is edited.
 
-import { firstVersion, get, hasEnded, outcomeOf, post, Refusal, savedState } from "../lib/api.js";
+import { firstVersion, get, hasEnded, outcomeOf, parseInOrder, post, Refusal, savedState } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { text } from "../lib/format.js";
-import { card, field, form, versionPicker } from "../lib/parts.js";
+import { card, field, form, refused, versionPicker } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 
 const MAX_EDITED_ROWS = 2000;
@@ -12,22 +12,21 @@ const NAME = "console";
 
 export async function change({ place, signal, draw, live }) {
   const { status } = live;
-  const version = place.number(
-    "version",
-    status.saved_version - (status.phase === "finished"),
-    firstVersion(status),
-    status.saved_version,
-  );
-  const [given, state] = await Promise.all([
+  const usual = Math.max(firstVersion(status), status.saved_version - (status.phase === "finished"));
+  const version = place.number("version", usual);
+  const toolbar = () => h("div.toolbar", versionPicker("Version", "version", place.with({ version }), live.status));
+  const [given, { value: state, refusal }] = await Promise.all([
     get(["runs", place.run, "show"], {}, signal),
-    savedState(place.run, version, signal),
+    outcomeOf(savedState(place.run, version, signal)),
   ]);
+  if (refusal) return live.follow(() => draw(toolbar(), refused(refusal)));
+  const amended = new Set(given.amendments.map(({ table }) => table));
   const tables = Object.entries(state).filter(([, rows]) => rows.length <= MAX_EDITED_ROWS);
   // By field: `kind.name`, and the text that it begins with.
   const original = new Map([
-    ...Object.entries(given.params).map(([name, value]) => [`params.${name}`, text(value)]),
+    ...Object.entries(given.params).map(([name, value]) => [`params.${name}`, asInBox(text(value))]),
     ...tables.map(([name, rows]) => [`state.${name}`, `[\n${rows.map((row) => JSON.stringify(row)).join(",\n")}\n]`]),
-    ["workflow.text", given.workflow.replaceAll("\r\n", "\n")],
+    ["workflow.text", asInBox(given.workflow)],
   ]);
   const send = (verb, body, quote) => post(["runs", place.run, verb], { uid: status.uid, ...quote }, body, signal);
   const fork = async (fields, edited) => {
@@ -37,15 +36,20 @@ export async function change({ place, signal, draw, live }) {
     new Place(id, "compare").go();
   };
   const amend = async (fields, edited) => {
-    const rows = edited("state", parseRows)[fields.amend];
+    // Rows that are not edited can only be meant to take an amendment back.
+    const isMeant = Object.hasOwn(edited("state"), fields.amend) || amended.has(fields.amend);
+    const rows = isMeant && parseRows(fields[`state.${fields.amend}`]);
     if (!rows) throw new Refusal(`Edit the rows of ${fields.amend} first.`);
     // Should the request be held up, any later order voids it.
     const { orders } = await get(["runs", place.run], {}, signal);
     const amendment = { id: newId("amendment"), table: fields.amend, rows, by: NAME };
     const { version } = await send("amend", amendment, { orders });
+    amended.add(fields.amend);
     return `${fields.amend} has these rows in version ${version}.`;
   };
   const submit = async (fields) => {
+    // Another version has been chosen, whose rows are still to come.
+    if (Place.current().href !== place.href) return;
     const edited = (kind, parse = (value) => value) => {
       const isEdited = ([name, value]) => name.startsWith(`${kind}.`) && value !== original.get(name);
       const pairs = Object.entries(fields).filter(isEdited);
@@ -58,13 +62,17 @@ export async function change({ place, signal, draw, live }) {
   const editor = (name, label) => h("textarea", { name, "aria-label": label, spellcheck: "false" }, original.get(name));
   const checkbox = (name, label) =>
     field(label, h("input", { type: "checkbox", name, checked: document.getElementsByName(name)[0]?.checked }));
-  const parameter = (name) =>
-    field(`$${name}`, h("input", { name: `params.${name}`, value: original.get(`params.${name}`) }));
-  const show = ({ isBusy, value, refusal }) => {
+  const parameter = (param) => {
+    const [name, label] = [`params.${param}`, `$${param}`];
+    const value = original.get(name);
+    return field(label, value.includes("\n") ? editor(name, label) : h("input", { name, value }));
+  };
+  const show = (outcome) => live.follow(() => redraw(outcome));
+  const redraw = ({ isBusy, value, refusal }) => {
     const amendButton = (name) => h("button", { name: "amend", value: name, disabled: isBusy }, "Amend the live run");
     const forkButton = h("button.primary", { disabled: isBusy }, `Fork at version ${version}`);
     draw(
-      h("div.toolbar", versionPicker("Version", "version", place.with({ version }), status)),
+      toolbar(),
       form(
         "change",
         submit,
@@ -79,21 +87,28 @@ export async function change({ place, signal, draw, live }) {
             checkbox("deliver", "Deliver to databases"),
           ),
         ),
-        tables.map(([name]) => card(name, !hasEnded(status) && amendButton(name), editor(`state.${name}`, name))),
+        tables.map(([name]) => card(name, !hasEnded(live.status) && amendButton(name), editor(`state.${name}`, name))),
         card("Workflow", null, editor("workflow.text", "Workflow")),
       ),
     );
   };
-  show({});
+  const isDropped = (box) => box.value !== box.defaultValue && box.defaultValue !== original.get(box.name);
+  const dropped = [...document.querySelectorAll(".change textarea")].filter(isDropped).map((box) => box.ariaLabel);
+  show({ value: dropped.length > 0 && `The rows of version ${version} replace your edits of ${dropped.join(", ")}.` });
 }
+
+/** A box knows one kind of line break. */
+const asInBox = (text) => text.replace(/\r\n?/g, "\n");
 
 const newId = (kind) => `${kind}-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16).slice(0, 12)}`;
 
 /** Each number is sent as the text that was typed, so that none is rounded. */
 function parseRows(typed) {
+  if (!JSON.rawJSON) throw new Refusal("This browser rounds long numbers. Edit the rows in a newer one.");
   try {
-    return { json: JSON.parse(typed, (_, value, { source } = {}) => (typeof value === "number" && source) || value) };
+    JSON.parse(typed);
   } catch (error) {
     throw new Refusal(`The rows are not JSON: ${error.message}`);
   }
+  return { json: parseInOrder(typed, (_, value, { source }) => (typeof value === "number" ? source : value)) };
 }

@@ -1,14 +1,15 @@
 // The tab that puts other runs beside this one: their state on one plot, and the rows in which a sink differs.
 
-import { compute, get, outcomeOf } from "../lib/api.js";
+import { compute, get, hasEnded, hasSaved, outcomeOf, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { text } from "../lib/format.js";
+import { identity, text } from "../lib/format.js";
 import { followHistory, linesOf, shapeOf } from "../lib/history.js";
 import { card, chooser, duration, empty, form, phase, table } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 import { HUES, plot } from "../lib/plot.js";
 
 const MAX_DIFFERENCES = 200;
+const DIFF_GAP_MS = 1000;
 const TONES = { entered: "added", left: "removed", changed: "changed" };
 
 export async function compare({ place, signal, draw, live, tables }) {
@@ -38,21 +39,31 @@ export async function compare({ place, signal, draw, live, tables }) {
           h("input.long", { name: "with", value: named.join(", "), placeholder: "ids", "aria-label": "Other runs" }),
           h("button", "Compare"),
         ),
-        table(RUNS, statuses),
+        table(
+          RUNS,
+          runs.map(({ status }) => status),
+        ),
         found.map(({ refusal }) => refusal && h("p.card-foot.bad", refusal)),
       ),
       tables.state.length > 0 && runs[0].history.length > 0 && plotCard(place, tables.state, runs, pointed, point),
       other && sink && differenceCard(here, tables.sinks, sink, statuses, differences),
     );
   const follow = (run) =>
-    followHistory(run.status, signal, (history) => redraw(Object.assign(run, { history })), runs.length);
+    followHistory(run.status, signal, (history, status) => redraw(Object.assign(run, { history, status })), runs.length);
   const diff = async () => {
-    if (!other || !sink) return;
-    differences = await outcomeOf(compute(["runs", other, "sinks", sink.name, "diff", place.run], { key }, signal));
-    redraw();
+    const pair = [other, place.run].map((id) => runs.find(({ status }) => status.id === id).status);
+    const title = `From ${pair.map(({ id, saved_version }) => `version ${saved_version} of ${id}`).join(" to ")}`;
+    const lacking = pair.find((status) => !hasSaved(status));
+    if (lacking) redraw((differences = { refusal: `run ${lacking.id} has no saved version` }));
+    else if (title !== differences?.title) {
+      const query = { key, version: pair[0].saved_version, other_version: pair[1].saved_version };
+      const outcome = await outcomeOf(compute(["runs", other, "sinks", sink.name, "diff", place.run], query, signal));
+      redraw((differences = { ...outcome, title }));
+    }
+    return !pair.every(hasEnded);
   };
   redraw();
-  await Promise.all([diff(), ...runs.map(follow)]);
+  await Promise.all([other && sink && poll(DIFF_GAP_MS, signal, diff), ...runs.map(follow)]);
 }
 
 const RUNS = [
@@ -67,7 +78,7 @@ const RUNS = [
 /** One number of the state, with a line for each run. */
 function plotCard(place, outlines, runs, pointed, point) {
   const outline = outlines.find(({ name }) => name === place.query.table) ?? outlines[0];
-  const { key, values } = shapeOf(outline, runs[0].history);
+  const { key, values } = shapeOf(outline, ...runs.map(({ history }) => history));
   const column = place.choice("column", values);
   const all = runs.map(({ history }) => linesOf(history, outline.name, key, column));
   const rows = all[0].map(({ name }) => name);
@@ -111,8 +122,10 @@ function differenceCard(here, sinks, sink, statuses, differences) {
   const cell =
     (column) =>
     ({ before, after }) => {
-      const [old, now] = [before ?? after, after ?? before].map((row) => text(row[column]));
-      return old === now ? now : [h("del", old), " ", h("ins", now)];
+      // A column that only one run has is not compared.
+      const values = [before, after].filter((row) => row && Object.hasOwn(row, column)).map((row) => row[column]);
+      const [old, now] = values.map(text);
+      return new Set(values.map(identity)).size > 1 ? [h("del", old), " ", h("ins", now)] : old;
     };
   const columns = [
     ["", ({ change }) => h("span.pill", { class: TONES[change] }, change)],
@@ -121,7 +134,7 @@ function differenceCard(here, sinks, sink, statuses, differences) {
   const tallies = Object.keys(TONES).map((change) => `${all.filter((row) => row.change === change).length} ${change}`);
   const limit = all.length > MAX_DIFFERENCES ? [`the first ${MAX_DIFFERENCES} are shown`] : [];
   return frame(
-    h("p.card-foot", ["In the newest saved versions", ...tallies, ...limit].join(" · ")),
+    h("p.card-foot", [differences.title, ...tallies, ...limit].join(" · ")),
     all.length > 0 && table(columns, all.slice(0, MAX_DIFFERENCES)),
   );
 }

@@ -3,7 +3,7 @@
 import { drawing, legend, versionChip } from "../graph/drawing.js";
 import { stageCard, stepsCard, workersCard } from "../graph/figures.js";
 import { Trends } from "../graph/trends.js";
-import { get, hasEnded, poll, Refusal } from "../lib/api.js";
+import { hasEnded, measure, poll, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, time } from "../lib/format.js";
 import { card, empty, switcher } from "../lib/parts.js";
@@ -47,7 +47,7 @@ export async function graph({ place, signal, draw, live }) {
     signal,
     async () => {
       try {
-        explanation = await get(["runs", place.run, "explain"], {}, signal);
+        explanation = await measure(["runs", place.run, "explain"], {}, signal);
       } catch (error) {
         if (!(error instanceof Refusal)) throw error;
         draw(h("div.card", empty(error.message)));

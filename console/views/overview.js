@@ -1,6 +1,6 @@
 // The active and the newest runs, and all workers.
 
-import { get, poll } from "../lib/api.js";
+import { get, hasEnded, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, parentInWords } from "../lib/format.js";
 import { card, duration, empty, phase, progress, table } from "../lib/parts.js";
@@ -9,13 +9,15 @@ import { Place } from "../lib/place.js";
 const RUNS_GAP_MS = 1000;
 /** The worker that is asked calls every other one. */
 const WORKERS_GAP_MS = 5000;
+/** A search reads all runs, which may be very many. */
+const SEARCH_GAP_MS = 10_000;
 const MAX_RUNS = 200;
 const NAMED_WORKERS = 12;
 /** What the user has typed and ticked. It outlasts a visit to a run. */
 const choice = { search: "", ticked: new Set() };
 
 export async function overview({ signal, draw }) {
-  let runs, workers, searched;
+  let runs, workers, searched, searchedAt;
   const redraw = () =>
     runs &&
     draw(h("div", workers && downWorkers(workers)), listRuns(runs, redraw), workers && listWorkers(workers, runs));
@@ -23,9 +25,12 @@ export async function overview({ signal, draw }) {
     poll(RUNS_GAP_MS, signal, async () => {
       const newest = await get(["runs"], { limit: MAX_RUNS + 1 }, signal);
       const active = newest.length > MAX_RUNS ? await get(["runs"], { active: true }, signal) : [];
-      // The older runs are read once for a search, as they may be very many.
+      const current = new Map([...newest, ...active].map((run) => [run.id, run]));
+      const isOutdated = (run) => !hasEnded(run) && !current.has(run.id);
+      if (searched?.some(isOutdated) || performance.now() > searchedAt + SEARCH_GAP_MS) searched = null;
+      if (!searched) searchedAt = performance.now();
       searched = choice.search && newest.length > MAX_RUNS ? (searched ?? (await get(["runs"], {}, signal))) : null;
-      runs = [...new Map([...(searched ?? []), ...newest, ...active].map((run) => [run.id, run])).values()];
+      runs = [...current.values(), ...(searched ?? []).filter((run) => !current.has(run.id))];
       redraw();
     }),
     poll(WORKERS_GAP_MS, signal, async () => {

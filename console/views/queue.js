@@ -1,8 +1,8 @@
 // The tab that pages through what one saved version gave a sink. The version stays put while the run goes on.
 
-import { download, firstVersion, get, outcomeOf } from "../lib/api.js";
+import { download, get, outcomeOf, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { text, whole } from "../lib/format.js";
+import { isNumber, text, whole } from "../lib/format.js";
 import { card, dataTable, empty, form, switcher, versionPicker } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 import { search, whyCard } from "./why.js";
@@ -12,25 +12,38 @@ const PAGE_ROWS = 25;
 export async function queue({ place, signal, draw, live, tables }) {
   const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
   if (!sink) return draw(h("div.card", empty("This workflow has no sink.")));
-  const version = place.number("version", Infinity, firstVersion(live.status), live.status.saved_version);
+  if (sink.name !== (place.query.sink ?? sink.name)) throw new Refusal(`there is no sink ${place.query.sink}`);
+  const version = place.number("version", live.status.saved_version);
   const here = place.with({ sink: sink.name, version });
   const path = ["runs", place.run, "sinks", sink.name];
-  const { filter, sort, descending } = place.query;
-  const [query, top] = [{ version, filter, sort, descending }, here.with({ offset: undefined, end: undefined })];
-  let { value, refusal } = await outcomeOf(pageAt(place, path, query, signal));
+  const wantedAt = ({ query: { version: named = version, filter, sort, descending } }) => ({
+    version: named,
+    filter,
+    sort,
+    descending,
+  });
+  const [{ filter }, top] = [place.query, here.with({ offset: undefined, end: undefined })];
+  const { value, refusal } = await outcomeOf(pageAt(place, path, wantedAt(place), signal));
   const { offset, page } = value ?? { offset: 0, page: { rows: [], total: 0 } };
-  const save = async () => {
-    ({ refusal } = await outcomeOf(download(place.run, { table: `sinks/${sink.name}`, ...query }, signal)));
-    redraw();
+  const save = () => {
+    // The address may be ahead of what is drawn.
+    const now = Place.current();
+    download(place.run, { table: `sinks/${now.query.sink ?? sink.name}`, ...wantedAt(now) });
   };
 
-  const keyOf = (row) => (row[sink.key] === null ? undefined : `${sink.key}=${text(row[sink.key])}`);
+  // A sink declares no key, and its first id may be a provider's or the like. So a click asks for all of a row's ids.
+  const ids = sink.columns.filter((column) => column !== sink.key && /(^|_)id$/i.test(column));
   const clickable = (row) => {
-    const onclick = () => here.with({ why: keyOf(row) }).go();
+    const isPlain = (column) => typeof row[column] !== "object" || isNumber(row[column]);
+    const [first, ...others] = [sink.key, ...ids.filter(isPlain)]
+      .filter((column) => row[column] !== null)
+      .map((column) => [column, text(row[column])]);
+    if (!first) return {};
+    const [why, and] = [first.join("="), String(new URLSearchParams(others)) || undefined];
+    const onclick = () => here.with({ why, and }).go();
     const onkeydown = (event) => event.key === "Enter" && onclick();
-    return keyOf(row)
-      ? { class: ["clickable", keyOf(row) === place.query.why && "selected"], tabindex: 0, onclick, onkeydown }
-      : {};
+    const isSelected = why === place.query.why && and === place.query.and;
+    return { class: ["clickable", isSelected && "selected"], tabindex: 0, onclick, onkeydown };
   };
   const sinks = tables.sinks.map(({ name }) => [
     name,
@@ -41,7 +54,8 @@ export async function queue({ place, signal, draw, live, tables }) {
     page.rows.length
       ? dataTable(page.columns, page.rows, clickable, (name) => sorter(top, name))
       : empty(`Version ${version} gave this sink no ${page.total ? "more " : filter ? "such " : ""}rows.`);
-  const why = place.query.why ? { key: place.query.why, appearances: [] } : undefined;
+  const key = [place.query.why, ...[...new URLSearchParams(place.query.and)].map((term) => term.join("="))];
+  const why = place.query.why && !refusal ? { key, appearances: [] } : undefined;
   const redraw = () => {
     const picker = versionPicker("Version", "version", here, live.status);
     draw(
@@ -59,8 +73,7 @@ export async function queue({ place, signal, draw, live, tables }) {
       ),
     );
   };
-  live.onchange = redraw;
-  redraw();
+  live.follow(redraw);
   if (!why) return;
   // In a narrow window the panel is above the rows, and the row that was clicked may be far below.
   const reveal = () =>
@@ -71,7 +84,7 @@ export async function queue({ place, signal, draw, live, tables }) {
 
 /** A worker cuts a page of wide rows short. The page before a row must still reach that row, which `end` names. */
 async function pageAt(place, path, query, signal) {
-  const [first, end] = ["offset", "end"].map((name) => place.number(name, 0, 0, Number.MAX_SAFE_INTEGER));
+  const [first, end] = ["offset", "end"].map((name) => place.number(name, 0));
   for (let offset = first; ;) {
     const { table: page } = await get(path, { ...query, offset, limit: PAGE_ROWS }, signal);
     if (!page.rows.length || offset + page.rows.length >= Math.min(end, page.total)) return { offset, page };
@@ -92,7 +105,7 @@ function pager(here, offset, { rows, total }) {
 
 function finder(sink, here) {
   const input = h("input", { name: "key", placeholder: sink.key, "aria-label": "Key", required: true });
-  return form("finder", ({ key }) => here.with({ why: key.trim() }).go(), input, h("button", "Why?"));
+  return form("finder", ({ key }) => here.with({ why: key.trim(), and: undefined }).go(), input, h("button", "Why?"));
 }
 
 function filterBox(top) {

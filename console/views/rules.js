@@ -1,31 +1,33 @@
 // The tab that shows what changed in the rule sets between two saved versions.
 
-import { firstVersion, savedState } from "../lib/api.js";
+import { firstVersion, outcomeOf, savedState } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { isNumber, text } from "../lib/format.js";
-import { card, empty, table, versionPicker } from "../lib/parts.js";
+import { identity, increase, isNumber, text } from "../lib/format.js";
+import { card, empty, refused, table, versionPicker } from "../lib/parts.js";
 
 const MAX_RULES = 1000;
 
 export async function rules({ place, signal, draw, live, tables }) {
   const ruleSets = tables.state.filter((outline) => outline.is_rule_set);
   if (!ruleSets.length) return draw(h("div.card", empty("This workflow has no rule set.")));
-  const [first, newest] = [firstVersion(live.status), live.status.saved_version];
-  const [from, to] = [place.number("from", first, first, newest), place.number("to", newest, first, newest)];
-  const [before, after] = await Promise.all([from, to].map((version) => savedState(place.run, version, signal)));
+  const [from, to] = [place.number("from", firstVersion(live.status)), place.number("to", live.status.saved_version)];
+  const both = Promise.all([from, to].map((version) => savedState(place.run, version, signal)));
+  const { value: [before, after] = [], refusal } = await outcomeOf(both);
   const picker = (label, name) => versionPicker(label, name, place.with({ from, to }), live.status);
-  live.onchange = () =>
+  const compared = (outline) => ruleSetCard(outline, before[outline.name], after[outline.name], from, to);
+  live.follow(() =>
     draw(
       h("div.toolbar", picker("From version", "from"), picker("To version", "to")),
-      ruleSets.map((outline) => ruleSetCard(outline, before[outline.name], after[outline.name], from, to)),
-    );
-  live.onchange();
+      refusal ? refused(refusal) : ruleSets.map(compared),
+    ),
+  );
 }
 
 function ruleSetCard({ name, columns }, before, after, from, to) {
   const pairs = new Map(before.map((rule) => [text(rule.rule_id), { before: rule }]));
   for (const rule of after) pairs.set(text(rule.rule_id), { ...pairs.get(text(rule.rule_id)), after: rule });
-  const differs = ({ before, after }, column) => before && after && text(before[column]) !== text(after[column]);
+  const differs = ({ before, after }, column) =>
+    before && after && identity(before[column]) !== identity(after[column]);
   const change = (pair) => {
     if (!pair.before || !pair.after) return pair.after ? "added" : "removed";
     return columns.some((column) => differs(pair, column)) ? "changed" : "unchanged";
@@ -57,8 +59,7 @@ function ruleSetCard({ name, columns }, before, after, from, to) {
 /** Of a text, only the words between a common start and a common end are marked. */
 function difference(before, after) {
   if (isNumber(before) && isNumber(after)) {
-    const by = Number((Number(after) - Number(before)).toPrecision(6));
-    return [h("del", text(before)), " ", h("ins", text(after)), h("span.quiet", ` ${by > 0 ? "+" : ""}${by}`)];
+    return [h("del", text(before)), " ", h("ins", text(after)), h("span.quiet", ` ${increase(before, after)}`)];
   }
   const [old, now] = [before, after].map((value) => text(value).split(/(\s+)/));
   const shorter = Math.min(old.length, now.length);

@@ -1,6 +1,6 @@
 // One run: its heading, and one of its tabs.
 
-import { get, hasEnded, poll, Refusal } from "../lib/api.js";
+import { get, hasEnded, hasSaved, poll, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, parentInWords } from "../lib/format.js";
 import { duration, empty, phase, progress } from "../lib/parts.js";
@@ -17,12 +17,14 @@ import { workflow } from "./workflow.js";
 const STATUS_GAP_MS = 500;
 /** It can then only be deleted, and its id be given to another run. */
 const SETTLED_GAP_MS = 5000;
+/** The names under which an address has versions. */
+const VERSIONS = ["version", "from", "to"];
 const TABS = new Map([
   ["graph", { title: "Graph", view: graph }],
   ["state", { title: "State", view: state, needsSaved: true }],
   ["rules", { title: "Rules", view: rules, needsSaved: true }],
   ["queue", { title: "Review queue", view: queue, needsSaved: true }],
-  ["preview", { title: "Steps", view: preview, needsSaved: true }],
+  ["preview", { title: "Steps", view: preview }],
   ["compare", { title: "Compare", view: compare, needsSaved: true }],
   ["change", { title: "Fork or amend", view: change, needsSaved: true }],
   ["workflow", { title: "Workflow", view: workflow }],
@@ -40,21 +42,25 @@ export async function run(page) {
   const tab = TABS.get(place.tab);
   if (!tab) throw new Refusal("there is no such page");
   const ask = () => get(["runs", place.run], {}, signal);
-  // A tab reads the newest status here, and may set `onchange`.
-  const live = { status: await ask() };
+  // A tab reads the newest status here, and may have it followed: `redraw` is called at once, and after each look.
+  let onchange;
+  const live = { status: await ask(), follow: (redraw) => (onchange = redraw)() };
   const { uid } = live.status;
   drawHeading(heading(live.status, place));
 
   const gapMs = () => (isSettled(live.status) ? SETTLED_GAP_MS : STATUS_GAP_MS);
   const follow = poll(gapMs, signal, async () => {
+    const awaited = VERSIONS.map((name) => place.query[name]).filter((version) => version > live.status.saved_version);
     live.status = await ask();
     if (live.status.uid !== uid) throw new Refusal(`run ${place.run} was deleted, and another has its id now`);
     drawHeading(heading(live.status, place));
-    live.onchange?.();
+    onchange?.();
+    // The refusal of a version that was still to come is out of date.
+    if (awaited.some((version) => version <= live.status.saved_version)) dispatchEvent(new Event("hashchange"));
   });
   const showTab = async () => {
     await poll(STATUS_GAP_MS, signal, () => {
-      if (!tab.needsSaved || live.status.saved_version > 0) return false;
+      if (!tab.needsSaved || hasSaved(live.status)) return false;
       draw(h("div.card", empty("No version is saved, and only what is saved is shown.")));
     });
     if (known.uid !== uid) known = { uid, tables: await get(["runs", place.run, "tables"], {}, signal) };

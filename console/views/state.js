@@ -1,10 +1,11 @@
 // The tab that plots the saved state over the versions, and lists that of one.
 
-import { download, firstVersion, savedState } from "../lib/api.js";
+import { download, outcomeOf, savedState } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, whole } from "../lib/format.js";
-import { followHistory, linesOf, shapeOf } from "../lib/history.js";
-import { card, dataTable, empty, versionPicker } from "../lib/parts.js";
+import { countChanges, followHistory, linesOf, shapeOf } from "../lib/history.js";
+import { card, dataTable, empty, refused, versionPicker } from "../lib/parts.js";
+import { Place } from "../lib/place.js";
 import { plot } from "../lib/plot.js";
 
 const MAX_LINES = 1000;
@@ -12,21 +13,24 @@ const MAX_TABLE_ROWS = 500;
 
 export async function state({ place, signal, draw, live, tables }) {
   if (!tables.state.length) return draw(h("div.card", empty("This workflow has no state.")));
-  const version = place.number("version", Infinity, firstVersion(live.status), live.status.saved_version);
-  // Unless a version is picked, the tables follow the run.
-  const picked = place.query.version && { version, tables: await savedState(place.run, version, signal) };
+  const toolbar = (version, status) =>
+    h("div.toolbar", versionPicker("Tables of version", "version", place.with({ version }), status));
+  const picked = place.number("version");
+  const { value, refusal } = picked === undefined ? {} : await outcomeOf(savedState(place.run, picked, signal));
+  if (refusal) return live.follow(() => draw(toolbar(picked, live.status), refused(refusal)));
+  let listed = value && { version: picked, tables: value };
+  // The address may be ahead of what is drawn.
+  const save = (name) =>
+    download(place.run, { table: `state/${name}`, version: Place.current().query.version ?? listed.version });
   const pointed = new Map();
-  await followHistory(live.status, signal, (history) => {
-    const listed = picked || history.at(-1);
-    const save = (name) => download(place.run, { table: `state/${name}`, version: listed.version }, signal);
+  await followHistory(live.status, signal, (history, status) => {
+    if (!history.length) return;
+    // Unless a version is picked, or is being typed, the tables follow the run.
+    if (!listed || !(picked || document.activeElement.matches(".picker input"))) listed = history.at(-1);
     const cards = tables.state.map((outline) => tableCard(outline, history, listed, save));
-    const status = { ...live.status, saved_version: history.at(-1).version };
     const redraw = () =>
       draw(
-        h(
-          "div.toolbar",
-          versionPicker("Tables of version", "version", place.with({ version: listed.version }), status),
-        ),
+        toolbar(listed.version, status),
         cards.map((make) => make({ pointed, redraw })),
       );
     redraw();
@@ -38,10 +42,16 @@ function tableCard(outline, history, saved, save) {
   const { name, columns } = outline;
   const [newest, rows] = [history.at(-1), saved.tables[name]];
   const { key, values } = shapeOf(outline, history);
-  const plots = values.map((column) => ({ title: column, lines: linesOf(history, name, key, column) }));
+  const versions = history.map(({ tables }) => tables[name]);
+  const plots = values.map((column) => ({
+    title: column,
+    lines: linesOf(history, name, key, column),
+    hasChanged: countChanges(versions, [...key, column]) > 0,
+  }));
   const sizes = history.map(({ version, tables }) => [version, tables[name].length]);
-  plots.push({ title: "number of rows", lines: [{ name: "", points: sizes }] });
-  const changes = ({ lines }) => lines.some(({ points }) => points.some(([, value]) => value !== points[0][1]));
+  const hasChanged = sizes.some(([, size]) => size !== versions[0].length);
+  plots.push({ title: "number of rows", lines: [{ name: "", points: sizes }], hasChanged });
+  const changes = (plot) => plot.hasChanged;
   const shown = plots.some(changes) ? plots.filter(changes) : plots.slice(0, 1);
   const flat = plots.filter((plot) => !shown.includes(plot)).map(({ title }) => title);
 

@@ -37,13 +37,13 @@ function whyNot({ value, refusal }, version) {
     title,
     h("p.words", "It dropped out at the step ", h("strong", step), `, which got it from ${from} like this.`),
     fieldsOrTable(found),
-    in_force.map(inForce),
+    in_force.map((state) => inForce(state, found)),
   ];
 }
 
 export function whyCard({ key, title, appearances, first, searched, goal, isDone, refusal, not }, here, version) {
-  const close = h("button", { onclick: () => here.with({ why: undefined }).go() }, "Close");
-  const frame = (...body) => h("aside", card(`Why ${title ?? key}?`, close, not && whyNot(not, version), body));
+  const close = h("button", { onclick: () => here.with({ why: undefined, and: undefined }).go() }, "Close");
+  const frame = (...body) => h("aside", card(`Why ${title ?? key.join(", ")}?`, close, not && whyNot(not, version), body));
   const range = `${count(searched + 1 - first, "saved version")}${first > 1 ? ` from ${first} on` : ""}`;
   if (refusal) return frame(h("p.empty.bad", refusal));
   if (!appearances.length) {
@@ -59,9 +59,9 @@ export function whyCard({ key, title, appearances, first, searched, goal, isDone
   const cutOff = rows.length < total ? ` · the first ${rows.length} of ${total}` : "";
   return frame(
     h("div.history", h("p", summary), strip(versions, [first, goal], shown.version, here)),
-    h("h3", `The row in version ${shown.version}`, h("span.quiet", elsewhere + cutOff)),
+    h("h3", `The ${total > 1 ? "rows" : "row"} in version ${shown.version}`, h("span.quiet", elsewhere + cutOff)),
     fieldsOrTable(shown.found),
-    shown.in_force.map(inForce),
+    shown.in_force.map((state) => inForce(state, shown.found)),
     shown.carried.map((name) => h("p.words.quiet", `The carried table ${name} had a say too: see it under Steps.`)),
   );
 }
@@ -80,7 +80,7 @@ function strip(versions, [least, last], shown, here) {
     s(
       "svg.strip",
       { viewBox: `0 0 ${STRIP_WIDTH} 20`, preserveAspectRatio: "none", onclick },
-      block("track", 1, last),
+      block("track", least, last),
       stretches(versions).map((stretch) => block("fill", ...stretch)),
       block("shown", shown, shown),
     ),
@@ -88,11 +88,12 @@ function strip(versions, [least, last], shown, here) {
   ];
 }
 
-function inForce({ name, matched_by, hits, table: { columns, rows, total } }) {
+function inForce({ name, matched_by, hits, table: { columns, rows, total } }, found) {
+  const many = found.rows.length > 1 && count(found.rows.length, "row");
   const isRuleSet = RULE_COLUMNS.every((column) => columns.includes(column));
   const notes = [
-    matched_by.length > 0 && `for the row's ${matched_by.join(" and ")}`,
-    hits !== null && `${hits} of ${count(total, "rule")} hit the row`,
+    matched_by.length > 0 && `for the ${many ? "rows'" : "row's"} ${matched_by.join(" and ")}`,
+    hits !== null && `${hits} of ${count(total, "rule")} hit ${many ? `at least one of these ${many}` : "the row"}`,
     rows.length < total && `the first ${rows.length} of ${total}`,
   ];
   const mark = (_, position) => ({ class: hits !== null && (position < hits ? "hit" : "unchanged") });

@@ -13,7 +13,7 @@ LIKELY = {
     "api client frontend cli http": "test_commands test_client test_launcher test_descriptions test_why",
     "security api": "test_security test_groups",
     "delivery": "test_postgres",
-    "console": "test_console",
+    "console": "test_console test_console_changes test_console_cluster test_console_values test_console_versions",
     "python": "test_python",
     "examples": "test_examples",
     "docs": "test_manual test_tutorial test_handbook test_configuration test_descriptions",

@@ -55,7 +55,8 @@ impl EncoderFactory for Exact {
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let encoder: Box<dyn Encoder> = match array.data_type() {
             float if float.is_floating() => {
-                Box::new(Floats(cast(array, &DataType::Float64)?.as_primitive::<Float64Type>().values().to_vec()))
+                let doubles = cast(array, &DataType::Float64)?.as_primitive::<Float64Type>().values().to_vec();
+                Box::new(Floats(doubles, formatter(array, Style::Iso)?))
             }
             temporal if temporal.is_temporal() => Box::new(Texts(formatter(array, Style::Iso)?)),
             DataType::Map(entries, _) => {
@@ -99,17 +100,17 @@ impl Encoder for Maps<'_> {
 }
 
 /// JSON has no NaN and no infinity. Arrow would write them as `null`, which is another value, so we write text.
-struct Floats(Vec<f64>);
+/// Other values have the digits that a table shows.
+struct Floats<'a>(Vec<f64>, ArrayFormatter<'a>);
 
-impl Encoder for Floats {
+impl Encoder for Floats<'_> {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
-        let value = match self.0[row] {
-            f64::INFINITY => json!("Infinity"),
-            f64::NEG_INFINITY => json!("-Infinity"),
-            number if number.is_nan() => json!("NaN"),
-            number => json!(number),
-        };
-        out.extend_from_slice(value.to_string().as_bytes());
+        match self.0[row] {
+            f64::INFINITY => out.extend(br#""Infinity""#),
+            f64::NEG_INFINITY => out.extend(br#""-Infinity""#),
+            number if number.is_nan() => out.extend(br#""NaN""#),
+            _ => out.extend(self.1.value(row).to_string().bytes()),
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! How a sink differs between the newest saved versions of two runs.
+//! How a sink differs between saved versions of two runs.
 
 use axum::{
     Extension,
@@ -16,16 +16,17 @@ use crate::{
     render::{View, render},
 };
 
-/// The query is one `key` or more.
+/// The query is one `key` or more, and each run's version, unless that is its newest.
 pub(super) async fn differences(
     Extension(worker): Extension<Worker>,
     Path((id, sink, other)): Path<(String, String, String)>,
     query: Result<Query<Pairs>, QueryRejection>,
 ) -> Answer<Response> {
-    let (key, table) = (query?.0.only(&["key"])?.all("key"), Some(format!("sinks/{sink}")));
+    let query = query?.0.only(&["key", "version", "other_version"])?;
+    let (key, table) = (query.all("key"), Some(format!("sinks/{sink}")));
     let advice = "`baton diff` compares it";
-    let before = WholeTable::read(&worker, &id, table.clone(), None, advice).await?;
-    let after = WholeTable::read(&worker, &other, table, None, advice).await?;
+    let before = WholeTable::read(&worker, &id, table.clone(), query.number("version")?, advice).await?;
+    let after = WholeTable::read(&worker, &other, table, query.number("other_version")?, advice).await?;
     Ok(render(&worker, View::Differences(Comparison { runs: [(id, before), (other, after)], key })).await?)
 }
 

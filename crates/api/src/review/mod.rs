@@ -5,6 +5,7 @@
 
 mod differences;
 mod equality;
+mod filter;
 mod in_force;
 mod key;
 mod pairs;

@@ -1,18 +1,17 @@
 //! One saved version of a table, for the answers that need all its rows at once: to sort, search, download or compare them.
 
 use arrow::{
-    array::{BooleanArray, RecordBatch, UInt64Array},
-    compute::{SortOptions, concat_batches, filter_record_batch, take_record_batch},
+    array::{RecordBatch, UInt64Array},
+    compute::{SortOptions, concat_batches, take_record_batch},
     error::ArrowError,
     row::{RowConverter, SortField},
 };
 use baton_frontend::{Worker, decode_sink_rows, decode_table, schema_of};
 use baton_protocol::{Version, checkpoint::SinkBatch, view::Refusal};
-use baton_types::{Style, formatter};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{canonical, key::Key, the_version, unreadable};
+use super::{canonical, filter::filtered, the_version, unreadable};
 use crate::{render::GATHERED_BYTES, routes::ReadQuery};
 
 /// An answer is held in memory until it has been read.
@@ -81,22 +80,12 @@ pub(super) fn too_large(advice: &str) -> Refusal {
 impl Arrangement {
     pub fn apply(self, mut rows: RecordBatch) -> Result<RecordBatch, Refusal> {
         if let Some(filter) = self.filter {
-            let found = match filter.split_once('=').is_some_and(|(column, _)| rows.column_by_name(column).is_some()) {
-                true => Key::parse(&[filter], rows.schema_ref(), "").map_err(Refusal::Invalid)?.find(&rows),
-                false => containing(&rows, &filter.to_lowercase()),
-            };
-            rows = found.map_err(unreadable)?;
+            rows = filtered(&rows, &filter)?;
         }
         let Some(name) = self.sort else { return Ok(rows) };
         let unknown = |_| Refusal::Invalid(format!("there is no column `{name}` to sort by"));
         sorted(&rows, rows.schema_ref().index_of(&name).map_err(unknown)?, self.descending).map_err(unreadable)
     }
-}
-
-fn containing(rows: &RecordBatch, text: &str) -> Result<RecordBatch, ArrowError> {
-    let columns = rows.columns().iter().map(|column| formatter(column, Style::Iso)).collect::<Result<Vec<_>, _>>()?;
-    let is_match = |row| columns.iter().any(|column| column.value(row).to_string().to_lowercase().contains(text));
-    filter_record_batch(rows, &BooleanArray::from(Vec::from_iter((0..rows.num_rows()).map(is_match))))
 }
 
 fn sorted(rows: &RecordBatch, column: usize, descending: bool) -> Result<RecordBatch, ArrowError> {

@@ -1,0 +1,101 @@
+"""A fork or an amendment from the console changes what was edited, and nothing else."""
+
+import json
+
+import pytest
+from playwright.sync_api import expect
+
+from harness.browser import address, answers_held_back, card, enter, finished
+from harness.experiments import CASE, answers, check_output, given, rules
+from harness.feed import FedRun
+
+pytest_plugins = ["harness.browser"]
+
+
+def fork(page, cluster, version):
+    page.get_by_role("button", name=f"Fork at version {version}", exact=True).click()
+    page.wait_for_url("**/compare")
+    cluster.wait_for_phase(run := page.url.split("/")[-2], "finished")
+    return run
+
+
+def table(cluster, run, name, version):
+    lines = cluster.command("table", run, name, "--format", "csv").stdout.splitlines()
+    return [line.split(",", 1)[1] for line in lines if line.startswith(f"{version},")]
+
+
+def test_an_edit_of_one_version_is_not_given_to_a_fork_of_another(page, cluster, tmp_path):
+    start = "SELECT value AS region, 1 AS cutoff FROM range(2)"
+    run = finished(cluster, tmp_path, 20, state={"t": {"start": start, "next": "SELECT region, cutoff + 1 FROM t"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    box = page.get_by_label("t", exact=True)
+    box.fill(box.input_value().replace("19", "999", 1))
+    with answers_held_back(page, "**/state?*"):
+        enter(page.get_by_label("Version", exact=True), 5)
+        expect(page.get_by_role("button", name="Fork at")).to_be_hidden()
+    expect(page.locator(".outcome")).to_have_text("The rows of version 5 replace your edits of t.")
+    box.fill(box.input_value().replace("5", "999", 1))
+    assert table(cluster, fork(page, cluster, 5), "state/t", 6) == ["0,999", "1,5"]
+
+
+@pytest.mark.parametrize("note", ["one\ntwo", "\none\r\ntwo\r"])
+def test_a_fork_keeps_the_parameters_that_were_not_edited(note, page, cluster, tmp_path):
+    params, steps = {"note": note, "n": 1}, {"s": "SELECT $note AS note, $n AS n"}
+    run = finished(cluster, tmp_path, 2, params=params, steps=steps, sinks={"s": {"from": "s"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    page.get_by_label("$n", exact=True).fill("2")
+    (row,) = answers(cluster, "preview", fork(page, cluster, 1), "s")
+    assert (row["note"], row["n"]) == (note, 2)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "CAST('-0.0' AS DOUBLE)",
+        "[CAST('-0.0' AS REAL), CAST(0.7 AS REAL), CAST('inf' AS REAL)]",
+        "MAP {3: 'a', 1: 'b'}",
+        "named_struct('b', '', '1', CAST('0.0000001' AS DECIMAL(20, 10)))",
+    ],
+)
+def test_an_edit_of_one_cell_leaves_the_others_as_they_are(value, page, cluster, tmp_path):
+    run = finished(cluster, tmp_path, 2, state={"t": {"start": f"SELECT 'old' AS word, {value} AS other"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    box = page.get_by_label("t", exact=True)
+    box.fill(box.input_value().replace("old", "new"))
+    (row,) = table(cluster, run, "state/t", 2)
+    assert table(cluster, fork(page, cluster, 1), "state/t", 2) == [row.replace("old", "new")]
+
+
+def test_an_amendment_is_taken_back(page, cluster, tmp_path):
+    run = FedRun(cluster, tmp_path, case=CASE)
+    run.advance(4)
+    page.goto(address(cluster, f"runs/{run.id}/change"))
+    original = page.get_by_label("rules").input_value()
+    for rows, version in [(original.replace("> 20", "> 70"), 7), (original, 11)]:
+        page.get_by_label("rules").fill(rows)
+        card(page, "rules").get_by_role("button").click()
+        expect(page.locator(".outcome")).to_contain_text(f"these rows in version {version}")
+        run.advance(version + 1)
+    run.feed(run.last)
+    query = "SELECT * FROM (VALUES (1, 'cents > {}', 10), (2, 'cents % 3 = 0', 25))"
+    check_output(
+        cluster, run.id, run.data, amendments=[(7, "rules", query.format(70)), (11, "rules", query.format(20))]
+    )
+
+
+def test_an_amendment_that_is_held_up_does_not_replace_a_later_one(page, cluster, tmp_path):
+    run = FedRun(cluster, tmp_path, case=CASE)
+    run.advance(4)
+    later = rules("cents > 50", 40)
+
+    def overtake(route):
+        cluster.command("amend", run.id, given(tmp_path, "rules", later))
+        route.continue_()
+
+    page.route("**/amend?*", overtake)
+    page.goto(address(cluster, f"runs/{run.id}/change"))
+    page.get_by_label("rules").fill(json.dumps([{"rule_id": 1, "predicate": "true", "weight": 99}]))
+    card(page, "rules").get_by_role("button").click()
+    expect(page.locator(".outcome.failed")).to_be_visible()
+    run.feed(run.last)
+    check_output(cluster, run.id, run.data, amendments=[(7, "rules", later)])
