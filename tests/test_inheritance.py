@@ -264,7 +264,6 @@ def test_a_forks_failed_iteration_is_previewed_stream_by_stream(runs, cluster):
     assert answers(cluster, *preview, "--refresh", "late") == [{"paid": 300, "late": 5}]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-forks-more-columns-of-a-true-copy-fail.md")
 def test_a_fork_reads_more_columns_of_a_true_copy_of_a_batch(runs):
     paid, fee = np.random.default_rng(1).integers(0, 10**12, (2, 200_000))
     for day in (1, 2):

@@ -1,4 +1,4 @@
-"""A large file's columns are pinned only if the workflow can read them, and are cached each by its own contents."""
+"""A fixed input's columns are pinned only if the workflow can read them, and are cached each by its own contents."""
 
 from urllib.request import ProxyHandler, build_opener
 

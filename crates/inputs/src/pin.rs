@@ -71,6 +71,7 @@ pub async fn survey_input(root: DataRoot<'_>, spec: &InputSpec) -> Result<Survey
     let mut source = Source { spec: spec.clone(), batch: None, omitted: Vec::new(), table: None };
     let own = list_one(root, &source).await;
     if let Ok(Some(files)) = &own.files
+        && !spec.path.contains("{iteration}")
         && let Some(largest) = files.iter().filter(|file| file.may_omit_columns()).max_by_key(|file| file.bytes)
     {
         let largest = [largest.clone()];
@@ -95,6 +96,9 @@ pub async fn pin_input(
     unread: &[String],
     (mut snapshot, scope, origin): Surveyed,
 ) -> Result<(Snapshot, InputScope), InputError> {
+    // A fork may read any column of a stream's batches, and only digests can vouch for those in a copy.
+    let is_whole = spec.path.contains("{iteration}") && origin != Origin::Inherited;
+    let unread = if is_whole { &[] } else { unread };
     let more_columns = !scope.omitted.iter().all(|column| unread.contains(column));
     let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
     let mut source = Source { spec, batch: None, omitted: unread.into(), table: None };
