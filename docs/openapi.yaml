@@ -641,6 +641,7 @@ components:
         version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
         rows_not_taken: {type: [integer, "null"], description: How many rows a trigger has dropped or put elsewhere. Null if the database has not said.}
+        values_adjusted: {type: [integer, "null"], description: How many values have lost nanoseconds or a U+0000.}
     Provenance:
       type: object
       required: [id, uid, owner, submitted_at_ms, workflow, params, data, inputs, parent, amendments]

@@ -297,3 +297,40 @@ def test_nor_does_a_copy_of_the_cluster_carry_on_after_other_rows(tmp_path):
     with Cluster(tmp_path / "copy", 2) as copy:
         copy.wait_for_phase("run", "finished")
         refusal(copy, *results)
+
+
+@pytest.mark.parametrize("is_left_out", [True, False], ids=["left out", "damaged"])
+def test_an_older_backup_brings_no_deleted_run_back_for_a_later_one_with_its_id(is_left_out, place, new, tmp_path):
+    feed(tmp_path, 1, 2, 3, 4)
+    with Cluster(tmp_path / "old", 2) as old:
+        finish(old, tmp_path, "nightly", "sound", workflow=COUNTER)
+        old.command("backup", "--to", place)
+        old.command("delete", "nightly")
+        finish(old, tmp_path, "nightly", workflow=COUNTER + "# the later one")
+    shutil.rmtree(tmp_path / "days")
+    if is_left_out:
+        lose_files(old, "nightly")
+    with Cluster(old.folder, 2) as old:
+        assert bool(old.command("backup", "--to", place, check=False).returncode) == is_left_out
+    if not is_left_out:
+        blob_with(place, b"the later one").unlink()
+    assert "nightly: " in refusal(new, "restore", "--from", place)
+    assert answer(new, "restore", "--from", place, "--backup", 1)["deleted_runs"] == ["nightly"]
+    assert "there is no run" in refusal(new, "status", "nightly")
+
+
+def test_a_damaged_format_does_not_pass_for_that_of_a_later_release(place, old):
+    old.command("backup", "--to", place)
+    root = place / "backups/000001.json"
+    root.write_text(root.read_text().replace('"format":2', '"format":3'))
+    assert "is damaged" in answer(old, "backup", "--to", place, "--keep", 1)["doubtful_backups"]["1"]
+
+
+@pytest.mark.parametrize("is_link", [True, False], ids=["a link", "an empty folder"])
+def test_a_moved_folder_is_no_copy_for_what_it_leaves_behind(is_link, place, tmp_path):
+    with Cluster(tmp_path / "old", 2) as old:
+        old.command("backup", "--to", place)
+    moved = old.folder.rename(tmp_path / "moved")
+    old.folder.symlink_to(moved) if is_link else old.folder.mkdir()
+    with Cluster(moved, 2) as same:
+        assert answer(same, "backup", "--to", place)["backup"] == 2

@@ -1,5 +1,6 @@
 """A table never mixes two clusters' rows of one run, gets no row twice, and gets no value changed."""
 
+import itertools
 import re
 import shutil
 
@@ -155,24 +156,24 @@ def test_no_version_comes_again_after_the_runs_progress_was_removed(has_receipt,
         assert table(database) == [1, 2]
 
 
-def test_a_value_that_postgresql_would_change_is_not_delivered(site, database, tmp_path):
+def test_values_that_postgresql_has_no_type_for_are_counted_and_hold_up_no_row(site, database, tmp_path):
     kinds = {"moment": "Timestamp(Nanosecond, None)", "clock": "Time64(Nanosecond)", "span": "Duration(Nanosecond)"}
     values = {name: f"arrow_cast(NANOS, '{kind}')" for name, kind in kinds.items()}
     with site("a") as a:
         for name, value in (values | {"list": f"[{values['moment']}]"}).items():
-            whole = send(a, tmp_path, name, f"SELECT {value.replace('NANOS', '1000001000')} AS x")
-            assert a.wait_for_delivery(whole)["version"] == 1
-            fine = send(a, tmp_path, name, f"SELECT {value.replace('NANOS', '1000001001')} AS x")
-            assert "would round off nanoseconds" in (a.wait_for_delivery(fine)["reason"] or "")
+            query = f"SELECT {value.replace('NANOS', '1000001000 + value')} AS x FROM range(3)"
+            rounded = a.wait_for_delivery(send(a, tmp_path, name, query))
+            assert (rounded["version"], rounded["values_adjusted"]) == (1, 2)
             database.query(f"ALTER TABLE {name} ALTER x TYPE text")
-            a.command("status", fine, "--follow")
-            assert "1.000001001" in database.query(f"SELECT x FROM {name} WHERE _run = %s", fine)[0][0]
-        run = send(a, tmp_path, "notes", "SELECT 1 AS id, 'a' || chr(0) AS note")
-        assert 'U+0000 in the column "note" of row 1' in a.wait_for_delivery(run)["reason"]
-        assert database.query("SELECT FROM notes") == []
+            assert a.wait_for_delivery(exact := send(a, tmp_path, name, query))["values_adjusted"] == 0
+            assert "1.000001001" in str(database.query(f"SELECT x FROM {name} WHERE _run = %s", exact))
+        run = send(a, tmp_path, "notes", "SELECT chr(65533) AS mark, 'a' || chr(0) || chr(0) AS note")
+        assert a.wait_for_delivery(run)["values_adjusted"] == 1
+        assert "with 1 value adjusted" in a.command("status", run).stdout
+        assert database.query("SELECT note FROM notes") == [("a\ufffd\ufffd",)]
 
 
-def test_nor_is_one_that_a_float_json_or_a_table_behind_a_view_would_change(site, database, tmp_path):
+def test_no_value_is_delivered_that_a_float_json_or_a_table_behind_a_view_would_change(site, database, tmp_path):
     database.query(
         f"CREATE TABLE behind ({ADDED}, x numeric(10, 2));"
         "CREATE VIEW facade AS SELECT _run, _uid, _version, _row, x::float8 FROM behind;"
@@ -191,8 +192,8 @@ def test_nor_is_one_that_a_float_json_or_a_table_behind_a_view_would_change(site
             assert good["version"] == 1 and "would change a value" in (bad["reason"] or ""), (good, bad)
 
 
-@pytest.mark.parametrize("is_counted", [True, False], ids=["this release's receipt", "that of a42355aa"])
-def test_versions_without_rows_make_no_difference(is_counted, site, database, tmp_path):
+@pytest.mark.parametrize("writer", ["this release", "a42355aa", "both"])
+def test_versions_without_rows_make_no_difference(writer, site, database, tmp_path):
     receipt = "FROM baton_progress WHERE starts_with(uid, 'receipt ')"
     with site("a") as a:
         feed(tmp_path, 1)
@@ -205,11 +206,69 @@ def test_versions_without_rows_make_no_difference(is_counted, site, database, tm
         a.wait_for_version("live", 9)
         database.start()
         reach(a, 9)
-    if not is_counted:
+    if writer == "a42355aa":
         database.query("DELETE FROM baton_progress WHERE starts_with(uid, 'receipts ')")
+    if writer != "this release":
         database.query(f"UPDATE baton_progress SET version = version # {first} WHERE uid IN (SELECT uid {receipt})")
     feed(tmp_path, 10)
     with site("b") as b:
         take_over(b, tmp_path)
         reach(b, 10)
         assert table(database) == [8, 9]
+
+
+def known(value, bug):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, reason=f"a known issue: {bug}"))
+
+
+@pytest.mark.parametrize("removed", ["run = 'live'", known("true", "R2-K13-versions-came-again-without-the-progress")])
+def test_the_receipt_stands_in_for_the_progress_of_a_queue_that_was_worked_off(removed, site, database, tmp_path):
+    with site("a") as a:
+        begin(a, tmp_path)
+        database.query(f"DELETE FROM queue; DELETE FROM baton_progress WHERE {removed}")
+        feed(tmp_path, 3)
+        reach(a, 3)
+        assert table(database) == [2]
+
+
+@pytest.mark.parametrize("error", ["raise_exception", "query_canceled"])
+def test_a_table_that_cannot_be_searched_gets_a_new_run(error, site, database, tmp_path):
+    database.query(
+        f"CREATE FUNCTION may_read() RETURNS bool LANGUAGE plpgsql AS $$BEGIN RAISE {error}; END$$;"
+        "INSERT INTO queue (n) VALUES (0); ALTER TABLE queue RENAME TO stored;"
+        "CREATE VIEW queue AS SELECT * FROM stored WHERE (SELECT may_read())"
+    )
+    with site("a") as a:
+        begin(a, tmp_path)
+    assert database.query("SELECT n FROM stored ORDER BY n") == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("has_trigger", [False, True])
+def test_a_table_that_a_view_only_looks_up_changes_no_value(has_trigger, site, database, tmp_path):
+    insert = "INSERT INTO stored VALUES (NEW._run, NEW._uid, NEW._version, NEW._row, NEW.amount); RETURN NEW;"
+    database.query(
+        f"CREATE TABLE stored ({ADDED}, amount numeric); CREATE TABLE policies (amount numeric(12, 0));"
+        "CREATE VIEW front AS SELECT *, (SELECT max(amount) FROM policies) AS insured FROM stored;"
+        + trigger("front", "INSTEAD OF", insert)
+        * has_trigger
+    )
+    with site("a") as a:
+        assert a.wait_for_delivery(send(a, tmp_path, "front", "SELECT 19.5::DECIMAL(9, 2) AS amount"))["reason"] is None
+    assert database.query("SELECT amount FROM stored") == [(19.5,)]
+
+
+@pytest.mark.parametrize("moves", ["ab", known("abc", "R2-N-delivery-a-moved-cluster-disowned-finished-runs")])
+def test_a_moved_cluster_counts_what_its_finished_runs_have_delivered(moves, site, database, tmp_path):
+    feed(tmp_path, 1, 2)
+    with site("a") as a:
+        submit(a, tmp_path, DELIVERED.replace("endless", "2"), "live", tmp_path)
+        a.command("status", "live", "--follow")
+    # Like a receipt of a42355aa over many versions without rows, this one cannot be compared.
+    database.query("UPDATE baton_progress SET version = version # 1 WHERE starts_with(uid, 'receipt ')")
+    for source, target in itertools.pairwise(moves):
+        shutil.copytree(tmp_path / source, tmp_path / target)
+        with site(target) as moved:
+            wait_for_reason(moved, "live", "baton allow-delivery")
+            moved.command("allow-delivery")
+            wait_for("a new report", lambda: "allow-delivery" not in (delivery(moved, "live")["reason"] or ""))
+            assert moved.wait_for_delivery("live")["version"] == 2

@@ -96,6 +96,10 @@ function heading(status, place) {
       ({ table, rows_not_taken: rows }) =>
         rows > 0 && h("p.notice", `${table} lacks ${count(rows, "row")} that a trigger dropped or put elsewhere`),
     ),
+    status.deliveries.map(
+      ({ table, values_adjusted: values }) =>
+        values > 0 && h("p.notice", `${count(values, "value")} in ${table} lost nanoseconds or a U+0000`),
+    ),
     h("nav.tabs", [...TABS].map(link)),
   ];
 }

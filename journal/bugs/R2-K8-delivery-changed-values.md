@@ -10,12 +10,12 @@
 **Cause.** The check of exactness compared values inside PostgreSQL, after both sides had lost the same digits, and looked only at the target's own
 columns. The encoder replaced U+0000 on purpose.
 
-**Fix.** Delivery waits in each case, and names the column. Columns that a view reads are checked too, if they have the same name and category.
+**Fix.** Nanoseconds and U+0000 are [counted in the status](R2-N-delivery-a-nanosecond-stopped-batons-own-table.md); to wait at them stopped plain use.
+In the other cases delivery waits, and names the column. Columns that a view may write to are checked too.
 
-**Test.** `tests/test_delivery_histories.py::test_a_value_that_postgresql_would_change_is_not_delivered`,
-`tests/test_delivery_histories.py::test_nor_is_one_that_a_float_json_or_a_table_behind_a_view_would_change`.
+**Test.** `tests/test_delivery_histories.py::test_values_that_postgresql_has_no_type_for_are_counted_and_hold_up_no_row`,
+`tests/test_delivery_histories.py::test_no_value_is_delivered_that_a_float_json_or_a_table_behind_a_view_would_change`.
 
-**Cost.** No column of text holds U+0000, so one such value stops that run's delivery until a fork replaces it. A restored run cannot match a receipt
-of a42355aa that covers such a value.
+**Cost.** PostgreSQL holds neither nanoseconds nor U+0000, so those still arrive changed, though not in silence.
 
 **Left.** What a trigger's own code does to a value, or a table that it writes to and no view reads, cannot be seen from outside.

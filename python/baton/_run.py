@@ -79,6 +79,11 @@ class Run:
         for it in status.deliveries:
             if it.rows_not_taken:
                 warnings.warn(f"a trigger kept {it.rows_not_taken} rows out of the table {it.table}", stacklevel=2)
+            if it.values_adjusted:
+                cause = "PostgreSQL holds no nanoseconds and no U+0000"
+                warnings.warn(
+                    f"{it.values_adjusted} values in the table {it.table} were adjusted: {cause}", stacklevel=2
+                )
         return status
 
     def results(self, sink: str, version: int | Literal["newest"] | None = None) -> Rows:

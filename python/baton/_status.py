@@ -17,6 +17,8 @@ class Delivery:
     reason: str | None
     rows_not_taken: int | None = None
     """How many rows a trigger has dropped or put elsewhere. `None` if the database has not said."""
+    values_adjusted: int | None = None
+    """How many values were rounded to microseconds, or got U+FFFD for U+0000."""
 
 
 @dataclass(frozen=True)

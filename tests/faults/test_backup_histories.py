@@ -1,14 +1,16 @@
-"""Random histories of runs, amendments, deletes, kills and overlapping backups, through several restores."""
+"""Random histories of runs, amendments, deletes, kills and overlapping backups, through an upgrade and restores."""
 
 import json
 import random
+import shutil
 
 import pytest
 
+from harness import BATON
 from test_backup import answer, submit
 from test_backup_commits import COUNTER, amend, counts, feed
 
-from .fleet import Fleet
+from .fleet import Fleet, kill, start
 from .test_evidence import with_an_embedded_catalog
 
 ENDLESS = COUNTER.replace("4", "endless")
@@ -66,3 +68,66 @@ def test_each_restored_cluster_has_exactly_what_the_one_before_had(seed, tmp_pat
                     history.change(fleet)
                 want = history.rows(fleet)
                 history.back_up(fleet, place)
+
+
+def fleet_of(binary, folder):
+    fleet = with_an_embedded_catalog(Fleet(folder, 3, members=1))
+    for program in fleet, *fleet.nodes:
+        program.binary = binary
+    return fleet
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_history_goes_on_through_a_rolling_upgrade_and_the_backups_of_both_releases_are_whole(
+    seed, earlier, tmp_path
+):
+    (data := tmp_path / "data").mkdir()
+    history, place = History(seed, data), tmp_path / "place"
+    with fleet_of(earlier, tmp_path / "fleet") as fleet:
+        for _ in range(6):
+            history.change(fleet)
+        before = history.rows(fleet)
+        fleet.command("backup", "--to", place)
+        for node in fleet.members + history.random.sample(fleet.workers, 3):
+            node.kill()
+            node.binary = BATON
+            node.start()
+            fleet.wait_until_ready()
+            for _ in range(2):
+                history.change(fleet)
+        fleet.binary, want = BATON, history.rows(fleet)
+        history.back_up(fleet, place)
+    with fleet_of(BATON, tmp_path / "newest") as fleet:
+        fleet.command("restore", "--from", place)
+        fleet.command("restore", "--from", place, "--backup", 1)
+        assert history.rows(fleet) == want
+    with fleet_of(BATON, tmp_path / "oldest") as fleet:
+        fleet.command("restore", "--from", place, "--backup", 1)
+        history.runs = set(before)
+        for run, (rows, amendments) in history.rows(fleet).items():
+            assert (rows[: len(before[run][0])], amendments) == before[run]
+
+
+UNRECORDED = pytest.mark.xfail(strict=True, reason="a known issue: R2-N-backups-a-left-out-run-was-called-deleted")
+
+
+@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=UNRECORDED)])
+def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_one(is_deleted, earlier, tmp_path):
+    feed(data := tmp_path / "data", 1)
+    with fleet_of(earlier, tmp_path / "old") as old:
+        for run in "lost", "sound":
+            submit(old, data, COUNTER.replace("4", "1"), run, data)
+            old.wait_for_phase(run, "finished")
+        old.command("backup", "--to", place := tmp_path / "place")
+        kill(old.workers)
+        for folder in data / "days", *(it for worker in old.workers for it in worker.dir.glob("*/lost@*")):
+            shutil.rmtree(folder)
+        start(old.workers)
+        old.wait_until_ready()
+        if is_deleted:
+            old.command("delete", "lost")
+        assert (old.command("backup", "--to", place, check=False).returncode == 0) == is_deleted
+    with fleet_of(BATON, tmp_path / "new") as new:
+        assert answer(new, "restore", "--from", place)["runs"] == 1
+        new.command("restore", "--from", place, "--backup", 1)
+        assert new.command("status", "lost", check=False).returncode if is_deleted else counts(new, "lost") == [0]

@@ -14,6 +14,7 @@ mod prune;
 mod restore;
 mod root;
 mod save;
+mod uids;
 
 pub use place::Place;
 pub use restore::restore;

@@ -8,13 +8,12 @@ use baton_protocol::{
     Digest,
     backup::{BackupName, RunBackup},
     checkpoint::FileName,
-    view::Refusal,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, root::Contents};
+use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, root::Contents, uids};
 
 /// Restores the backup with this number, or the newest. A run that it lacks, or whose blobs are damaged, is among the failures, and keeps no other back.
 pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Result<Outcome> {
@@ -27,6 +26,7 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
     let root = place.read_root(outcome.backup).await.with_context(unreadable)?;
     let mut contents: Contents = place.read_json(root.contents).await.with_context(unreadable)?;
     let backup = BackupName { number: outcome.backup, contents: root.contents };
+    let mut newer = None;
     if let Some(begun) = client.restored_backup().await?.filter(|begun| begun.contents != backup.contents) {
         let is_here =
             backups.contains(&begun.number) && place.read_root(begun.number).await?.contents == begun.contents;
@@ -37,11 +37,13 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
         );
         let other: Contents = place.read_json(begun.contents).await?;
         if begun.number > backup.number {
-            outcome.deleted_runs.extend(contents.runs.extract_if(.., |id, _| !other.names(id)).map(|(id, _)| id));
             contents.left_out.retain(|id, _| other.left_out.contains_key(id));
+            newer = Some(other);
         } else {
-            for id in other.runs.keys().chain(other.left_out.keys()).filter(|id| !contents.names(id)) {
-                if has_run(client, id).await? {
+            let uid_in = |backup: &Contents, id: &str| backup.uids.as_ref().map(|uids| uids.get(id).cloned());
+            let may_be_gone = |id: &&String| uid_in(&other, id) != uid_in(&contents, id);
+            for id in other.runs.keys().chain(other.left_out.keys()).filter(may_be_gone) {
+                if uids::in_cluster(client, id).await?.is_some_and(|uid| contents.rules_out(id, &uid)) {
                     let reason = "it was deleted before this backup, but this cluster has it from an older one; delete it here too";
                     outcome.failures.insert(id.clone(), reason.into());
                 }
@@ -65,7 +67,10 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
             copied_bytes.fetch_add(contents.len() as u64, Relaxed);
             anyhow::Ok(client.restore_file(&run, file, &contents).await?)
         };
-        if !has_run(client, &run.id).await? {
+        let uid = uids::of_record(&record)?;
+        if newer.as_ref().is_some_and(|newer| newer.rules_out(&run.id, &uid)) {
+            return Ok(false);
+        } else if uids::in_cluster(client, &run.id).await?.is_none() {
             stream::iter(files).map(Ok).try_for_each_concurrent(FILES_AT_ONCE, restore_file).await?;
         }
         anyhow::Ok(client.restore_run(record).await?)
@@ -84,11 +89,4 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
     }
     outcome.deleted_runs.sort();
     Ok(Outcome { copied_bytes: copied_bytes.load(Relaxed), ..outcome })
-}
-
-async fn has_run(client: &Client, id: &str) -> Result<bool, Error> {
-    match client.status(id).await {
-        Err(Error::Refused(Refusal::NotFound(_))) => Ok(false),
-        status => status.map(|_| true),
-    }
 }

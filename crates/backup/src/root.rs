@@ -24,12 +24,14 @@ pub(crate) struct Contents {
     /// Why it lacks each of the cluster's other runs.
     #[serde(default)]
     pub left_out: BTreeMap<String, String>,
+    /// The uid of every run that the cluster had, by id. Format 1 does not say which runs it has left out.
+    pub uids: Option<BTreeMap<String, String>>,
 }
 
 impl Contents {
-    /// Whether the cluster had a run with this id.
-    pub fn names(&self, id: &str) -> bool {
-        self.runs.contains_key(id) || self.left_out.contains_key(id)
+    /// Whether the cluster is known to have been without this run.
+    pub fn rules_out(&self, id: &str, uid: &str) -> bool {
+        self.uids.as_ref().is_some_and(|uids| uids.get(id).is_none_or(|had| had != uid))
     }
 }
 
@@ -58,13 +60,13 @@ impl Root {
     pub fn new(contents: Digest, facts: &ClusterFacts) -> Self {
         let made_at = facts.descent.as_ref().map(|descent| (descent.site, descent.newest));
         let root = Self { format: FORMAT, contents, cluster: Some(facts.cluster.clone()), made_at, checksum: None };
-        Self { checksum: root.checksum(), ..root }
+        Self { checksum: root.checksum_in(FORMAT), ..root }
     }
 
-    fn checksum(&self) -> Option<Digest> {
+    fn checksum_in(&self, format: u32) -> Option<Digest> {
         let numbers =
             self.made_at.iter().flat_map(|(site, at)| [*site, at.cluster, at.term.count, at.term.tag, at.number]);
-        let texts = [self.contents.to_string(), self.cluster.clone()?];
+        let texts = [format.to_string(), self.contents.to_string(), self.cluster.clone()?];
         Some(Digest::of_parts(texts.into_iter().chain(numbers.map(|number| number.to_string()))))
     }
 }
@@ -74,8 +76,12 @@ impl Place {
         let (name, path) = (&self.name, backup_path(number));
         let damaged = || Damaged(format!("{name}/{path}"));
         let root: Root = serde_json::from_slice(&self.get(&path).await?).map_err(|_| damaged())?;
-        ensure!(root.format <= FORMAT, "{name}/{path} was written by a later release of Baton; use that");
-        ensure!(root.checksum == root.checksum(), damaged());
+        let is_of_this_format = root.checksum.is_some() && root.checksum == root.checksum_in(FORMAT);
+        ensure!(
+            root.format <= FORMAT || is_of_this_format,
+            "{name}/{path} was written by a later release of Baton; use that"
+        );
+        ensure!(root.checksum == root.checksum_in(root.format), damaged());
         Ok(root)
     }
 

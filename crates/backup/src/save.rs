@@ -26,6 +26,7 @@ use crate::{
     lock::Lock,
     prune::prune,
     root::{Contents, Owner, Root},
+    uids,
 };
 
 /// A pin comes too late if the run has saved again just before it.
@@ -99,6 +100,7 @@ struct Copier<'a> {
 impl Copier<'_> {
     async fn copy_all(&self, facts: &ClusterFacts) -> Result<Contents> {
         let (mut copied_runs, mut left_out, mut next_after) = (BTreeMap::new(), BTreeMap::new(), Some(String::new()));
+        let mut uids = BTreeMap::new();
         while let Some(after) = next_after {
             let page = self.client.backup_page(after).await?;
             let listed = page.runs.into_iter().map(|listed| (listed.run.id.clone(), Some(listed)));
@@ -107,22 +109,29 @@ impl Copier<'_> {
                 .map(|(id, listed)| async move { (self.copy(&id, listed).await, id) })
                 .buffer_unordered(RUNS_AT_ONCE);
             while let Some((copied, id)) = copies.next().await {
-                match copied {
+                let Some((uid, blob)) = copied? else { continue };
+                uids.insert(id.clone(), uid);
+                match blob {
                     Err(error) if is_gone(&error) => drop(left_out.insert(id, error.to_string())),
-                    copied => copied_runs.extend(copied?.map(|digest| (id, digest))),
+                    blob => drop(copied_runs.insert(id, blob?)),
                 }
             }
             next_after = page.next_after;
         }
-        Ok(Contents { facts: ClusterFacts { descent: None, ..facts.clone() }, runs: copied_runs, left_out })
+        Ok(Contents {
+            facts: ClusterFacts { descent: None, ..facts.clone() },
+            runs: copied_runs,
+            left_out,
+            uids: Some(uids),
+        })
     }
 
-    /// Gives the run's blob, unless the run has been deleted meanwhile.
-    async fn copy(&self, id: &str, listed: Option<RunBackup<Value>>) -> Result<Option<Digest>> {
+    /// Gives the run's uid and its blob, unless the run has been deleted meanwhile.
+    async fn copy(&self, id: &str, listed: Option<RunBackup<Value>>) -> Result<Option<(String, Result<Digest>)>> {
         if let Some(listed) = listed {
             match self.copy_as_listed(&listed).await {
                 Err(error) if is_gone(&error) => {}
-                copied => return copied.map(Some),
+                copied => return Ok(Some((uids::of_record(&listed.record)?, copied))),
             }
         }
         let renew = async {
@@ -137,14 +146,17 @@ impl Copier<'_> {
             never = renew => never,
         };
         self.client.unpin(id, self.holder).await?;
-        if copied.is_err() && matches!(self.client.status(id).await, Err(Error::Refused(Refusal::NotFound(_)))) {
-            return Ok(None);
-        }
-        copied.map(Some)
+        Ok(match copied {
+            Ok((uid, blob)) => Some((uid, Ok(blob))),
+            Err(error) => uids::in_cluster(self.client, id).await?.map(|uid| (uid, Err(error))),
+        })
     }
 
-    async fn copy_pinned(&self, id: &str) -> Result<Digest> {
-        let attempt = async || self.copy_as_listed(&self.client.pin(id, self.holder).await?).await;
+    async fn copy_pinned(&self, id: &str) -> Result<(String, Digest)> {
+        let attempt = async || {
+            let pinned = self.client.pin(id, self.holder).await?;
+            Ok((uids::of_record(&pinned.record)?, self.copy_as_listed(&pinned).await?))
+        };
         let mut copied = attempt().await;
         for _ in 1..PINS {
             if copied.as_ref().is_err_and(is_gone) {

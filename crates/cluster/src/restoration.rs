@@ -1,6 +1,6 @@
 //! What the catalog says of a cluster whose runs have come from another, by a backup or in copied folders.
 
-use baton_catalog::{Revision, Unavailable};
+use baton_catalog::{Condition, Revision, Unavailable, Write};
 use baton_protocol::{
     backup::{Handover, Restoration},
     record::RunRecord,
@@ -29,9 +29,16 @@ impl Registry {
         Ok(self.get_json(&format!("{HANDOVERS}{id}")).await?.map(|(handover, _)| handover))
     }
 
-    /// Notes that this record is taken over from the original.
-    pub async fn note_handover(&self, record: &RunRecord) -> Result<(), Unavailable> {
-        self.catalog.put(&format!("{HANDOVERS}{}", record.run.id), to_json(&record.handover())).await
+    /// Notes that these records are taken over from the original, if the conditions hold.
+    pub async fn note_handovers(&self, records: &[&RunRecord], conditions: &[Condition]) -> Result<(), Unavailable> {
+        let note = |record: &&RunRecord| {
+            Write::put(
+                format!("{HANDOVERS}{}", record.run.id),
+                to_json(&record.handover()),
+                self.catalog.new_revision(),
+            )
+        };
+        self.catalog.transact(conditions, &Vec::from_iter(records.iter().map(note))).await.map(drop)
     }
 
     pub(crate) async fn get_json<T: DeserializeOwned>(&self, key: &str) -> Result<Option<(T, Revision)>, Unavailable> {

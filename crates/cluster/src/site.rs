@@ -6,13 +6,13 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use baton_catalog::{Unavailable, Write};
+use baton_catalog::{Revision, Unavailable, Write};
 use baton_mirror::Term;
 use baton_protocol::{
     backup::{Descent, Restoration},
     copies::Member,
 };
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -29,7 +29,7 @@ use crate::{
 };
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
-const NOTED_AT_ONCE: usize = 64;
+const NOTED_AT_ONCE: usize = 32;
 
 /// The addresses of a cluster's catalog.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -79,6 +79,20 @@ impl Membership {
         }
     }
 
+    /// Comes before a run is computed. In a copy it returns once the handovers are noted, so that those have none of its own versions.
+    /// Any other cluster waits for no write.
+    pub async fn part_from_original(&self) -> Result<(), Unavailable> {
+        let given = self.whereabouts.given.lock().clone();
+        if given.own.is_empty() || self.whereabouts.found.lock().is_some() {
+            return Ok(());
+        }
+        let found = self.registry.get_json::<Site>(SITE).await?;
+        if found.map_or(!given.originals.is_empty(), |(site, _)| site.addresses.own.is_disjoint(&given.own)) {
+            self.site().await?;
+        }
+        Ok(())
+    }
+
     /// It includes all that was confirmed before this call.
     pub async fn descent(&self) -> Result<Descent, Unavailable> {
         let site = self.site().await?;
@@ -117,7 +131,7 @@ impl Membership {
                     let original = std::mem::replace(&mut site.identity, number.to_string());
                     let held = Restoration { original, may_deliver: false, backup: None };
                     writes.push(Write::put(RESTORED, to_json(&held), catalog.new_revision()));
-                    self.note_handovers().await?;
+                    self.note_handovers(revision).await?;
                     site.strangers = self.unreached_lives().await?;
                 }
                 site
@@ -127,12 +141,12 @@ impl Membership {
         catalog.transact(&[(SITE.into(), revision)], &writes).await.map(drop)
     }
 
-    /// What the original delivers beyond these versions need not be what the copy computes.
-    async fn note_handovers(&self) -> Result<(), Unavailable> {
-        let mut records = self.registry.active().await?;
-        records.retain(|record| !record.facts.destinations.is_empty());
-        for some in records.chunks(NOTED_AT_ONCE) {
-            try_join_all(some.iter().map(|record| self.registry.note_handover(record))).await?;
+    /// What the original delivers beyond these versions need not be what the copy computes. Once another worker has replaced the
+    /// `site` that was read, the runs may have gone on, and nothing is noted.
+    async fn note_handovers(&self, site: Option<Revision>) -> Result<(), Unavailable> {
+        let records = self.registry.delivered().await?;
+        for some in Vec::from_iter(records.iter().map(Arc::as_ref)).chunks(NOTED_AT_ONCE) {
+            self.registry.note_handovers(some, &[(SITE.into(), site)]).await?;
         }
         Ok(())
     }

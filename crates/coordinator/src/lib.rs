@@ -92,6 +92,8 @@ pub use crate::{
 pub struct CoordinatorService {
     /// The workers to choose from.
     pub fleet: Arc<Fleet>,
+    /// Whether the cluster is a copy.
+    pub membership: Arc<baton_cluster::Membership>,
     /// Where epochs are claimed and checkpoints committed.
     pub registry: Arc<Registry>,
     /// Where checkpoint files go.

@@ -109,6 +109,7 @@ pub(crate) fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option
                 None => this.registry.get(&id).await,
             };
             if let Ok(entry) = entry
+                && this.membership.part_from_original().await.is_ok()
                 && let Ok(Some(epoch)) = vacancy(&this, &id, &entry).await
             {
                 this.tasks.set_coordinating(&id, true);

@@ -46,8 +46,8 @@ impl Comparisons {
     }
 }
 
-/// A basis, under exclusive or, of the digests of versions without rows. A receipt that was begun without a blank copy, by
-/// release a42355aa, lacks some of those, and does not say which.
+/// A basis, under exclusive or, of the digests of versions without rows. A receipt that release a42355aa has added to
+/// lacks some of those, and shows neither that nor which.
 #[derive(Clone, Default)]
 struct EmptyVersions(Vec<u64>);
 
@@ -114,7 +114,6 @@ impl SinkWriter {
     /// Succeeds once this cluster has the very rows that the database has got from another.
     pub async fn take_over(&self, session: &dyn Session, run: &Run, theirs: &Receipt) -> Result<()> {
         let kept = session.kept_receipts(run).await?;
-        let has_empty_versions = kept.iter().any(|blank| blank.last == theirs.after);
         let start = self.known_start(run, theirs, kept).await?;
         let sound = start.last.max(self.shared_versions(&run.id, &run.uid, theirs).await?);
         let begun = self.comparisons.own.lock().get(&run.uid).cloned();
@@ -135,7 +134,7 @@ impl SinkWriter {
             }
             for saved in page.versions.iter().take_while(|saved| saved.version <= theirs.last) {
                 let digest = transaction::digest(self, run, &page, saved).await?;
-                if !has_empty_versions && transaction::is_empty(run, &page, saved) {
+                if transaction::is_empty(run, &page, saved) {
                     doubtful.add(digest);
                 }
                 (own.last, own.digest) = (saved.version, own.digest ^ digest);

@@ -109,7 +109,7 @@ pub struct Committed {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traces {
     None,
-    /// The role may not look.
+    /// The role may not look, or not for so long, or the query fails.
     Hidden,
     /// With the newest version among them.
     Rows(Version),

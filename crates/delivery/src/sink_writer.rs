@@ -245,7 +245,9 @@ impl SinkWriter {
         let found = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or_default();
         if let Some(theirs) = self.foreign_receipt(&found).await? {
             return self.take_over(&*session, run, theirs).await.map(|()| (session, Sent::Part));
-        } else if found.id.is_none() && transaction::recover_progress(&*session, run, found.receipt.as_ref()).await? {
+        } else if found.id.is_none()
+            && transaction::recover_progress(&*session, run, found.receipt.as_ref(), self.identity().await?).await?
+        {
             return Ok((session, Sent::Part));
         }
         let delivered = found.progress.version;

@@ -73,12 +73,18 @@ pub async fn write(
 
 /// For a run that has no progress in the database. Gives whether it had one, which its `receipt` has now put back. It fails if rows
 /// might come twice.
-pub async fn recover_progress(session: &dyn Session, run: &Run, receipt: Option<&Receipt>) -> Result<bool> {
+pub async fn recover_progress(
+    session: &dyn Session,
+    run: &Run,
+    receipt: Option<&Receipt>,
+    cluster: &str,
+) -> Result<bool> {
+    let put_back = async |receipt: &Receipt| session.put_back_progress(run, receipt.last).await.map(|()| true);
     let version = match (session.traces(run).await?, receipt) {
+        (Traces::None | Traces::Hidden, Some(receipt)) if receipt.cluster == cluster => return put_back(receipt).await,
+        (Traces::Rows(newest), Some(receipt)) if newest <= receipt.last => return put_back(receipt).await,
+        // Another cluster's rows and progress are removed in order to have this one's instead.
         (Traces::None, _) | (Traces::Hidden, None) => return Ok(false),
-        (Traces::Rows(newest), Some(receipt)) if newest <= receipt.last => {
-            return session.put_back_progress(run, receipt.last).await.map(|()| true);
-        }
         (Traces::Rows(version), _) | (Traces::Hidden, Some(&Receipt { last: version, .. })) => version,
     };
     let Run { id, uid, connection, .. } = run;

@@ -95,7 +95,8 @@ async fn confirm(parts: &Parts, reports: Vec<(String, Report)>, runs: &mut [RunS
             report.describe(&connection, run);
             let Some(progress) = found.get(&run.uid) else { continue };
             for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
-                delivery.rows_not_taken = Some(progress.rows_not_taken.get(&delivery.table).copied().unwrap_or(0));
+                delivery.rows_not_taken = Some(progress.count(&delivery.table));
+                delivery.values_adjusted = Some(progress.count(&Progress::adjusted_in(&delivery.table)));
             }
         }
     }

@@ -116,7 +116,7 @@ impl Worker {
             let submission = parts.store.get(run, record.submission_file()).await.map_err(lacking)?;
             parts.stored_submissions.save(&record, &submission).await.map_err(Refusal::Unavailable)?;
             self.check_permission().await?;
-            parts.registry.note_handover(&original).await.map_err(unavailable)?;
+            parts.registry.note_handovers(&[&original], &[]).await.map_err(unavailable)?;
             parts.registry.create(&entry, record.clone(), &submission).await.map_err(unavailable)?;
         }
     }

@@ -103,6 +103,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);
     let coordinator = Arc::new(CoordinatorService {
         fleet: fleet.clone(),
+        membership: cluster.membership.clone(),
         registry: registry.clone(),
         store: store.clone(),
         submissions: submissions.clone(),

@@ -65,6 +65,8 @@ pub struct Delivery {
     pub reason: Option<String>,
     /// How many rows of those versions a trigger has kept out of the table. `None` if the database has not said.
     pub rows_not_taken: Option<u64>,
+    /// How many of their values have arrived rounded to microseconds, or with U+FFFD for U+0000. `None` if the database has not said.
+    pub values_adjusted: Option<u64>,
 }
 
 /// What a database has committed of a run.
@@ -72,11 +74,21 @@ pub struct Delivery {
 pub struct Progress {
     /// The newest version.
     pub version: Version,
-    /// See [`Delivery::rows_not_taken`]. It has only the tables with such rows.
-    pub rows_not_taken: BTreeMap<String, u64>,
+    /// [`Delivery::rows_not_taken`] under a table's name, and [`Delivery::values_adjusted`] under [another](Self::adjusted_in), unless 0.
+    pub counts: BTreeMap<String, u64>,
 }
 
 impl Progress {
+    /// The name of the count of a table's adjusted values. No table has it.
+    pub fn adjusted_in(table: &str) -> String {
+        format!("{table} adjusted")
+    }
+
+    /// One of the [`Progress::counts`].
+    pub fn count(&self, name: &str) -> u64 {
+        self.counts.get(name).copied().unwrap_or(0)
+    }
+
     /// The versions alone, as a [`Report`] has them.
     pub fn versions(by_uid: &BTreeMap<String, Self>) -> BTreeMap<String, Version> {
         by_uid.iter().map(|(uid, progress)| (uid.clone(), progress.version)).collect()
@@ -119,11 +131,16 @@ impl Destination {
     /// The delivery, before any report.
     pub fn unreported(&self) -> Delivery {
         let Self { sink, connection, table } = self.clone();
-        Delivery { sink, connection, table, version: 0, reason: None, rows_not_taken: None }
+        Delivery { sink, connection, table, version: 0, reason: None, rows_not_taken: None, values_adjusted: None }
     }
 }
 
 impl Delivery {
+    /// Whether the table is known to have got anything but the very rows of the versions that it has.
+    pub fn is_inexact(&self) -> bool {
+        self.rows_not_taken > Some(0) || self.values_adjusted > Some(0)
+    }
+
     /// What the table lacks of a run's `saved` versions, if anything. A database that cannot be asked may lack any, as
     /// that is how a restore or a failover looks while it lasts.
     pub fn backlog(&self, saved: Version) -> Option<String> {

@@ -149,6 +149,6 @@ async fn await_delivery(client: &Client, ended: RunStatus) -> Result<RunStatus> 
         status.deliveries.iter().filter(|it| it.reason.is_some()).for_each(|it| show::note(show::delivery(it)));
     };
     let status = client.watch(ended, note).await?;
-    status.deliveries.iter().filter(|it| it.rows_not_taken > Some(0)).for_each(|it| show::note(show::delivery(it)));
+    status.deliveries.iter().filter(|it| it.is_inexact()).for_each(|it| show::note(show::delivery(it)));
     Ok(status)
 }

@@ -145,7 +145,7 @@ fn list_runs(runs: &[RunStatus]) -> Lines {
     let row = |run: &RunStatus| {
         let saved = show::saved_of(run.saved_version, run.iterations);
         let reason = run.reason.as_ref().or(run.deliveries.iter().find_map(|delivery| delivery.reason.as_ref()));
-        let lacking = run.deliveries.iter().find(|delivery| delivery.rows_not_taken > Some(0)).map(show::delivery);
+        let lacking = run.deliveries.iter().find(|delivery| delivery.is_inexact()).map(show::delivery);
         let reason = reason.or(lacking.as_ref()).and_then(|reason| reason.lines().next()).unwrap_or_default();
         vec![run.id.clone(), run.name.clone(), run.owner.clone(), run.phase.name().into(), saved, reason.to_owned()]
     };

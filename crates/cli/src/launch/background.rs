@@ -92,7 +92,7 @@ impl Background {
             return Ok(());
         }
         let mut ports = Ports::open(root, host)?;
-        if !former.join(cluster_file::NAME).exists() && ports.keep(&file.nodes[0].node.address)? {
+        if !cluster_file::is_another_cluster(former, root) && ports.keep(&file.nodes[0].node.address)? {
             return Ok(());
         }
         show::note(format_args!("this is a copy of {}, so it becomes a cluster of its own", former.display()));

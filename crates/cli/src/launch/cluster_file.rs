@@ -97,3 +97,8 @@ impl ClusterFile {
         }
     }
 }
+
+/// Whether `folder` has a cluster, and is not just a link to the one in `root`.
+pub fn is_another_cluster(folder: &Path, root: &Path) -> bool {
+    folder.join(NAME).exists() && fs::canonicalize(folder).ok() != fs::canonicalize(root).ok()
+}

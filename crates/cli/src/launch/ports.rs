@@ -12,6 +12,8 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 
+use super::cluster_file::is_another_cluster;
+
 const PORTS: Range<u16> = 10_000..32_768;
 
 /// Hands out ports to one cluster. No other does so while this lives.
@@ -46,8 +48,8 @@ impl Ports {
     /// Claims the port of this address again, for a folder that was moved. Gives `false` if another folder has it.
     pub fn keep(&self, address: &str) -> Result<bool> {
         let link = self.claims.join(address.rsplit(':').next().unwrap_or_default());
-        if link.exists() {
-            return Ok(fs::read_link(link)? == self.cluster);
+        if is_another_cluster(&link, &self.cluster) {
+            return Ok(false);
         }
         self.claim(&link).map(|()| true)
     }

@@ -1,11 +1,10 @@
 //! Finds out whether a table has kept the values that it was sent.
 //!
 //! `COPY` reads text into whatever type a column has, and rounds or cuts it without an error. A table may have been
-//! made by hand, or for another run. So where a column's type is not the one that Baton would have given it, or
-//! cannot hold nanoseconds, the database is asked whether each value comes back from that type unchanged.
+//! made by hand, or for another run. So where a column's type is not the one that Baton would have given it,
+//! the database is asked whether each value comes back from that type unchanged.
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit::Nanosecond};
-use baton_protocol::delivery::ADDED_COLUMNS;
 use tokio_postgres::{Client, Row, types::Type};
 
 use super::{errors::promptly, rows::values_of, session::PostgresSession, types::column_type};
@@ -13,7 +12,8 @@ use crate::sink::{Result, RetryableFailure};
 
 /// For each column: its name, its type, the type of its items or else its own, and that type's category. A domain counts
 /// as the type that it is made of, at any depth. An enum changes nothing, and is left out.
-/// A view's trigger may write to the columns that the view reads, so those with the same name and category are listed too.
+/// A view's trigger may write to the columns that the view reads, so those with the same name and category are listed too, unless
+/// their table is only looked up: no rule for inserts and no trigger names it, and it has no `_uid` for a trigger to fill.
 const COLUMNS: &str = "\
     WITH RECURSIVE origin(name, relation, type, modifier) AS ( \
         SELECT attname, attrelid, atttypid, atttypmod FROM pg_attribute \
@@ -23,7 +23,12 @@ const COLUMNS: &str = "\
         JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid AND refclassid = 'pg_class'::regclass \
         JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid AND attname = name \
         JOIN pg_type above ON above.oid = type \
-        JOIN pg_type below ON below.oid = atttypid AND below.typcategory = above.typcategory), \
+        JOIN pg_type below ON below.oid = atttypid AND below.typcategory = above.typcategory \
+        JOIN pg_class ON pg_class.oid = attrelid \
+        WHERE (atttypid, atttypmod) = (type, modifier) OR ev_type = '3' OR EXISTS ( \
+            SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = relation AND ( \
+                strpos(lower(prosrc), lower(relname::text)) > 0 \
+                OR refobjid IN (SELECT attrelid FROM pg_attribute WHERE attrelid = refobjid AND attname = '_uid')))), \
     layer(name, relation, type, modifier, brackets) AS ( \
         SELECT name::text, relation, type, modifier, '' FROM origin \
         UNION ALL \
@@ -50,29 +55,34 @@ pub struct DoubtfulColumn {
     complaint: String,
 }
 
+/// What a table might do to a sink's values.
+#[derive(Default)]
+pub struct Doubts {
+    pub columns: Vec<DoubtfulColumn>,
+    /// The places of the sink's columns whose nanoseconds it rounds off.
+    pub rounded: Vec<usize>,
+}
+
 /// The transaction must have written to the table already, so that no one can alter it any more.
-pub async fn doubtful_columns(client: &Client, table: &str, schema: &Schema) -> Result<Vec<DoubtfulColumn>> {
-    let mut doubtful = Vec::new();
+pub async fn doubts(client: &Client, table: &str, schema: &Schema) -> Result<Doubts> {
+    let mut doubts = Doubts::default();
     for column in promptly(client.query_typed(COLUMNS, &[(&table, Type::TEXT)])).await? {
         if let Some((position, field)) = schema.column_with_name(column.try_get(0)?) {
             let table = column.try_get::<_, Option<&str>>(4)?.unwrap_or(table);
-            doubtful.extend(DoubtfulColumn::of(position, field, &column, table)?);
-            doubtful.extend(DoubtfulColumn::of_nanoseconds(position, field, &column, table)?);
+            doubts.columns.extend(DoubtfulColumn::of(position, field, &column, table)?);
+            if has_nanoseconds(field) && column.try_get::<_, &str>(3)? != "S" && !doubts.rounded.contains(&position) {
+                doubts.rounded.push(position);
+            }
         }
     }
-    Ok(doubtful)
+    Ok(doubts)
 }
 
-/// Fails if one of these lines of a `COPY` has a U+0000, which no text of PostgreSQL can hold.
-pub fn require_no_nul(lines: &[u8], schema: &Schema) -> Result<()> {
-    let Some(at) = lines.iter().position(|&byte| byte == 0) else { return Ok(()) };
-    let before = String::from_utf8_lossy(&lines[..at]);
-    let fields = Vec::from_iter(before.rsplit('\n').next().unwrap_or_default().split('\t'));
-    let (version, row, name) = (fields[2], fields[3], schema.field(fields.len() - 1 - ADDED_COLUMNS.len()).name());
-    Err(RetryableFailure::Other(format!(
-        "PostgreSQL cannot hold the U+0000 in the column \"{name}\" of row {row} of version {version}. To go on, fork the run at \
-         the version before, with --deliver and a workflow that replaces chr(0)"
-    )))
+fn has_nanoseconds(field: &Field) -> bool {
+    matches!(
+        item_type(field),
+        DataType::Timestamp(Nanosecond, _) | DataType::Time64(Nanosecond) | DataType::Duration(Nanosecond)
+    )
 }
 
 fn item_type(field: &Field) -> &DataType {
@@ -80,21 +90,6 @@ fn item_type(field: &Field) -> &DataType {
 }
 
 impl DoubtfulColumn {
-    /// PostgreSQL's times end at microseconds, so a comparison in the database would not show that it has rounded one.
-    fn of_nanoseconds(position: usize, field: &Field, column: &Row, table: &str) -> Result<Option<Self>> {
-        let has_nanoseconds = matches!(
-            item_type(field),
-            DataType::Timestamp(Nanosecond, _) | DataType::Time64(Nanosecond) | DataType::Duration(Nanosecond)
-        );
-        if !has_nanoseconds || column.try_get::<_, &str>(3)? == "S" {
-            return Ok(None);
-        }
-        let (name, theirs): (_, &str) = (field.name(), column.try_get(1)?);
-        let complaint =
-            format!("the column \"{name}\" of {table} is {theirs}, which would round off nanoseconds: make it text");
-        Ok(Some(Self { position, query: any_value("value ~ '[.][0-9]{6}0*[1-9]'"), complaint }))
-    }
-
     fn of(position: usize, field: &Field, column: &Row, table: &str) -> Result<Option<Self>> {
         let (ours, theirs): (String, &str) = (column_type(field.data_type()), column.try_get(1)?);
         let (their_item, is_text): (&str, _) = (column.try_get(2)?, column.try_get::<_, &str>(3)? == "S");

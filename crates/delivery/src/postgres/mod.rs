@@ -2,6 +2,7 @@
 //!
 //! A transaction is `BEGIN`, an `UPDATE` of the run's row in the progress table, a `COPY` for each piece of rows, and `COMMIT`.
 
+mod adjustments;
 mod columns;
 mod errors;
 mod exactness;

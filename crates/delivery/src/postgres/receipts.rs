@@ -7,6 +7,7 @@
 use baton_digest::Digest;
 use baton_protocol::delivery::PROGRESS_TABLE;
 
+use super::adjustments::without_nul;
 use crate::sink::{Receipt, Run};
 
 /// What comes before the run's uid in that of its receipt, and of the copies.
@@ -16,7 +17,9 @@ const OR_REPLACE: &str = "ON CONFLICT (uid, connection) DO UPDATE SET run = excl
 
 /// See [`Kind::digest`](crate::sink::Kind::digest). It leaves the sign's bit free.
 pub fn digest(lines: &[u8]) -> u64 {
-    lines.split_inclusive(|&byte| byte == b'\n').fold(0, |digest, line| digest ^ (Digest::of(line).0 as u64 >> 1))
+    without_nul(lines)
+        .split_inclusive(|&byte| byte == b'\n')
+        .fold(0, |digest, line| digest ^ (Digest::of(line).0 as u64 >> 1))
 }
 
 /// The statement that adds a receipt to the one that it follows, or else replaces that, and its copies with a blank one.

@@ -9,7 +9,7 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
 use baton_protocol::{
     Version,
-    delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE},
+    delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE, Progress},
 };
 use bytes::Bytes;
 use futures::SinkExt;
@@ -19,8 +19,9 @@ use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow, error::SqlState
 
 use super::{
     Postgres,
+    adjustments::{count_adjusted, without_nul},
     errors::{WOULD_HIDE, promptly},
-    exactness::{doubtful_columns, require_no_nul},
+    exactness::doubts,
     insert::{self, insert},
     patience::{Activity, while_moving},
     receipts::{self, RECEIPT},
@@ -98,12 +99,12 @@ impl PostgresSession {
 
     /// The count has a row in the progress table, so that it is committed and restored with the rows, and needs no other
     /// right. It is negative there, so that no query takes it for a version.
-    async fn count_not_taken(&self, run: &Run, sink: &Delivery, rows: u64) -> Result<()> {
-        let (Run { id, uid, connection, .. }, table) = (run, &sink.table);
+    async fn count(&self, run: &Run, name: &str, more: u64) -> Result<()> {
+        let Run { id, uid, connection, .. } = run;
         let count = format!(
             "INSERT INTO {PROGRESS_TABLE} AS so_far (uid, connection, run, version) \
-             VALUES ('{uid}', '{connection}/{table}', '{id}', -{rows}) \
-             ON CONFLICT (uid, connection) DO UPDATE SET version = so_far.version - {rows}"
+             VALUES ('{uid}', '{connection}/{name}', '{id}', -{more}) \
+             ON CONFLICT (uid, connection) DO UPDATE SET version = so_far.version - {more}"
         );
         promptly(self.client.batch_execute(&count)).await
     }
@@ -142,7 +143,7 @@ impl Session for PostgresSession {
             match table {
                 _ if uid.starts_with(RECEIPT) => *receipt = receipts::parse(run, version),
                 "" => (*id, progress.version) = (Some(run.into()), number.try_into().unwrap_or(0)),
-                table => _ = progress.rows_not_taken.insert(table.into(), number.unsigned_abs()),
+                name => _ = progress.counts.insert(name.into(), number.unsigned_abs()),
             }
         }
         Ok(found)
@@ -164,7 +165,9 @@ impl Session for PostgresSession {
                     Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Ok(Traces::Hidden),
                     // Class 42 says that there is no such table, or none that could have taken the rows.
                     Err(error) if error.code().is_some_and(|code| code.code().starts_with("42")) => Ok(Traces::None),
-                    Err(error) => Err(error),
+                    Err(error) if error.code().is_none_or(is_passing) => Err(error),
+                    // A table need only take rows. A policy may raise, or a timeout end the scan, each time.
+                    Err(_) => Ok(Traces::Hidden),
                 }
             });
             traces = traces.max(look.await?);
@@ -213,11 +216,11 @@ impl Session for PostgresSession {
 
     async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<u64> {
         let mut digest = 0;
-        let (target, width, mut doubtful) = (target(table, schema), ADDED_COLUMNS.len() + schema.fields().len(), None);
+        let (target, width, mut known_doubts) =
+            (target(table, schema), ADDED_COLUMNS.len() + schema.fields().len(), None);
         let needs_insert = insert::is_needed(self, &table_name(table)).await?;
-        while let Some((piece, rest)) = rows.next().await? {
-            let piece = Bytes::from(piece);
-            require_no_nul(&piece, schema)?;
+        while let Some((exact, rest)) = rows.next().await? {
+            let piece = Bytes::from(without_nul(&exact).into_owned());
             (rows, digest) = (rest, digest ^ receipts::digest(&piece));
             let taken = if needs_insert {
                 insert(self, &target, width, &piece).await?
@@ -227,13 +230,18 @@ impl Session for PostgresSession {
             // A trigger has dropped the others, or put them elsewhere. That cannot be told apart, and may be meant.
             let sent = piece.iter().filter(|&&byte| byte == b'\n').count() as u64;
             if taken < sent {
-                self.count_not_taken(run, table, sent - taken).await?;
+                self.count(run, &table.table, sent - taken).await?;
             }
-            if doubtful.is_none() {
-                doubtful = Some(doubtful_columns(&self.client, &table_name(table), schema).await?);
-            }
-            for column in doubtful.iter().flatten() {
+            let doubts = match &known_doubts {
+                Some(doubts) => doubts,
+                None => known_doubts.insert(doubts(&self.client, &table_name(table), schema).await?),
+            };
+            for column in &doubts.columns {
                 column.check(self, &piece).await?;
+            }
+            let adjusted = count_adjusted(&exact, &doubts.rounded);
+            if adjusted > 0 {
+                self.count(run, &Progress::adjusted_in(&table.table), adjusted).await?;
             }
         }
         Ok(digest)
@@ -270,6 +278,11 @@ fn first_progress(Run { id, uid, connection, .. }: &Run, version: Version) -> St
         "INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
          VALUES ('{uid}', '{connection}', '{id}', {version}) ON CONFLICT (uid, connection) DO NOTHING"
     )
+}
+
+/// Whether the error is about the connection, a conflict, a lock or the server's shutdown, and so says nothing of the table.
+fn is_passing(state: &SqlState) -> bool {
+    ["08", "40", "55P03", "57P"].iter().any(|class| state.code().starts_with(class))
 }
 
 fn rows_of(answers: Vec<SimpleQueryMessage>) -> impl Iterator<Item = SimpleQueryRow> {
