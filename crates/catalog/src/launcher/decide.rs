@@ -3,11 +3,15 @@
 //! No member can know that its own disk is old. So while there is a quorum, it throws its disk away and learns
 //! everything anew. Without one, the members compare logs, and only a bare majority start, best first. Any leader then
 //! needs the vote of the best log, and Raft grants that only to a log as good: an old disk cannot outvote a write.
-//! If some of that majority cannot vote, as they were rejoining or have diverged, the best log rebuilds the cluster.
+//! If some of that majority cannot vote, as they were rejoining, have diverged or have missed a rebuild, the best log rebuilds
+//! the cluster.
 
 use std::{cmp::Reverse, fmt, time::Duration};
 
-use super::report::{Exit, Report, Stage, Vote};
+use super::{
+    generation,
+    report::{Exit, Report, Stage, Vote},
+};
 
 /// How long a majority waits for absent members, whose disks may hold the only copy of a write that an old disk lost.
 const WAIT_FOR_ABSENT: Duration = Duration::from_secs(10);
@@ -18,7 +22,9 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// The same if none of them knows that it has no vote, as when the cluster was rebuilt without it.
 const GIVE_UP_UNEXPLAINED_AFTER: Duration = Duration::from_secs(30);
 /// After this long, what makes etcd crash is taken to be damage that the inspection of the disk has missed.
-const GIVE_UP_CRASHING_AFTER: Duration = Duration::from_secs(60);
+pub(super) const GIVE_UP_CRASHING_AFTER: Duration = Duration::from_secs(60);
+
+const REPLACED: Step = Step::StandBy("this log is from before a rebuild, and there is no quorum to learn from");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -63,11 +69,22 @@ impl fmt::Display for Step {
 pub(super) fn decide(reports: &[Option<Report>], me: usize, waited: Duration) -> Step {
     let own = reports[me].expect("a launcher knows of itself");
     let present = reports.iter().enumerate().filter_map(|(index, report)| Some((index, (*report)?)));
-    let view =
-        View { me, own, others: present.filter(|&(index, _)| index != me).collect(), size: reports.len(), waited };
-    let serving = view.others.iter().filter(|(_, report)| report.stage == Stage::Serving);
+    let generation = generation::current(reports);
+    let view = View {
+        me,
+        own,
+        others: present.filter(|&(index, _)| index != me).collect(),
+        size: reports.len(),
+        waited,
+        generation,
+    };
+    let serving = view.others.iter().filter(|(_, report)| report.serves(generation));
     // One that has diverged may not know it yet.
-    if let Some(&(serving, _)) = serving.min_by_key(|(_, report)| Reverse(report.history.term())) {
+    let serving = serving.min_by_key(|(_, report)| Reverse(report.history.term()));
+    let rebuild = view.rebuild_without_the_absent();
+    if own.stage != Stage::Waiting && own.is_replaced(generation) {
+        REPLACED
+    } else if let Some(&(serving, _)) = serving {
         Step::Rejoin(serving)
     } else if own.log.is_none() {
         let is_new = view.all_others(|report| report.is_empty() || report.stage == Stage::Founding);
@@ -77,14 +94,14 @@ pub(super) fn decide(reports: &[Option<Report>], me: usize, waited: Duration) ->
     } else if view.size > 1 && view.all_others(Report::is_empty) {
         // An empty member joins only a quorum, so there cannot be a second cluster anywhere.
         Step::Rebuild
-    } else if view.must_yield() {
+    } else if rebuild.is_none() && view.must_yield() {
         Step::Yield
     } else if view.has_diverged(own) {
         Step::StandBy("the cluster has gone on without some of this log, and there is no quorum to learn from")
     } else if view.others.iter().any(|(_, report)| report.is_rebuilding) {
         Step::StandBy("another member is rebuilding the cluster")
     } else {
-        view.rebuild_without_the_absent().unwrap_or_else(|| view.take_turn())
+        rebuild.unwrap_or_else(|| view.take_turn())
     }
 }
 
@@ -96,6 +113,7 @@ struct View {
     others: Vec<(usize, Report)>,
     size: usize,
     waited: Duration,
+    generation: u64,
 }
 
 impl View {
@@ -121,17 +139,19 @@ impl View {
     fn rebuild_without_the_absent(&self) -> Option<Step> {
         let is_sound = |it: Report| it.log.is_some() && !it.is_foreign && it.exit != Some(Exit::Crashed);
         let can_rebuild = |it: Report| is_sound(it) && !self.has_diverged(it);
-        let is_short_of_votes = self.present().any(|it| it.has_left() || self.has_diverged(it));
+        let is_any_replaced = self.present().any(|it| it.is_replaced(self.generation));
+        let is_short_of_votes = is_any_replaced || self.present().any(|it| it.has_left() || self.has_diverged(it));
         let patience = if is_short_of_votes { GIVE_UP_AFTER } else { GIVE_UP_UNEXPLAINED_AFTER };
         let best = self.present().filter(|&it| can_rebuild(it)).filter_map(|it| it.log).max()?;
         // Clients believe only what most members have. So if the best log has all that a majority had, it has every write.
-        let is_covered = |it: &Report| match it.vote {
-            Some(Vote::GivenUp(position)) => position <= best,
-            _ => is_sound(*it),
+        let is_covered =
+            |it: &Report| is_sound(*it) || matches!(it.vote, Some(Vote::GivenUp(position)) if position <= best);
+        let is_called_for = match self.absent() {
+            // Disks are yielded only to one on which etcd runs, which it may not on a replaced log.
+            0 => is_any_replaced || self.own.is_rebuilding,
+            _ => self.present().filter(is_covered).count() > self.size / 2,
         };
-        let is_possible =
-            self.present().filter(is_covered).count() > self.size / 2 && self.present().all(|it| it.vote.is_some());
-        if self.absent() == 0 || self.waited < patience || !is_possible {
+        if !is_called_for || self.waited < patience || self.present().any(|it| it.vote.is_none()) {
             return None;
         }
         if !can_rebuild(self.own) || self.others.iter().any(|other| can_rebuild(other.1) && self.has_better_log(other))
@@ -147,7 +167,12 @@ impl View {
 
     /// Whether the disks that are left will never make a quorum, and another is the one to rebuild from.
     fn must_yield(&self) -> bool {
-        let has_a_vote = |report: Report| !report.is_empty() && report.exit.is_none() && !self.has_diverged(report);
+        let has_a_vote = |report: Report| {
+            !report.is_empty()
+                && report.exit.is_none()
+                && !report.is_replaced(self.generation)
+                && !self.has_diverged(report)
+        };
         if self.absent() > 0 || self.waited < GIVE_UP_AFTER || has_a_vote(self.own) && self.all_others(has_a_vote) {
             return false;
         }
@@ -172,6 +197,9 @@ impl View {
 
     fn take_turn(&self) -> Step {
         let majority = self.size / 2 + 1;
+        if self.own.is_replaced(self.generation) {
+            return REPLACED;
+        }
         if self.own.stage == Stage::Seeking {
             return Step::Resume;
         }
@@ -233,6 +261,7 @@ mod tests {
                 incarnation: None,
                 unwritten_stamp: None,
                 is_rebuilding: false,
+                generation: vote.map(|_| 0),
             })
         };
         let reports: Vec<_> = members.split(' ').map(report).collect();

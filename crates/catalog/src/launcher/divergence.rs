@@ -6,18 +6,26 @@
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{PROBE_EVERY, PROBE_WITHIN, disk::Disk, on_disk, peers::Peers, report::Report};
+use super::{PROBE_EVERY, PROBE_WITHIN, disk::Disk, generation, on_disk, peers::Peers, report::Report};
 
-/// Keeps the history in the report current, and returns once that of a running member overrules it.
+/// Keeps the history in the report current, and returns once that of a running member overrules it, or a rebuild has replaced
+/// this cluster.
 pub(super) async fn until_overruled(peers: &Peers, disk: &Disk, report: &Mutex<Report>) {
     let own = peers.endpoint(peers.me);
     loop {
-        let (others, status) = tokio::join!(peers.reports_of_others(), timeout(PROBE_WITHIN, own.status()));
+        let said = *report.lock();
+        let (reports, status) = tokio::join!(peers.reports(said), timeout(PROBE_WITHIN, own.status()));
+        let generation = generation::current(&reports);
+        if said.is_replaced(generation) {
+            return;
+        }
         // Before its first quorum etcd answers nothing.
         let (term, applied) =
             status.ok().and_then(Result::ok).map_or((0, 0), |it| (it.raft_term(), it.raft_applied_index()));
-        let others = Vec::from_iter(others.iter().flatten().filter(|it| it.runs_with_a_vote()).map(|it| it.history));
-        let known = report.lock().history;
+        let others = peers.others().filter_map(|other| reports[other]);
+        let others =
+            Vec::from_iter(others.filter(|it| it.runs_with_a_vote() && it.is_of(generation)).map(|it| it.history));
+        let known = said.history;
         // The log is long, so it is read only after an election.
         if others.iter().map(|history| history.term()).fold(term, u64::max) > known.term()
             && let Ok(history) = on_disk(disk, move |disk| disk.history(applied.max(known.commit))).await

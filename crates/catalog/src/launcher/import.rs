@@ -34,6 +34,7 @@ impl Launcher {
             outcome = fill => outcome?,
         }
         etcd.stop().await;
+        self.bind_to(0).await?;
         Ok(self.on_disk(Disk::keep_trial).await?)
     }
 }

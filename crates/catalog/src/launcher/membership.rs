@@ -1,6 +1,6 @@
 //! Changes to etcd's list of members, made through a member that has a quorum.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use etcd_client::{Member, MemberAddOptions};
 
 use super::{disk::Position, peers::Peers, report::Vote};
@@ -21,18 +21,19 @@ pub(super) struct Departure {
 }
 
 /// No other member may be catching up.
-pub(super) async fn plan_departure(peers: &Peers, through: &Endpoint) -> anyhow::Result<Departure> {
+pub(super) async fn plan_departure(peers: &Peers, through: &Endpoint, generation: u64) -> anyhow::Result<Departure> {
     // The list is the member's own, which is up to date after a linearizable read.
     through.probe().await?;
     let status = through.status().await?;
+    let position = Position { term: status.raft_term(), index: status.raft_applied_index() };
+    ensure!(position.generation() >= generation, "{} is of the cluster from before a rebuild", through.address);
     let list = through.call(|mut etcd| async move { etcd.member_list().await }).await?;
     let (own, others): (Vec<_>, Vec<_>) =
         list.members().iter().partition(|member| number(peers, member) == Some(peers.me));
     // etcd allows one learner at a time.
     let (learners, voters): (Vec<_>, Vec<_>) = others.into_iter().partition(|member| member.is_learner());
     // Clients believe no lone member, so the others can do without what it has written.
-    let position =
-        (voters.len() > 1).then(|| Position { term: status.raft_term(), index: status.raft_applied_index() });
+    let position = (voters.len() > 1).then_some(position);
     Ok(Departure {
         ids: learners.into_iter().chain(own).map(Member::id).collect(),
         vote: Vote::GivenUp(position.unwrap_or_default()),

@@ -9,6 +9,7 @@ mod crashes;
 mod decide;
 mod disk;
 mod divergence;
+mod generation;
 mod hangs;
 mod import;
 mod membership;
@@ -25,13 +26,12 @@ mod watchdog;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{bail, ensure};
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
     crashes::Crashes,
-    decide::{Step, decide},
+    decide::{GIVE_UP_CRASHING_AFTER, Step, decide},
     disk::{Damage, Disk, Inspection},
     peers::Peers,
     process::{Etcd, Start},
@@ -55,7 +55,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     let listener = http::listen(&peers.address(peers.me, Port::Launchers).to_string()).await?;
     let addresses = (0..peers.len()).map(|member| peers.address(member, Port::Peers).to_string());
     let disk = Disk { root: options.dir.clone(), peers: addresses.collect(), release: peers.release };
-    let Inspection { log, is_foreign, history } = disk.inspect();
+    let Inspection { log, is_foreign, history } = disk.recover();
     let report = Arc::new(Mutex::new(Report {
         stage: Stage::Waiting,
         log,
@@ -66,6 +66,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
         incarnation: None,
         unwritten_stamp: None,
         is_rebuilding: false,
+        generation: Some(disk.generation()),
     }));
     let (router, bound) = (peers.router(report.clone()), listener.local_addr()?);
     let mut launcher = Launcher {
@@ -118,7 +119,7 @@ impl Launcher {
                 self.give_up_data(damage).await;
             }
             // The disk first: an empty member that waits is one that the others may do without.
-            let Inspection { log, is_foreign, history } = self.on_disk(Disk::inspect).await;
+            let Inspection { log, is_foreign, history } = self.on_disk(Disk::recover).await;
             self.update(|it| {
                 *it = Report { stage: Stage::Waiting, log, is_foreign, history, is_rebuilding: false, ..*it }
             });
@@ -148,14 +149,33 @@ impl Launcher {
         }
     }
 
+    async fn reports(&self) -> Vec<Option<Report>> {
+        let own = *self.report.lock();
+        self.peers.reports(own).await
+    }
+
     async fn next_step(&mut self) -> Step {
         let (peers, own) = (&self.peers, *self.report.lock());
-        let ask = async |member| if member == peers.me { Some(own) } else { peers.report(member).await };
-        let reports = join_all((0..peers.len()).map(ask)).await;
+        let reports = peers.reports(own).await;
+        let generation = generation::current(&reports);
+        if own.stage == Stage::Waiting
+            && own.generation < Some(generation)
+            && let Err(error) = self.bind_to(generation).await
+        {
+            tracing::warn!("cannot note the cluster's rebuild: {error:#}");
+            sleep(PROBE_WITHIN).await;
+        }
         let present = reports.iter().flatten().count();
-        let has_quorum = reports.iter().flatten().any(|report| report.stage == Stage::Serving);
+        let has_quorum = reports.iter().flatten().any(|report| report.serves(generation));
         if has_quorum || present <= peers.len() / 2 || present > self.most_present {
             (self.most_present, self.waiting_since) = (if has_quorum { 0 } else { present }, Instant::now());
+        }
+        // No start can disprove a crash on a replaced log. So if the others do not manage without it, it gets another chance.
+        if own.is_replaced(generation)
+            && self.waiting_since.elapsed() >= GIVE_UP_CRASHING_AFTER
+            && !reports.iter().flatten().any(|report| report.is_rebuilding)
+        {
+            self.update(|report| report.exit = None);
         }
         decide(&reports, peers.me, self.waiting_since.elapsed())
     }
@@ -173,6 +193,7 @@ impl Launcher {
             Step::Found => {
                 self.enter(Stage::Founding);
                 self.on_disk(Disk::set_aside).await?;
+                self.bind_to(0).await?;
                 Start::New
             }
             Step::Resume => {
@@ -191,10 +212,14 @@ impl Launcher {
     async fn prepare_start_from_disk(&self, is_rebuilding: bool) -> anyhow::Result<()> {
         // Each says so before it looks, so that the old cluster and a rebuilt one never both start.
         self.update(|report| (report.stage, report.is_rebuilding) = (Stage::Seeking, is_rebuilding));
-        let others = self.peers.reports_of_others().await;
+        let reports = self.reports().await;
+        let others = Vec::from_iter(self.peers.others().map(|other| reports[other]));
         let is_in_the_way = |other: &Report| other.is_rebuilding || is_rebuilding && other.runs_with_a_vote();
         ensure!(!others.iter().flatten().any(is_in_the_way), "another member has started meanwhile");
         self.on_disk(Disk::adopt).await?;
+        if is_rebuilding {
+            self.begin_generation(&reports).await?;
+        }
         if others.contains(&None) {
             self.on_disk(Disk::skip_forgotten_terms).await?;
         }
@@ -248,7 +273,7 @@ impl Launcher {
         loop {
             if let Ok(Ok(())) = timeout(PROBE_WITHIN, self.probe_and_stamp()).await {
                 if self.report.lock().stage != Stage::Serving {
-                    self.on_disk(|disk| disk.mark_learner(false)).await?;
+                    self.on_disk(Disk::mark_voter).await?;
                     self.note_vote(Vote::Kept).await?;
                     tracing::info!("etcd member {}: part of a quorum", own.address);
                 }

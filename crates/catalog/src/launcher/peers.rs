@@ -106,6 +106,13 @@ impl Peers {
         Some(report)
     }
 
+    /// Of all members, by their numbers.
+    pub async fn reports(&self, own: Report) -> Vec<Option<Report>> {
+        let mut reports = self.reports_of_others().await;
+        reports.insert(self.me, Some(own));
+        reports
+    }
+
     pub async fn reports_of_others(&self) -> Vec<Option<Report>> {
         join_all(self.others().map(|other| self.report(other))).await
     }

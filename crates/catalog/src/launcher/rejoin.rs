@@ -1,7 +1,7 @@
 //! The way back into a working cluster: leave it, come back empty as a learner, catch up, and only then get a vote.
 //!
 //! etcd cannot swap one voter for another, so meanwhile the cluster has one fewer. Members therefore leave one at a time, and note
-//! it on their disks first. If the quorum is then lost, that note lets the others rebuild it (see `decide`).
+//! it on their disks first. If the quorum is then lost, a member takes its data back, and helps to rebuild it (see `decide`).
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use super::{
     LOOK_AROUND_AFTER, Launcher, POLL, PROBE_WITHIN,
     decide::Step,
     disk::History,
+    generation,
     membership::{self, Learner},
     process::Start,
     report::Stage,
@@ -29,13 +30,15 @@ impl Launcher {
     pub(super) async fn rejoin(&mut self, through: usize) -> anyhow::Result<()> {
         self.enter(Stage::Learning);
         // Each says so before it looks, so of two that come together at least one sees the other.
-        let others = self.peers.reports_of_others().await;
-        ensure!(others.iter().flatten().all(|other| other.stage != Stage::Learning), "another member is catching up");
+        let reports = self.reports().await;
+        let learners = reports.iter().flatten().filter(|it| it.stage == Stage::Learning).count();
+        ensure!(learners == 1, "another member is catching up");
         let incarnation = self.peers.report(through).await.and_then(|report| report.incarnation);
-        let learner = self.become_learner(&self.peers.endpoint(through)).await?;
+        let learner = self.become_learner(&self.peers.endpoint(through), generation::current(&reports)).await?;
+        let own = *self.report.lock();
         // Only now: a majority of the others have logged the change, and so all that came before it.
         self.update(|report| (report.log, report.history) = (None, History::default()));
-        self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
+        self.on_disk(move |disk| disk.make_room_for_learner(own.log.is_some() && !own.is_foreign)).await?;
 
         // etcd serves nothing until it has applied its own announcement. If that arrives inside a snapshot, it goes
         // unnoticed, and is repeated only after seven seconds. A restart repeats it at once.
@@ -68,9 +71,11 @@ impl Launcher {
         self.run_etcd(Start::FromDisk, second_run).await
     }
 
-    async fn become_learner(&self, through: &Endpoint) -> anyhow::Result<Learner> {
-        let departure = timeout(self.change_within(), membership::plan_departure(&self.peers, through)).await;
+    async fn become_learner(&self, through: &Endpoint, generation: u64) -> anyhow::Result<Learner> {
+        let departure =
+            timeout(self.change_within(), membership::plan_departure(&self.peers, through, generation)).await;
         let departure = departure.context("the list of members did not come")??;
+        self.bind_to(generation).await?;
         // A member that has lost its log may have taken writes with it, until the others have logged its removal.
         if self.report.lock().log.is_some() {
             self.note_vote(departure.vote).await?;

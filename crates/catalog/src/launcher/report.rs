@@ -28,6 +28,9 @@ pub(super) struct Report {
     /// Whether it is starting a cluster of one, beside which no other member may start.
     #[serde(default)]
     pub is_rebuilding: bool,
+    /// The [generation](super::generation) to which it is bound. Nothing from a launcher of a release that has none.
+    #[serde(default)]
+    pub generation: Option<u64>,
 }
 
 impl Report {
@@ -37,6 +40,23 @@ impl Report {
 
     pub fn runs_with_a_vote(self) -> bool {
         matches!(self.stage, Stage::Seeking | Stage::Serving)
+    }
+
+    pub fn is_of(self, generation: u64) -> bool {
+        self.generation.is_none_or(|own| own == generation)
+    }
+
+    pub fn serves(self, generation: u64) -> bool {
+        self.stage == Stage::Serving && self.is_of(generation)
+    }
+
+    /// Whether its etcd, or else its log, is of a cluster that the `current` generation has replaced.
+    pub fn is_replaced(self, current: u64) -> bool {
+        match self.stage {
+            Stage::Waiting => self.log.is_some_and(|log| log.generation() < current),
+            Stage::Founding => false,
+            Stage::Learning | Stage::Seeking | Stage::Serving => !self.is_of(current),
+        }
     }
 
     /// Whether the cluster may have a voter fewer for it. That is not so for a member that has only lost its disk.

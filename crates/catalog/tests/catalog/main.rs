@@ -12,6 +12,7 @@ mod interface;
 mod load;
 mod outage;
 mod partition;
+mod rebuilt;
 mod restore;
 mod slow;
 mod strangers;

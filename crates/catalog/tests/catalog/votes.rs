@@ -8,8 +8,13 @@ use crate::{
 };
 
 /// Restarts a member, and returns once it has left the cluster. It cannot catch up until the result is dropped.
-async fn leave(cluster: &mut Cluster, member: usize) -> std::net::TcpListener {
+pub async fn leave(cluster: &mut Cluster, member: usize) -> std::net::TcpListener {
     cluster.kill(&[member]).await;
+    start_and_leave(cluster, member).await
+}
+
+/// The same for a member that is down.
+pub async fn start_and_leave(cluster: &mut Cluster, member: usize) -> std::net::TcpListener {
     let peer_port = (cluster.address(member).split_once(':').unwrap().0, first_port(member) as u16 + 1);
     let squatter = until("the port is free", async || std::net::TcpListener::bind(peer_port).ok()).await;
     let aside = cluster.path(member, "disk").join("etcd.old");
@@ -20,7 +25,7 @@ async fn leave(cluster: &mut Cluster, member: usize) -> std::net::TcpListener {
 }
 
 /// Member 0 is the one that has left. Gives the cluster once the others have gone on without the `dead`.
-async fn die_during_a_return(size: usize, dead: &[usize], is_power_cut: bool) -> (Cluster, Load) {
+pub async fn die_during_a_return(size: usize, dead: &[usize], is_power_cut: bool) -> (Cluster, Load) {
     let mut cluster = Cluster::etcd(size).await;
     let mut load = Load::start(&cluster).await;
     let squatter = leave(&mut cluster, 0).await;

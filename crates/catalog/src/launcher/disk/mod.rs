@@ -11,11 +11,12 @@ use std::{
     fs::{self, File},
     io,
     os::unix::fs::DirBuilderExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, ensure};
+use serde::{Serialize, de::DeserializeOwned};
 
 use self::{database::Records, wal::Log};
 pub(super) use self::{history::History, wal::Position};
@@ -26,6 +27,11 @@ use super::report::Vote;
 const LEARNER_MARK: &str = "learner";
 /// A file that holds a [`Vote::GivenUp`]. It lies beside the data directory, which it must outlast.
 const GIVEN_UP_MARK: &str = "etcd.left";
+/// A file beside the data directory, with the generation to which this member is bound.
+const GENERATION_MARK: &str = "etcd.generation";
+/// A file that says that the data beside it was sound when it made room for a learner's, which has not yet replaced it.
+const RESERVE_MARK: &str = "reserve";
+const TERMS_PER_GENERATION: u64 = 1 << 32;
 const DATABASE: &str = "member/snap/db";
 /// A restored log skips at least so many terms, which is more than there are ever elections.
 const LEAST_SKIPPED_TERMS: u64 = 1 << 32;
@@ -67,6 +73,10 @@ impl Disk {
         self.root.join("etcd")
     }
 
+    fn aside(&self) -> PathBuf {
+        self.root.join("etcd.old")
+    }
+
     /// The data directory for a trial of etcd without its data.
     pub fn trial(&self) -> PathBuf {
         self.root.join("etcd.trial")
@@ -83,10 +93,33 @@ impl Disk {
         File::open(&self.root)?.sync_all()
     }
 
-    pub fn inspect(&self) -> Inspection {
+    /// Inspects the disk, having taken back the data that made room for a learner who got no vote. It may be the only copy of a
+    /// write that is within reach. etcd must not be running.
+    pub fn recover(&self) -> Inspection {
+        if let Err(error) = self.take_back_reserve() {
+            tracing::warn!("cannot take back etcd's data: {error}");
+        }
+        self.inspect()
+    }
+
+    fn take_back_reserve(&self) -> io::Result<()> {
+        if self.aside().join(RESERVE_MARK).exists() && !self.has_data_of_a_voter() {
+            self.discard(self.data())?;
+            fs::rename(self.aside(), self.data())?;
+            File::open(&self.root)?.sync_all()?;
+        }
+        set_mark(&self.aside(), RESERVE_MARK, false)?;
+        set_mark(&self.data(), RESERVE_MARK, false)
+    }
+
+    fn has_data_of_a_voter(&self) -> bool {
         let is_learner =
             self.data().join(LEARNER_MARK).exists() && !self.log().is_ok_and(|log| log.promoted_at.is_some());
-        if is_learner || !self.data().join("member").exists() {
+        !is_learner && self.data().join("member").exists()
+    }
+
+    fn inspect(&self) -> Inspection {
+        if !self.has_data_of_a_voter() {
             return Inspection::default();
         }
         let found = self.check().inspect_err(|error| tracing::warn!("etcd's data is damaged: {error:#}")).ok();
@@ -144,11 +177,24 @@ impl Disk {
     }
 
     /// An absent member may have entries of terms that an old disk has forgotten, and Raft would take new entries of such a term
-    /// for the same. So the log goes on from the number of seconds on the clock, which grows faster than elections are held.
+    /// for the same. So within its generation the log goes on from the number of seconds on the clock, which grows faster than
+    /// elections are held.
     pub fn skip_forgotten_terms(&self) -> anyhow::Result<()> {
         let log = self.log()?;
-        let terms = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(log.term());
+        let terms =
+            UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(log.term() % TERMS_PER_GENERATION);
         if terms > 0 { log.skip_terms(terms) } else { Ok(()) }
+    }
+
+    /// That of the latest term that the log has seen.
+    pub fn generation_of_term(&self) -> anyhow::Result<u64> {
+        Ok(self.log()?.term() / TERMS_PER_GENERATION)
+    }
+
+    pub fn skip_to_generation(&self, generation: u64) -> anyhow::Result<()> {
+        let log = self.log()?;
+        let generations = generation - log.term() / TERMS_PER_GENERATION;
+        log.skip_terms(generations * TERMS_PER_GENERATION)
     }
 
     fn log(&self) -> anyhow::Result<Log> {
@@ -157,7 +203,7 @@ impl Disk {
 
     /// Leaves an empty data directory. What was there is kept for an operator, until the next time.
     pub fn set_aside(&self) -> io::Result<()> {
-        let (data, aside) = (self.data(), self.root.join("etcd.old"));
+        let (data, aside) = (self.data(), self.aside());
         if data.join(LEARNER_MARK).exists() {
             // Renamed first, lest a crash leave the data without its mark.
             self.discard(data.clone())?;
@@ -176,31 +222,58 @@ impl Disk {
     }
 
     pub fn vote(&self) -> Vote {
-        let mark = fs::read(self.root.join(GIVEN_UP_MARK)).unwrap_or_default();
-        serde_json::from_slice(&mark).map_or(Vote::Kept, Vote::GivenUp)
+        self.read_note(GIVEN_UP_MARK).map_or(Vote::Kept, Vote::GivenUp)
     }
 
     pub fn mark_vote(&self, vote: Vote) -> io::Result<()> {
-        let mark = self.root.join(GIVEN_UP_MARK);
         match vote {
-            _ if vote == self.vote() => return Ok(()),
-            Vote::GivenUp(position) => {
-                let draft = mark.with_extension("leaving");
-                fs::write(&draft, serde_json::to_vec(&position)?)?;
-                File::open(&draft)?.sync_all()?;
-                fs::rename(draft, mark)?;
-            }
-            Vote::Kept => fs::remove_file(mark)?,
+            _ if vote == self.vote() => Ok(()),
+            Vote::GivenUp(position) => self.write_note(GIVEN_UP_MARK, position),
+            Vote::Kept => set_mark(&self.root, GIVEN_UP_MARK, false),
         }
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.read_note(GENERATION_MARK).unwrap_or(0)
+    }
+
+    pub fn mark_generation(&self, generation: u64) -> io::Result<()> {
+        self.write_note(GENERATION_MARK, generation)
+    }
+
+    fn read_note<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.root.join(name)).ok()?).ok()
+    }
+
+    fn write_note(&self, name: &str, note: impl Serialize) -> io::Result<()> {
+        let draft = self.root.join("etcd.draft");
+        fs::write(&draft, serde_json::to_vec(&note)?)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, self.root.join(name))?;
         File::open(&self.root)?.sync_all()
     }
 
-    pub fn mark_learner(&self, is_learner: bool) -> io::Result<()> {
-        let mark = self.data().join(LEARNER_MARK);
-        if is_learner == mark.exists() {
-            return Ok(());
+    /// Sets the data aside. If it `is_sound`, it is held in reserve until the learner has a vote.
+    pub fn make_room_for_learner(&self, is_sound: bool) -> io::Result<()> {
+        if is_sound {
+            self.mark_voter()?;
+            set_mark(&self.data(), RESERVE_MARK, true)?;
         }
-        if is_learner { fs::write(mark, "") } else { fs::remove_file(mark) }?;
-        File::open(self.data())?.sync_all()
+        self.set_aside()?;
+        set_mark(&self.data(), LEARNER_MARK, true)
     }
+
+    pub fn mark_voter(&self) -> io::Result<()> {
+        set_mark(&self.aside(), RESERVE_MARK, false)?;
+        set_mark(&self.data(), LEARNER_MARK, false)
+    }
+}
+
+fn set_mark(folder: &Path, name: &str, is_set: bool) -> io::Result<()> {
+    let mark = folder.join(name);
+    if is_set == mark.exists() {
+        return Ok(());
+    }
+    if is_set { fs::write(mark, "") } else { fs::remove_file(mark) }?;
+    File::open(folder)?.sync_all()
 }

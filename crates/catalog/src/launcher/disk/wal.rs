@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::History;
+use super::{History, TERMS_PER_GENERATION};
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
@@ -29,6 +29,12 @@ const SECTOR_BYTES: u64 = 512;
 pub(crate) struct Position {
     pub term: u64,
     pub index: u64,
+}
+
+impl Position {
+    pub fn generation(self) -> u64 {
+        self.term / TERMS_PER_GENERATION
+    }
 }
 
 #[derive(Message)]
