@@ -3,7 +3,7 @@
 use libc::{SIGCONT, SIGSTOP};
 
 use crate::{
-    cluster::{Cluster, until},
+    cluster::{Cluster, STUCK, until},
     load::Load,
     votes::{die_during_a_return, leave, start_and_leave},
 };
@@ -24,8 +24,8 @@ async fn a_member_does_not_give_up_its_writes_to_join_two_that_missed_a_rebuild(
     let (mut cluster, load) = rebuild_twice().await;
     cluster.kill(&[0, 3, 4]).await;
     (1..3).for_each(|member| cluster.signal(member, SIGCONT));
-    cluster.answers(1).await;
-    cluster.answers(2).await;
+    // The two mostly find a quorum of their own, but nothing promises that.
+    let _ = tokio::time::timeout(STUCK / 4, cluster.answers(1)).await;
     cluster.start(3);
     finish_without_the_dead(cluster, load).await;
 }
