@@ -52,8 +52,9 @@ def test_a_comparison_is_the_same_in_every_place(rows, seed):
     assert not [(it, at) for it in drawn for at in PLACES if got[f"{it['n']} {at}"] != got[f"{it['n']} plain"]]
 
 
-def test_a_function_that_gives_a_number_is_no_columns_position(rows):
-    query = "SELECT -sum(id) AS v FROM t GROUP BY one(), id % 2 ORDER BY one(), id % 2 LIMIT 1"
+@pytest.mark.parametrize("keys", ["one(), id % 2", "ROLLUP (one(), id % 2)"])
+def test_a_function_that_gives_a_number_is_no_columns_position(rows, keys):
+    query = f"SELECT -sum(id) AS v FROM t GROUP BY {keys} ORDER BY one(), id % 2 LIMIT 1"
     assert rows(query, functions={"one": {"args": [], "sql": "1"}}) == {"v": [-6]}
 
 
@@ -84,3 +85,21 @@ def test_an_error_in_a_dropped_groups_key_spoils_no_other_median(rows, source):
 )
 def test_a_rare_expression_gives_what_both_peers_give(rows, item, value):
     assert rows(f"SELECT {item} AS v FROM t WHERE id = 0") == {"v": [value]}
+
+
+def test_a_sort_key_may_be_made_of_a_key_in_parentheses(rows):
+    assert rows("SELECT sum(-id) AS id FROM t GROUP BY (id, ok) ORDER BY -id LIMIT 1") == {"id": [-5]}
+
+
+@pytest.mark.xfail(strict=True, reason="Q5")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "m IN (VALUES (100 * 1.15))",
+        "m IN (SELECT 100 * 1.15 UNION ALL SELECT 0.5)",
+        "(m, 1) IN (SELECT 100 * 1.15, 1)",
+        "m = (SELECT 100 * 1.15 FROM t WHERE id = 0)",
+    ],
+)
+def test_a_constant_is_exact_in_any_subquery(rows, condition):
+    assert rows(f"SELECT count(*) AS v FROM t WHERE {condition}") == {"v": [1]}

@@ -103,7 +103,11 @@ struct Expansion<'a> {
 impl Expansion<'_> {
     /// A call that gives a number must not be taken for a column's position.
     fn expand_key(&mut self, key: &mut ast::Expr) -> ControlFlow<SqlError> {
-        if self.declarations.callee(bare(key)).is_some() {
+        if let ast::Expr::Rollup(sets) | ast::Expr::Cube(sets) | ast::Expr::GroupingSets(sets) = key {
+            return sets.iter_mut().flatten().try_for_each(|key| self.expand_key(key));
+        } else if let ast::Expr::Tuple(keys) = key {
+            return keys.iter_mut().try_for_each(|key| self.expand_key(key));
+        } else if self.declarations.callee(bare(key)).is_some() {
             key.visit(self)?;
             if let ast::Expr::Value(_) = bare(key) {
                 disguise(key, number(0));

@@ -108,9 +108,11 @@ impl Resolver<'_> {
         scope: Scope,
     ) -> Vec<ast::Expr> {
         let (GroupByExpr::Expressions(keys, _), mut bound) = (keys, sort_key.clone()) else { return vec![] };
+        let errors = self.sql_errors.len();
         // To bind a subquery twice at each level would take exponential time.
         let is_bound =
             !keys.is_empty() && !Parts::of(sort_key).has_subquery && self.expressions(&mut bound, scope).is_ok();
+        self.sql_errors.truncate(errors);
         let value = |key| item_meant_by(key, items, scope).ok().flatten().map_or(key, |at| &items[at].value);
         let is_part = |key: &&ast::Expr| !is_bound || any_part(&bound, |part| part == bare(key));
         keys.iter().flat_map(single_keys).map(value).filter(is_part).cloned().collect()
@@ -160,6 +162,7 @@ fn single_keys(key: &ast::Expr) -> Vec<&ast::Expr> {
         ast::Expr::Rollup(sets) | ast::Expr::Cube(sets) | ast::Expr::GroupingSets(sets) => {
             sets.iter().flatten().collect()
         }
+        ast::Expr::Tuple(keys) => keys.iter().collect(),
         _ => vec![key],
     }
 }
