@@ -19,7 +19,7 @@ None of the other options was built.
 
 - All tables of a connection are read in one `REPEATABLE READ` transaction. A test moves rows between two tables meanwhile.
 - `COPY` to CSV and Baton's CSV reader would have been less code. But that reader takes an empty text for NULL, and has no arrays. So values come in binary form.
-- A `numeric` without a scale gets 12 places, or at least 20 if a value has more ([why](bugs/R2-A22-a-numerics-type-followed-its-values.md)). A `DOUBLE` would have changed amounts silently.
+- A `numeric` without a scale gets the longest that its values are stored with ([why](bugs/R2-A22-a-numerics-type-followed-its-values.md)). A `DOUBLE` would have changed amounts silently.
 - No statement has a name, so PgBouncer's transaction mode works.
 
 ## Rights

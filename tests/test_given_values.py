@@ -56,6 +56,10 @@ def fork_with(run, given, folder):
     [
         ([{"a": 1}, {"a": 2, "b": True}], [{"a": 1, "b": None}, {"a": 2, "b": True}]),
         (pandas.DataFrame({"a": [1]}, pandas.RangeIndex(7, 8, name="id")), [{"a": 1, "id": 7}]),
+        (
+            pandas.DataFrame({"id": [1, 2, 7]}).set_index("id", drop=False).convert_dtypes(),
+            [{"id": 1}, {"id": 2}, {"id": 7}],
+        ),
         (pandas.DataFrame({"a": [1]}, ["north"]), [{"a": 1, "index": "north"}]),
         (polars.DataFrame({"a": ["web"]}, {"a": polars.Categorical}), [{"a": "web"}]),
         (polars.DataFrame({"a": [["web"]]}, {"a": polars.List(polars.Enum(["web"]))}), [{"a": ["web"]}]),

@@ -8,9 +8,8 @@
 
 **Cause.** The view was run once for the scale and once for the rows, and the cast from text rounded.
 
-**Fix.** A value with more places than its column is refused. With A22's fix that takes more than 12 places, in a view that differs each
-time.
+**Fix.** One statement runs the view once, and gives its rows and their scale.
 
 **Test.** `tests/lake/test_postgres_values.py::test_a_view_that_differs_each_time_is_not_rounded`.
 
-**Cost.** None.
+**Cost.** PostgreSQL holds the rows of a table with a plain `numeric` until they are sent, in a temporary file if they are many.

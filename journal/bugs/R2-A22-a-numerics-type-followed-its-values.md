@@ -9,13 +9,15 @@ version.
 
 **Cause.** A `numeric` without a scale got the fewest places that held the values of the day.
 
-**Fix.** It gets 12 places. Only if a value has more, as PostgreSQL's quotients do, it gets 20, or what it needs beyond that. A refresh
-never lowers the scale.
+**Fix.** It gets the longest scale that its values are stored with, trailing zeros included up to 20 places. A refresh keeps the run's scale
+if that holds the values.
 
 **Test.** `tests/lake/test_postgres_values.py::test_a_refreshed_numeric_keeps_its_type`.
 `tests/lake/test_postgres_values.py::test_a_state_that_starts_from_a_whole_numeric_keeps_fractions`.
 
-**Cost.** Such amounts are shown with 12 places, and one of over 26 whole digits needs a view that casts it.
+**Cost.** Trailing zeros are shown, and count towards the 38 digits of a product.
 
-**Left.** A run still pauses, and says why, if a refresh first brings a value with more places than its type. No one type of 38 digits holds
-every `numeric`: with 12 places a view with `avg` is refused, and with 18 a product of three columns is.
+**An attempt that failed.** Twelve places for all. The review of the fixes for PostgreSQL inputs found that the id 1001 became the text
+`1001.000000000000` and matched nothing, and that ordinary products overflowed (`test_a_plain_numeric_has_the_places_that_it_is_stored_with`).
+
+**Left.** [More places pause a refresh](R2-N-postgres-more-places-pause-a-refresh.md).

@@ -16,5 +16,5 @@ gives the text.
 
 **Cost.** A workflow that did so must say what it means.
 
-**Left.** Text in the database's default collation is ordered by bytes, as all text is: to refuse that would stop nearly every workflow. A
-constant must be spelt as PostgreSQL writes an address. A `uuid` in another spelling is refused (`test_a_uuid_in_capitals_is_refused`).
+**Left.** Text in the database's default collation is ordered by bytes, as all text is: to refuse that would stop nearly every workflow.
+For constants, see [other spellings](R2-N-postgres-other-spellings-matched-nothing.md).

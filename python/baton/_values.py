@@ -100,9 +100,15 @@ def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
             continue
         if name is None:
             name = "index" if frame.index.nlevels == 1 else f"level_{level}"
-        if name not in frame.columns or not labels.equals(sys.modules["pandas"].Index(frame[name])):
+        if name not in frame.columns or not _repeats(labels, frame[name]):
             whole.insert(len(whole.columns), name, labels)
     return whole
+
+
+def _repeats(labels: Any, column: Any) -> bool:
+    """Whether they have the same values, in whatever dtypes."""
+    gaps = labels.isna().tolist() == column.isna().tolist()
+    return bool(gaps and labels.dropna().tolist() == column.dropna().tolist())
 
 
 def _require_same(name: object, values: Iterable[Any], column: pa.Array | pa.ChunkedArray) -> None:

@@ -17,6 +17,7 @@ from .test_captured import table
 UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
 COPY = "CREATE TABLE b AS TABLE a"
 PARTS = "CREATE TABLE b (n int) PARTITION BY RANGE (n); CREATE TABLE low PARTITION OF b FOR VALUES FROM (1) TO (101)"
+FUNCTION = "CREATE OR REPLACE FUNCTION most() RETURNS int LANGUAGE sql STABLE AS"
 # How `b` gets the 100 rows of `a`, and how it gets its 150.
 RELOADS = {
     "truncated": (COPY, "TRUNCATE b; INSERT INTO b TABLE a"),
@@ -26,6 +27,10 @@ RELOADS = {
     "replaced": (
         "CREATE VIEW b AS SELECT generate_series(1, 100) n",
         "CREATE OR REPLACE VIEW b AS SELECT generate_series(1, 150) n",
+    ),
+    "recalculated": (
+        f"{FUNCTION} 'SELECT 100'; CREATE VIEW b AS SELECT generate_series(1, most()) n",
+        f"LOCK b; {FUNCTION} 'SELECT 150'",
     ),
     "attached": (
         f"{PARTS}; INSERT INTO b TABLE a; CREATE TABLE high AS SELECT generate_series(101, 150) n",
@@ -129,14 +134,40 @@ def test_a_table_whose_rows_no_policy_shows_is_refused(connected, database):
 
 
 def test_a_view_that_differs_each_time_is_not_rounded(connected, database):
-    for name, later in ("cents", "19.99"), ("tiny", "1e-30"):
-        is_first = "current_query() LIKE '%min_scale%'"
-        database.query(f"CREATE VIEW {name} AS SELECT CASE WHEN {is_first} THEN 100 ELSE {later} END AS paid")
-    assert values(connected, "cents", "SELECT paid FROM t") == [Decimal("19.99")]
-    assert "`paid` has a value" in connected.refusal(table("tiny"))
+    database.query("CREATE VIEW drawn AS SELECT round(1 / 3.0, (random() * 19)::int + 1) AS paid")
+    database.query("CREATE VIEW sampled AS SELECT paid, paid::text AS written FROM drawn")
+    for _ in range(8):
+        assert values(connected, "sampled", "SELECT CAST(paid AS VARCHAR) = written AS same FROM t") == [True]
 
 
-@pytest.mark.parametrize("amounts", [["12.75", "12.50", "12.125", "NULL"], ["10 / 3.0", "1 / 3.0", "2", "NULL"]])
+def test_a_plain_numeric_has_the_places_that_it_is_stored_with(connected, database):
+    database.query("CREATE TABLE plain AS SELECT 1001::numeric AS id, 12000000.50 AS amount, 1.15 AS rate")
+    for item in "'P-' || id", "amount || ''", "amount * amount", "amount * rate * rate * rate":
+        assert [tuple(values(connected, "plain", f"SELECT {item} AS v FROM t"))] == database.query(
+            f"SELECT {item} FROM plain"
+        )
+    database.query("CREATE TABLE copied (LIKE plain)")
+    assert values(connected, "copied", "SELECT count(amount) AS n FROM t") == [0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: R2-N-postgres-more-places-pause-a-refresh"
+)
+def test_a_refresh_may_bring_more_places(connected, database, tmp_path):
+    lake = Lake(connected.cluster, tmp_path)
+    database.query("CREATE TABLE finer AS SELECT 12.75 AS total")
+    run = lake.begin(table("finer") | {"refresh": 1}, "SELECT total FROM t")
+    database.query("UPDATE finer SET total = 12.125")
+    lake.tick(2)
+
+    def ending():
+        status = lake.cluster.status(run)
+        return status if status["phase"] == "finished" or "other types" in (status["reason"] or "") else None
+
+    assert wait_for("an end or a pause", ending)["phase"] == "finished"
+
+
+@pytest.mark.parametrize("amounts", [["12.50", "12.75", "12.1000", "NULL"], ["10 / 3.0", "20 / 3.0", "2", "NULL"]])
 def test_a_refreshed_numeric_keeps_its_type(connected, database, tmp_path, amounts):
     lake, cluster = Lake(connected.cluster, tmp_path), connected.cluster
     database.query(f"DROP TABLE IF EXISTS limits; CREATE TABLE limits AS SELECT {amounts[0]} AS total")
@@ -202,9 +233,24 @@ def test_a_uuid_in_capitals_is_refused(connected, database):
     assert "in small letters" in refused.output
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an address is compared as the text that PostgreSQL writes"
-)
-def test_an_address_equals_itself_in_another_spelling(connected, database):
-    database.query("CREATE TABLE routers AS SELECT '2001:db8::1'::inet AS ip, 1 AS n")
-    assert values(connected, "routers", "SELECT n FROM t WHERE ip = '2001:DB8:0::1'") == [1]
+def test_only_another_spelling_of_a_value_is_refused(connected, database):
+    database.query(
+        f"""CREATE TABLE routers (n int, ip inet, ip6 inet, net cidr, mac macaddr, id uuid);
+        INSERT INTO routers VALUES (1, '10.0.0.1', '2001:db8::1', '10.0.0.1', '08:00:2b:01:02:03', '{UUID}')"""
+    )
+    for rest, kind in {
+        "WHERE ip = net": "cidr",
+        "JOIN t u ON t.ip = u.net": "cidr",
+        "WHERE ip = '10.0.0.1/32'": "inet",
+        "WHERE ip6 = '2001:DB8:0::1'": "inet",
+        "WHERE net = '10.0.0.1'": "cidr",
+        "WHERE mac = '08-00-2B-01-02-03'": "macaddr",
+        f"WHERE id <= '{UUID.upper()}'": "uuid",
+    }.items():
+        workflow = connected.workflow({"t": table("routers")}, {"s": f"SELECT t.n FROM t {rest}"})
+        refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
+        assert f"its type {kind} does" in refused.output, rest
+    sound = f"""ip = '10.0.0.1' AND ip6 = '2001:db8::1' AND ip <> ip6 AND net = '10.0.0.1/32'
+        AND mac = '08:00:2b:01:02:03' AND coalesce(CAST(id AS TEXT), 'none') <> 'none'
+        AND upper(CAST(id AS TEXT)) = '{UUID.upper()}'"""
+    assert values(connected, "routers", f"SELECT n FROM t WHERE {sound}") == [1]

@@ -113,8 +113,9 @@ impl Tracker {
             Relation::Filter(_, condition) => _ = self.expr(condition, &columns),
             Relation::Join(left, right, join) => {
                 for (left_key, right_key) in &mut join.keys {
-                    self.compared(left_key, &known[*left], Comparison::Equality);
-                    self.compared(right_key, &known[*right], Comparison::Equality);
+                    let one = self.compared(left_key, &known[*left], Comparison::Equality);
+                    let other = self.compared(right_key, &known[*right], Comparison::Equality);
+                    self.paired(one, other);
                 }
                 join.condition.iter_mut().for_each(|condition| _ = self.expr(condition, &columns));
                 if !join.kind.gives_right_columns() {
@@ -166,28 +167,41 @@ impl Tracker {
     }
 
     /// One side of a comparison. If it is cast, that may be for no other reason than the other side's type.
-    fn operand(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Option<Comparison>) {
+    fn operand(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Option<Comparison>) -> Option<Arc<Doubt>> {
         match (&mut expr.kind, comparison) {
             (ExprKind::Cast(text), _) if text.data_type == DataType::Utf8 => {
                 self.compared(text, columns, Comparison::Conversion);
             }
-            (_, Some(comparison)) => _ = self.compared(expr, columns, comparison),
+            (_, Some(comparison)) => return self.compared(expr, columns, comparison),
             (_, None) => {
                 let doubt = self.expr(expr, columns);
                 self.examine(doubt);
             }
         }
+        None
+    }
+
+    /// The two sides of a comparison. One host has different texts as an `inet` and as a `cidr`.
+    fn paired(&mut self, one: Option<Arc<Doubt>>, other: Option<Arc<Doubt>>) {
+        let side = |suspicion| one.iter().chain(&other).find(|it| it.suspicion == suspicion);
+        let network = side(Suspicion::Hosts).and(side(Suspicion::Networks));
+        self.refused.extend(network.map(|it| (self.origin.clone(), it.clone(), Comparison::Equality)));
+    }
+
+    fn check_spelling(&mut self, doubt: &Option<Arc<Doubt>>, constants: &[ScalarValue]) {
+        let is_missed =
+            |doubt: &Arc<Doubt>| constants.iter().filter_map(|it| it.try_as_str()?).any(|it| doubt.is_misspelt(it));
+        self.refused.extend(doubt.clone().filter(is_missed).map(|it| (self.origin.clone(), it, Comparison::Equality)));
     }
 
     /// One side of an equality with constants that [have one spelling](has_one_spelling) in a file.
     fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) {
         if matches!(expr.kind, ExprKind::Cast(_)) {
-            return self.operand(expr, columns, None);
+            self.operand(expr, columns, None);
+            return;
         }
         let doubt = self.expr(expr, columns);
-        let is_missed =
-            |doubt: &Arc<Doubt>| constants.iter().filter_map(|it| it.try_as_str()?).any(|it| doubt.is_misspelt(it));
-        self.refused.extend(doubt.clone().filter(is_missed).map(|it| (self.origin.clone(), it, Comparison::Equality)));
+        self.check_spelling(&doubt, constants);
         if is_certain(&doubt) {
             self.note(&doubt, Comparison::Equality);
         }
@@ -224,11 +238,16 @@ impl Tracker {
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Comparison::Equality),
                     _ => None,
                 };
-                self.operand(left, columns, comparison);
-                self.operand(right, columns, comparison);
+                let (one, other) = (self.operand(left, columns, comparison), self.operand(right, columns, comparison));
+                self.check_spelling(&one, constant(right));
+                self.check_spelling(&other, constant(left));
+                self.paired(one, other);
             }
             ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns, list),
-            ExprKind::InList(value, _) => self.operand(value, columns, Some(Comparison::Equality)),
+            ExprKind::InList(value, list) => {
+                let doubt = self.operand(value, columns, Some(Comparison::Equality));
+                self.check_spelling(&doubt, list);
+            }
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
                 return self.exprs(arms.iter_mut().map(|(_, then)| then).chain([&mut **otherwise]), columns);
@@ -241,7 +260,9 @@ impl Tracker {
                 {
                     self.note(&doubt, Comparison::Order);
                 }
-                return doubt.filter(|_| KEEPING_FUNCTIONS.contains(&function.name()));
+                // What a function of texts makes of an address or a `uuid` is a text in the database too.
+                let is_text = |it: &Doubt| it.has_spellings() && !matches!(function.name(), "nullif" | "make_array");
+                return doubt.filter(|it| KEEPING_FUNCTIONS.contains(&function.name()) && !is_text(it));
             }
             ExprKind::Rules(call) => {
                 let mut scope = call.scope.to_vec();

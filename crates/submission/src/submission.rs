@@ -201,6 +201,10 @@ impl Definition {
     fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
         self.drop_quotes();
+        // The workers of edition 1 cannot decode these. The queries have been checked against them.
+        if self.edition < 2 {
+            self.inputs.iter_mut().for_each(|input| input.doubts.retain(|doubt| !doubt.is_certain()));
+        }
     }
 
     pub(crate) fn drop_quotes(&mut self) {

@@ -1,5 +1,7 @@
 //! A column whose type was inferred from texts, or stands in for a database's, and may not be the one that is meant.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
 /// Why a column's type is in doubt. That stops only a workflow whose answer the type could change.
@@ -36,6 +38,12 @@ pub enum Suspicion {
     Caseless,
     /// It has the texts of a database's `uuid`, which has other spellings there.
     Uuids,
+    /// The same for `inet`, which is written without the mask of a single host.
+    Hosts,
+    /// The same for `cidr`, which is always written with a mask.
+    Networks,
+    /// The same for `macaddr`.
+    Macs,
 }
 
 /// The ways in which a query may compare a column's values.
@@ -61,14 +69,32 @@ impl Doubt {
 
     /// Whether it comes from a database's type, and not from a guess.
     pub fn is_certain(&self) -> bool {
-        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Uuids)
+        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless) || self.has_spellings()
+    }
+
+    /// Whether the database takes several texts for one of its values.
+    pub fn has_spellings(&self) -> bool {
+        matches!(self.suspicion, Suspicion::Uuids | Suspicion::Hosts | Suspicion::Networks | Suspicion::Macs)
     }
 
     /// Whether the column has no such text, though the database may take it for one of its values.
     pub fn is_misspelt(&self, constant: &str) -> bool {
-        let is_group = |group: &str| group.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
-        let is_uuid = constant.split('-').map(str::len).eq([8, 4, 4, 4, 12]) && constant.split('-').all(is_group);
-        self.suspicion == Suspicion::Uuids && !is_uuid
+        let digits = constant.bytes().filter(u8::is_ascii_hexdigit).count();
+        if digits == 0 || !constant.chars().all(|it| it.is_ascii_hexdigit() || ".:/-{}".contains(it)) {
+            return false;
+        }
+        let has_groups = |separator: char, lengths: &[usize]| {
+            constant == constant.to_lowercase() && constant.split(separator).map(str::len).eq(lengths.iter().copied())
+        };
+        let (host, mask) = constant.split_once('/').map_or((constant, None), |(host, mask)| (host, Some(mask)));
+        let address = host.parse::<IpAddr>().ok().filter(|it| it.to_string() == host);
+        match self.suspicion {
+            Suspicion::Uuids => digits == 32 && !has_groups('-', &[8, 4, 4, 4, 12]),
+            Suspicion::Macs => digits == 12 && !has_groups(':', &[2; 6]),
+            Suspicion::Hosts => address.is_none_or(|it| mask == Some(if it.is_ipv4() { "32" } else { "128" })),
+            Suspicion::Networks => address.is_none() || mask.is_none(),
+            _ => false,
+        }
     }
 
     /// The reason, as a clause.
@@ -91,7 +117,12 @@ impl Doubt {
                 format!("`{column}` is read as numbers, but `{file}` has {value} among other spellings, as codes do")
             }
             Suspicion::Totals => format!("`{file}` seems to have a row of totals, with {value} in `{column}`"),
-            Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Uuids => {
+            Suspicion::OwnOrder
+            | Suspicion::Caseless
+            | Suspicion::Uuids
+            | Suspicion::Hosts
+            | Suspicion::Networks
+            | Suspicion::Macs => {
                 format!("`{column}` is read as text, which does not compare as its type {file} does in PostgreSQL")
             }
         }
@@ -108,6 +139,13 @@ impl Doubt {
                 );
             }
             (Suspicion::Uuids, _) => return "write the constant in small letters, with its four hyphens".into(),
+            (Suspicion::Macs, _) => return "write the constant in small letters, with its five colons".into(),
+            (Suspicion::Hosts | Suspicion::Networks, _) => {
+                return format!(
+                    "spell a constant as PostgreSQL writes it: a host has a mask as a cidr, and none as an inet. Or write `{} || ''` if its text is meant, or read a view that converts it",
+                    self.column
+                );
+            }
             (Suspicion::OwnOrder | Suspicion::Caseless, _) => {
                 return format!("write `{} || ''` if its text is meant, or read a view that converts it", self.column);
             }

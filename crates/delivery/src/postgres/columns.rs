@@ -64,7 +64,10 @@ pub fn read_as(name: &str, digits: (i32, i32)) -> Option<(DataType, &str)> {
 /// The first comparison that the texts of the type with this `name` do not answer as PostgreSQL does.
 pub fn unlike_text(name: &str) -> Option<(Suspicion, Option<Comparison>)> {
     match name {
-        "anyenum" | "inet" | "cidr" | "tsvector" => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
+        "inet" => Some((Suspicion::Hosts, Some(Comparison::Order))),
+        "cidr" => Some((Suspicion::Networks, Some(Comparison::Order))),
+        "macaddr" => Some((Suspicion::Macs, None)),
+        "anyenum" | "tsvector" => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
         "jsonb" => Some((Suspicion::OwnOrder, Some(Comparison::Grouping))),
         "uuid" => Some((Suspicion::Uuids, None)),
         "citext" => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
@@ -107,11 +110,7 @@ pub fn array(values: &[Option<Raw>], data_type: &DataType) -> Result<ArrayRef> {
         }
         _ => {
             let exactly = CastOptions { safe: false, ..CastOptions::default() };
-            let places = |text: &str| text.split_once('.').map_or(0, |(_, end)| end.trim_end_matches('0').len());
-            let is_rounded =
-                |text: &str| matches!(data_type, DataType::Decimal128(_, scale) if places(text) > *scale as usize);
-            let texts = each::<&str>(values, |text| (!is_rounded(text)).then_some(text))?;
-            cast_with_options(&StringArray::from(texts), data_type, &exactly)?
+            cast_with_options(&StringArray::from(each::<&str>(values, Some)?), data_type, &exactly)?
         }
     })
 }

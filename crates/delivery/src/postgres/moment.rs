@@ -12,10 +12,17 @@ use super::reading::answer;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '5s'";
 
 /// The transaction has a lock on all that it has read, also behind views and functions. A row's `xmax` is the low half
-/// of the id of the transaction that has replaced it.
+/// of the id of the transaction that has replaced it. Nothing records what a function calls, so if a view or a policy
+/// uses any that is not built in, all count.
 const IS_REDEFINED: &str = "\
     WITH used(id) AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'), \
+    caller(classid, objid) AS ( \
+        SELECT tableoid, oid FROM pg_rewrite WHERE ev_class IN (TABLE used) UNION ALL \
+        SELECT tableoid, oid FROM pg_policy WHERE polrelid IN (TABLE used)), \
     definition(replacer) AS ( \
+        SELECT xmax FROM pg_proc WHERE pronamespace::regnamespace::text !~ '^pg_temp_' AND EXISTS ( \
+            SELECT FROM caller JOIN pg_depend USING (classid, objid) \
+            WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) UNION ALL \
         SELECT xmax FROM pg_class WHERE oid IN (TABLE used) UNION ALL \
         SELECT xmax FROM pg_attribute WHERE attrelid IN (TABLE used) UNION ALL \
         SELECT xmax FROM pg_rewrite WHERE ev_class IN (TABLE used) UNION ALL \

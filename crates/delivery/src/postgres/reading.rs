@@ -1,6 +1,6 @@
 //! Reads tables for a submission, all as they were at one moment.
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use arrow::{
     array::RecordBatch,
@@ -10,9 +10,12 @@ use async_trait::async_trait;
 use baton_frontend::{Decode, Readable, Reading};
 use baton_protocol::view::Refusal;
 use baton_types::{Comparison, Doubt, Suspicion};
-use futures::TryStreamExt;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tokio::time::timeout;
-use tokio_postgres::{Client, Row, RowStream, types::Type};
+use tokio_postgres::{Client, Row, types::Type};
 
 use super::{
     Postgres,
@@ -27,9 +30,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 4 << 20;
 
-/// The places of a `numeric` without a scale. They leave room for the product of any two.
-const USUAL_PLACES: i32 = 12;
-/// Those of one that has more, as PostgreSQL's quotients do.
+/// Trailing zeros count up to the places of PostgreSQL's quotients.
 const QUOTIENT_PLACES: i32 = 20;
 
 /// No row if there is no such name. Otherwise, whether row security hides every row for want of a policy.
@@ -58,7 +59,7 @@ const COLUMNS: &str = "\
 
 struct Transaction {
     session: PostgresSession,
-    table: Option<(SchemaRef, Pin<Box<RowStream>>)>,
+    table: Option<(SchemaRef, BoxStream<'static, Result<Row, tokio_postgres::Error>>)>,
 }
 
 #[async_trait]
@@ -76,22 +77,15 @@ impl Reading for Transaction {
         let client = &self.session.client;
         let described = describe(client, &in_quotes(table)).await?;
         let table: &str = described[0].get(2);
-        let (mut fields, mut selected) = (Vec::new(), Vec::new());
+        let earlier_scale = |column: &Row| scale_of(earlier?.field_with_name(column.get(0)).ok()?.data_type());
+        let (mut selected, mut scales) = (Vec::new(), Vec::new());
         for column in &described {
-            let [name, quoted, written, base] = [0, 1, 3, 5].map(|place| column.get::<_, &str>(place));
-            let (is_array, modifier) = (column.get::<_, bool>(4), column.get::<_, i32>(6) - 4);
-            // The scale is a signed number of 11 bits.
-            let mut digits = (modifier >> 16, (modifier << 21) >> 21);
-            if base == "numeric" && modifier < 0 {
+            let ([quoted, base], is_array) = ([1, 5].map(|place| column.get::<_, &str>(place)), column.get(4));
+            if lacks_scale(column) {
                 let values = if is_array { format!("unnest({quoted})") } else { quoted.into() };
-                let earlier = earlier.and_then(|schema| scale_of(schema.field_with_name(name).ok()?.data_type()));
-                digits = (i32::MAX, places_for(client, &values, table).await?.max(earlier.unwrap_or(0)));
+                scales.push(scale_query(&values, earlier_scale(column)));
             }
-            let unsupported = || {
-                let advice = "read a view that casts it or leaves it out";
-                Refusal::Invalid(format!("its column `{name}` has the type {written}, which cannot be read; {advice}"))
-            };
-            let (data_type, sent) = columns::read_as(base, digits).ok_or_else(unsupported)?;
+            let (_, sent) = read_as(column, 0)?;
             selected.push(match (base, is_array) {
                 // Its cast to text adds a mask that it is not written with.
                 ("inet", false) => format!("abbrev({quoted}::inet)"),
@@ -99,12 +93,20 @@ impl Reading for Transaction {
                 (_, false) => format!("{quoted}::{sent}"),
                 (_, true) => format!("{quoted}::{sent}[]"),
             });
-            fields.push(Field::new(name, if is_array { DataType::new_list(data_type, true) } else { data_type }, true));
         }
-        let query = format!("SELECT {} FROM {table}", selected.join(", "));
-        let rows = answer(client.query_typed_raw(&query, Vec::<(i32, Type)>::new())).await?;
-        let (schema, _) = self.table.insert((Arc::new(Schema::new(fields)), Box::pin(rows)));
-        Ok((schema.clone(), described.iter().filter_map(doubt_about).collect()))
+        // PostgreSQL computes `copied` once, so the scales that end each row are those of these very rows.
+        let query =
+            format!("WITH copied AS (TABLE {table}) SELECT {} FROM copied", [selected, scales].concat().join(", "));
+        let mut rows = answer(client.query_typed_raw(&query, Vec::<(i32, Type)>::new())).await?.boxed().fuse();
+        let first = if described.iter().any(lacks_scale) { answer(rows.try_next()).await? } else { None };
+        let mut scales = first.iter().flat_map(|row| (described.len()..row.len()).map(|place| row.get(place)));
+        let fields = described.iter().map(|column| {
+            let scale = if lacks_scale(column) { scales.next() } else { None };
+            Ok(read_as(column, scale.or(earlier_scale(column)).unwrap_or(0))?.0)
+        });
+        let schema = Arc::new(Schema::new(fields.collect::<Result<Vec<_>, Refusal>>()?));
+        self.table = Some((schema.clone(), stream::iter(first.map(Ok)).chain(rows).boxed()));
+        Ok((schema, described.iter().filter_map(doubt_about).collect()))
     }
 
     async fn next_batch(&mut self) -> Result<Option<Decode>, Refusal> {
@@ -145,13 +147,28 @@ async fn describe(client: &Client, table: &str) -> Result<Vec<Row>, Refusal> {
     if columns.is_empty() { Err(missing()) } else { Ok(columns) }
 }
 
-/// The scale for these `values` of a `numeric` that has none.
-async fn places_for(client: &Client, values: &str, table: &str) -> Result<i32, Refusal> {
-    let query = format!(
-        "SELECT coalesce(max(greatest(min_scale(n), {QUOTIENT_PLACES})) FILTER (WHERE scale(n) > {USUAL_PLACES}), \
-         {USUAL_PLACES}) FROM (SELECT {values} FROM {table}) t(n)"
-    );
-    Ok(answer(client.query_typed_one(&query, &[])).await?.get(0))
+/// Whether this one of the [`COLUMNS`] is a plain `numeric`.
+fn lacks_scale(column: &Row) -> bool {
+    column.get::<_, &str>(5) == "numeric" && column.get::<_, i32>(6) < 4
+}
+
+/// What one of the [`COLUMNS`] becomes, with this `scale` if it lacks one, and the type in which its values are asked for.
+fn read_as(column: &Row, scale: i32) -> Result<(Field, &str), Refusal> {
+    let ([name, written, base], modifier) =
+        ([0, 3, 5].map(|place| column.get::<_, &str>(place)), column.get::<_, i32>(6) - 4);
+    // A declared scale is a signed number of 11 bits.
+    let digits = if lacks_scale(column) { (i32::MAX, scale) } else { (modifier >> 16, (modifier << 21) >> 21) };
+    let (data_type, sent) = columns::read_as(base, digits).ok_or_else(|| {
+        let advice = "read a view that casts it or leaves it out";
+        Refusal::Invalid(format!("its column `{name}` has the type {written}, which cannot be read; {advice}"))
+    })?;
+    Ok((Field::new(name, if column.get(4) { DataType::new_list(data_type, true) } else { data_type }, true), sent))
+}
+
+/// Asks for the scale of these `values` of a plain `numeric`: the `earlier` one if that holds them, or else their longest.
+fn scale_query(values: &str, earlier: Option<i32>) -> String {
+    let least = earlier.map_or(format!("least(coalesce(max(scale(n)), 0), {QUOTIENT_PLACES})"), |it| it.to_string());
+    format!("(SELECT greatest(max(min_scale(n)), {least}) FROM (SELECT {values} FROM copied) t(n))")
 }
 
 fn scale_of(data_type: &DataType) -> Option<i32> {

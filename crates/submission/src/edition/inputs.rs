@@ -6,14 +6,23 @@
 use arrow::datatypes::DataType;
 use baton_connectors::Snapshot;
 use baton_sql::{Changed, Edition, InputPath};
-use baton_types::Service;
+use baton_types::{Service, Suspicion};
 
-pub(super) fn admit(edition: Edition, input: &InputPath, pinned: &Snapshot) -> Result<(), Changed> {
+pub(super) fn admit(
+    edition: Edition,
+    input: &InputPath,
+    pinned: &Snapshot,
+    is_read: impl Fn(usize) -> bool,
+) -> Result<(), Changed> {
     admit_options(edition, input, pinned)?;
+    // Edition 1 gave a host a mask.
+    for host in pinned.doubts.iter().filter(|doubt| doubt.suspicion == Suspicion::Hosts) {
+        if pinned.schema().index_of(&host.column).is_ok_and(&is_read) {
+            edition.admit(2, format_args!("the `inet` column `{}` of `{}`", host.column, input.name))?;
+        }
+    }
     let (since, kind) = match &input.spec.service {
         Some(Service::Kafka(_)) => (1, "the topic"),
-        // A column in doubt is of a type that this edition reads or compares otherwise, such as an address.
-        Some(Service::Postgres(_)) if !pinned.doubts.is_empty() => (2, "the PostgreSQL table"),
         Some(Service::Postgres(_)) => (1, "the PostgreSQL table"),
         Some(Service::Run { .. }) => (1, "the run's table"),
         Some(Service::Iceberg(_)) | None if pinned.table.is_some() && !pinned.is_plain_table() => (2, "the lake table"),

@@ -19,8 +19,12 @@ impl Definition {
     /// Its `workflow` has compiled to `graph`.
     pub(crate) fn check_edition(&self, workflow: &Workflow, graph: &Graph) -> Result<(), Vec<Diagnostic>> {
         let edition = Edition(self.edition);
-        let admit_input = |(input, pinned)| inputs::admit(edition, input, pinned);
-        let admitted = workflow.inputs().iter().zip(&self.inputs).try_for_each(admit_input);
+        let admit_input = |(at, (input, pinned))| {
+            let is_read =
+                |column| Vec::swap_remove(&mut baton_optimizer::readable_columns(graph), at).contains(&column);
+            inputs::admit(edition, input, pinned, is_read)
+        };
+        let admitted = workflow.inputs().iter().zip(&self.inputs).enumerate().try_for_each(admit_input);
         admitted.and_then(|()| edition.admit_workflow(workflow, graph)).map_err(|changed| {
             let hint = "submit it as a new run, once every worker is upgraded or forgotten".into();
             vec![Diagnostic { line: 1, column: 1, cause: changed.to_string(), hint }]

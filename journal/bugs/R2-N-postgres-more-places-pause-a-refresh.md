@@ -1,0 +1,15 @@
+# A plain `numeric` with more places pauses a refresh
+
+**State:** open.
+
+**Found by.** The review of the fixes for PostgreSQL inputs.
+
+**How it showed.** A run that began with 12.75 pauses, and says why, when a refresh brings 12.125.
+
+**Cause.** A run's types are fixed, and no one type of 38 digits holds every `numeric`.
+
+**Fix.** None. [Spare places](R2-A22-a-numerics-type-followed-its-values.md) gave wrong answers. A view that casts the column avoids it.
+
+**Test.** `tests/lake/test_postgres_values.py::test_a_refresh_may_bring_more_places`.
+
+**Cost.** Nothing is rounded or lost.
