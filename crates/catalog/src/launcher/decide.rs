@@ -144,8 +144,12 @@ impl View {
         let patience = if is_short_of_votes { GIVE_UP_AFTER } else { GIVE_UP_UNEXPLAINED_AFTER };
         let best = self.present().filter(|&it| can_rebuild(it)).filter_map(|it| it.log).max()?;
         // Clients believe only what most members have. So if the best log has all that a majority had, it has every write.
-        let is_covered =
-            |it: &Report| is_sound(*it) || matches!(it.vote, Some(Vote::GivenUp(position)) if position <= best);
+        let is_covered = |it: &Report| match it.vote {
+            Some(Vote::GivenUp(position)) => is_sound(*it) || position <= best,
+            // It has forgotten that it left, so it has gone back in time, and says no more than an empty disk.
+            _ if it.exit == Some(Exit::Removed) && !it.is_replaced(self.generation) => false,
+            _ => is_sound(*it),
+        };
         let is_called_for = match self.absent() {
             // Disks are yielded only to one on which etcd runs, which it may not on a replaced log.
             0 => is_any_replaced || self.own.is_rebuilding,
@@ -328,7 +332,6 @@ mod tests {
     fn a_majority_that_is_short_of_votes_rebuilds_from_its_best_log() {
         assert_eq!(steps("- l r9", 14), "- Wait Resume");
         assert_eq!(steps("- l r9", 15), "- Wait Rebuild");
-        assert_eq!(steps("- x3 r9", 15), "- StandBy Rebuild");
         assert_eq!(steps("- - l r8 r9", 15), "- - Wait StandBy Resume");
         assert_eq!(steps("- - l w8 r9", 15), "- - Wait StandBy Rebuild");
         assert_eq!(steps("- - l l r9", 15), "- - Wait Wait Rebuild");
@@ -339,6 +342,7 @@ mod tests {
     #[test]
     fn but_not_if_the_absent_may_have_the_only_copy_of_a_write() {
         assert_eq!(steps("- w r9", 999), "- Wait Resume");
+        assert_eq!(steps("- x3 r9", 999), "- Resume Resume");
         assert_eq!(steps("- - l l r4", 999), "- - Wait Wait Resume");
         assert_eq!(steps("- - l w r9", 999), "- - Wait Wait Resume");
         assert_eq!(steps("- - n r8 r9", 999), "- - Wait Resume Resume");

@@ -3,7 +3,7 @@
 use libc::{SIGCONT, SIGSTOP};
 
 use crate::{
-    cluster::{Cluster, Disk, first_port, until},
+    cluster::{Cluster, first_port, until},
     load::Load,
 };
 
@@ -81,19 +81,4 @@ async fn one_that_was_only_paused_joins_those_that_went_on() {
     cluster.signal(2, SIGCONT);
     until("it rejoins", async || cluster.log(2).find("as a learner")).await;
     load.finish(&cluster, 3).await;
-}
-
-#[tokio::test]
-async fn a_disk_from_an_earlier_membership_does_not_wait_for_a_dead_member() {
-    let mut cluster = Cluster::etcd(3).await;
-    let mut load = Load::start(&cluster).await;
-    cluster.back_up(0).await;
-    cluster.kill(&[0]).await;
-    cluster.start_all().await;
-    cluster.kill(&[2]).await;
-    load.advances().await;
-    cluster.kill(&[0]).await;
-    cluster.change(0, Disk::Old);
-    cluster.start(0);
-    load.finish(&cluster, 2).await;
 }
