@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import wait_for
 from harness.postgres import Postgres
 from harness.secured import request
-from test_backup import submit
 from test_backup_commits import amend, feed
 from test_delivery_histories import DELIVERED
 from test_postgres import delivery
@@ -33,8 +32,9 @@ def test_a_copy_that_is_followed_from_its_start_takes_none_of_its_versions_for_t
             worker.variables["BATON_POSTGRES_CLAIMS"] = database.url
         stack.enter_context(live)
         stack.push(copy)
+        (workflow := tmp_path / "workflow.yaml").write_text(DELIVERED)
         for run in RUNS:
-            submit(live, data, DELIVERED, run, data)
+            live.command("submit", workflow, "--data", data, "--id", run, "--workers", 2)
         reach(2)
         kill(live.nodes)
         for source, target in zip(live.nodes, copy.nodes, strict=True):
