@@ -5,6 +5,7 @@ from datetime import date, datetime
 import pyarrow as pa
 import pytest
 
+from harness import wait_for
 from harness.queries import refusal, rows, rows_of, write
 
 FOLDER = {"path": "./"}
@@ -85,6 +86,8 @@ def test_a_later_batch_has_the_sign_of_the_first(cluster, tmp_path):
         (["id paid\n1 1.250,50\n", "id paid\n2 2.500\n"], "decimal"),
         (["rate paid\n0.5 0.5\n", "rate paid\n0,5 2.500\n"], "decimal"),
         (["id,paid\nA,1\n", "id,paid\nB,2\nC,3\nTotal,5\n"], "row of totals"),
+        (["id,paid\nA,1\n", "id,paid\nB,5\nTotal,5\n"], "row of totals"),
+        (["id paid\n1 12.5\n", "id paid\n1 1,2\n2 3.5\n"], "decimal"),
     ],
 )
 def test_a_later_batch_that_would_be_misread_fails(batches, words, cluster, tmp_path):
@@ -262,3 +265,70 @@ def test_a_refresh_that_would_change_a_meaning_pauses_the_run(before, after, wor
     run = refreshed(cluster, tmp_path, before, after, RATIO)
     assert cluster.wait_for_pause(run, words)["saved_version"] == 1
     cluster.command("cancel", run)
+
+
+@pytest.mark.xfail(strict=True, reason="a kept type is checked against the new type, and not against the values")
+def test_a_refreshed_value_that_the_kept_type_cannot_hold_pauses_the_run(cluster, tmp_path):
+    run = refreshed(cluster, tmp_path, "x\n1.5\n", "x\n9007199254740993\n", "SELECT x FROM t, today")
+    wait_for("a stop", lambda: cluster.status(run)["phase"] in ("paused", "failed"))
+    assert cluster.status(run)["phase"] == "paused"
+    assert cluster.wait_for_pause(run, "other types")["saved_version"] == 1
+    cluster.command("cancel", run)
+
+
+def test_a_fork_gives_a_mended_column_its_new_type(cluster, tmp_path):
+    sql, loop = "SELECT claim FROM t ORDER BY reserve DESC LIMIT 1", {"iterations": 2}
+    run = cluster.submit(*write(tmp_path, {"t.csv": "claim,reserve\n1,pending\n2,pending\n3,tbd\n"}, sql, loop=loop))
+    assert rows_of(cluster, run) == [(3,), (3,)]
+    write(tmp_path, {"t.csv": "claim,reserve\n1,9\n2,100\n3,20\n"}, sql, loop=loop)
+    fork = cluster.command("fork", run, "--at", 1, "--refresh", "t").stdout.strip()
+    assert rows_of(cluster, fork)[-1] == (2,)
+
+
+@pytest.mark.parametrize(
+    ("label", "condition"),
+    [
+        ("Total", "code NOT LIKE 'T%'"),
+        ("Subtotal", "id NOT LIKE '%Total%'"),
+        ("TOTAL", "id <> 'Total'"),
+        ("Total ", "id NOT IN ('Total', 'Sum')"),
+        ("Grand Total (2 records)", "true"),
+    ],
+)
+def test_totals_that_a_filter_misses_are_refused(label, condition, cluster, tmp_path):
+    found = {"t.csv": f"id,code,paid\nA,T14,100\nB,S72,500\n{label},all,600\n"}
+    assert "row of totals" in refusal(*write(tmp_path, found, f"{SUM} WHERE {condition}"))
+    for test in ("lower(name) NOT LIKE", "name NOT ILIKE"):
+        sql = f"SELECT sum(paid) FROM (SELECT paid, id AS name FROM t) WHERE {test} '%total%'"
+        assert rows(cluster, *write(tmp_path, found, sql)) == [(600,)]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="only numbers after a label are added up, and a whole label counts for any column"
+)
+@pytest.mark.parametrize(
+    ("text", "condition"),
+    [
+        ("paid,id\n100,A\n500,B\n600,Total\n", "true"),
+        ("id,loss,paid\nA,Partial,100\nB,Partial,500\nTotal,all,600\n", "loss <> 'Total'"),
+    ],
+    ids=range(2),
+)
+def test_totals_are_refused_whichever_column_has_the_label(text, condition, tmp_path):
+    assert "row of totals" in refusal(*write(tmp_path, {"t.csv": text}, f"{SUM} WHERE {condition}"))
+
+
+@pytest.mark.parametrize("rare", [1, 2, 500])
+def test_a_rare_value_that_adds_up_by_chance_makes_no_total(rare, cluster, tmp_path):
+    claims = [f"{n},{'Total loss' if n == 7 else 'Glass'},10,{rare * (n in (7, 12))}\n" for n in range(20)]
+    assert rows(cluster, *stream(tmp_path, ["id,kind,paid,x\n" + "".join(claims)] * 2, SUM)) == [(200,)] * 2
+
+
+def test_a_later_batch_may_end_with_a_total_loss(cluster, tmp_path):
+    batches = ["loss,paid\nPartial,1\n", "loss,paid\nPartial,100\nPartial,30\nTotal,9000\n"]
+    assert rows(cluster, *stream(tmp_path, batches, SUM)) == [(1,), (9130,)]
+
+
+def test_many_amounts_with_one_spelling_each_can_be_compared(cluster, tmp_path):
+    found = column(*(f"{n}{'.50' * (n % 2)}" for n in range(2000)))
+    assert rows(cluster, *write(tmp_path, found, "SELECT count(*) FROM t WHERE x = 100")) == [(1,)]

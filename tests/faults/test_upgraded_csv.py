@@ -11,7 +11,9 @@ TEXT = "paid;weight;seen\n1.250,50;0,5;04.03.2024 10:00:00.5\n2;1,250;04.03.2024
 
 def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, earlier):
     def feed(version, **options):
-        batch = {f"{version}/a.csv": TEXT, f"{version}/_SUCCESS": ""} if version else {}
+        # In the last batch `weight` does not show its decimal sign.
+        text = TEXT.replace(";0,5;", ";1,500;") if version == 3 else TEXT
+        batch = {f"{version}/a.csv": text, f"{version}/_SUCCESS": ""} if version else {}
         options = {"path": "{iteration}/", **options}
         return write(tmp_path, batch, "SELECT paid, weight FROM t", options, loop={"iterations": 3})
 
@@ -36,7 +38,7 @@ def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, 
         feed(2)
         feed(3)
         for run in (plain, later):
-            assert rows_of(fleet, run) == [(2, 1.25), (1250.5, 0.5)] * 3
+            assert rows_of(fleet, run) == [(2, 1.25), (1250.5, 0.5)] * 2 + [(2, 1.25), (1250.5, 1.5)]
         assert rows_of(fleet, fork)[-4:] == rows_of(fleet, plain)[2:]
         for words, run in changed.items():
             assert fleet.wait_for_pause(run, words)["saved_version"] == 1

@@ -261,6 +261,7 @@ impl Definition {
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             let spec = Arc::make_mut(&mut input.spec);
             (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());
+            spec.accepted.lacks_signs = self.edition < 2 && spec.accepted.signs.is_empty();
             (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
@@ -326,6 +327,8 @@ impl Submission {
         let edition = captor.edition().await?;
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
+        // A fork is a new run, so what it reads anew gets the types that it has today.
+        let parent = parent.filter(|_| basis.as_ref().is_some_and(|basis| basis.kept_types.is_none()));
         let earlier =
             Vec::from_iter((0..paths.len()).map(|at| parent?.inputs.get(at).filter(|_| inherited[at].is_none())));
         let pins = pins.into_iter().enumerate().map(|(at, pin)| pin?.following(earlier[at], &paths[at].spec)).collect();

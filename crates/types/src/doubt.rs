@@ -1,6 +1,6 @@
 //! A column whose type was inferred from texts, or stands in for a database's, and may not be the one that is meant.
 
-use std::net::IpAddr;
+use std::{collections::BTreeSet, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -159,16 +159,30 @@ impl Doubt {
     }
 }
 
-/// Whether a query with this constant or pattern singles out the rows with the `label`.
-pub fn names_label(constant: &str, label: &str) -> bool {
-    let (word, label) = (constant.trim_matches('%').trim().to_lowercase(), label.to_lowercase());
-    !word.is_empty()
-        && match (constant.starts_with('%'), constant.ends_with('%')) {
+/// A constant text of a query, by which it may single out a row of totals.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QueryText {
+    /// As it is written.
+    pub text: String,
+    /// Whether capitals and spaces count, because it is compared with an input's values as they are.
+    pub is_exact: bool,
+    /// The columns of inputs that it is a `LIKE` pattern for.
+    pub pattern_for: BTreeSet<String>,
+}
+
+impl QueryText {
+    /// Whether it singles out the rows with this `label`. The whole label will do for any column, as a row may have it twice.
+    pub fn names(&self, label: &str, column: &str) -> bool {
+        let fold = |text: &str| if self.is_exact { text.to_owned() } else { text.trim().to_lowercase() };
+        let (word, label) = (fold(self.text.trim_matches('%')), fold(label));
+        let is_pattern = !word.is_empty() && self.pattern_for.contains(column);
+        match (is_pattern && self.text.starts_with('%'), is_pattern && self.text.ends_with('%')) {
             (true, true) => label.contains(&word),
             (true, false) => label.ends_with(&word),
             (false, true) => label.starts_with(&word),
             (false, false) => label == word,
         }
+    }
 }
 
 /// What is said of a file that has a row with this `label`. See [`Suspicion::Totals`].

@@ -39,8 +39,10 @@ pub struct InputSpec {
 pub struct Accepted {
     /// By column, what the first batch shows of its decimal sign.
     pub signs: BTreeMap<String, u8>,
-    /// The constant texts of the workflow's queries. See [`names_label`](crate::names_label).
-    pub texts: Arc<BTreeSet<String>>,
+    /// Whether the first batch was pinned without a record of its signs.
+    pub lacks_signs: bool,
+    /// The constant texts of the workflow's queries.
+    pub texts: Arc<BTreeSet<crate::QueryText>>,
 }
 
 /// A table that is found by its name.

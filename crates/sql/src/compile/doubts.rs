@@ -6,9 +6,9 @@ use std::{
 };
 
 use baton_plan::{ExprKind, Graph, Relation, ScopeColumn};
-use baton_types::{Doubt, Suspicion, names_label};
+use baton_types::{Doubt, QueryText, Suspicion};
 
-use super::Compiler;
+use super::{Compiler, texts::constant_texts};
 use crate::{doubts::Tracker, file::Text, sql_error::SqlError};
 
 impl Compiler<'_> {
@@ -97,22 +97,7 @@ fn names(sql: &str, column: &str) -> bool {
 }
 
 /// Whether there is a row of totals that no query singles out by one of these `texts`. It would double every sum.
-fn counts_totals(texts: &BTreeSet<String>, doubt: &Doubt) -> bool {
+fn counts_totals(texts: &BTreeSet<QueryText>, doubt: &Doubt) -> bool {
     let (Suspicion::Totals, Some((label, _))) = (doubt.suspicion, &doubt.quoted) else { return false };
-    !texts.iter().any(|text| names_label(text, label))
-}
-
-fn constant_texts(graph: &Graph) -> BTreeSet<String> {
-    let mut texts = BTreeSet::new();
-    for expr in graph.nodes.iter().flat_map(|node| node.relation.exprs()) {
-        expr.visit(&mut |part| {
-            let constants = match &part.kind {
-                ExprKind::Literal(constant) => std::slice::from_ref(constant),
-                ExprKind::InList(_, constants) => constants,
-                _ => &[],
-            };
-            texts.extend(constants.iter().filter_map(|it| it.try_as_str()?));
-        });
-    }
-    texts.into_iter().map(Into::into).collect()
+    !texts.iter().any(|text| text.names(label, &doubt.column))
 }

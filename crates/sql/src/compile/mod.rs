@@ -6,6 +6,7 @@ mod access;
 mod assemble;
 mod doubts;
 mod tables;
+mod texts;
 
 use std::{collections::HashMap, rc::Rc, sync::Arc};
 

@@ -239,6 +239,8 @@ struct Spellings {
     scale_of: HashMap<u64, usize>,
     /// Whether a number has two spellings, or they are too many to tell.
     may_have_twins: bool,
+    /// By the decimals that numbers need, how many they have, as a set of bits. Two spellings of one number are in one set.
+    scales_by_need: [u64; 20],
 }
 
 impl Spellings {
@@ -247,6 +249,7 @@ impl Spellings {
     fn observe(&mut self, number: &str, is_digits: bool) -> bool {
         if is_digits {
             self.scales |= 1;
+            self.scales_by_need[0] |= 1;
             self.note(|| number.parse().ok().map(f64::to_bits), 0);
             return false;
         }
@@ -259,6 +262,8 @@ impl Spellings {
         };
         let is_padded = scale > 0 && number.ends_with('0');
         self.scales |= bit(scale);
+        let need = scale.saturating_sub(number.len() - number.trim_end_matches('0').len());
+        self.scales_by_need[need.min(self.scales_by_need.len() - 1)] |= bit(scale);
         self.padded_scales |= if is_padded { bit(scale) } else { 0 };
         self.has_odd_exponent |= is_odd;
         self.note(|| number.parse().ok().map(f64::to_bits), scale);
@@ -279,6 +284,7 @@ impl Spellings {
         self.may_have_twins |= other.may_have_twins;
         other.scale_of.into_iter().for_each(|(number, scale)| self.note(|| Some(number), scale));
         self.scales |= other.scales;
+        self.scales_by_need.iter_mut().zip(other.scales_by_need).for_each(|(own, other)| *own |= other);
         self.padded_scales |= other.padded_scales;
         self.has_odd_exponent |= other.has_odd_exponent;
     }
@@ -288,7 +294,8 @@ impl Spellings {
         let has_shorter = self.padded_scales != 0 && self.scales.trailing_zeros() < self.padded_scales.ilog2();
         self.has_odd_exponent
             || self.padded_scales.count_ones() > 1
-            || (has_shorter && (is_quoted || self.may_have_twins))
+            || (has_shorter
+                && (is_quoted || (self.may_have_twins && self.scales_by_need.iter().any(|it| it.count_ones() > 1))))
     }
 }
 

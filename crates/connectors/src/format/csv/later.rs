@@ -33,15 +33,21 @@ impl Later {
         let (file, all) = (&sheet.records.text.file, Signs::of_all(self.signs.iter().flatten()));
         for (name, field) in &sheet.columns {
             let Some(signs) = &mut self.signs[*field] else { continue };
+            if spec.declared(name).is_none() {
+                signs.suspect_lists(&signs.clone());
+            }
             signs.end_file(&all);
+            if spec.accepted.lacks_signs {
+                signs.presume_comma(&all);
+            }
             if !signs.follow(&spec.accepted.signs, name, &all) {
                 return Err(signs.refusal(&file.path, name));
             }
         }
-        let found = if self.may_have_totals { totals::find(file.clone(), spec)? } else { Vec::new() };
+        let found = if self.may_have_totals { totals::find(file.clone(), spec, true)? } else { Vec::new() };
         let is_named = |it: &totals::Totals| {
             schema.index_of(&it.column).is_ok()
-                && spec.accepted.texts.iter().any(|text| baton_types::names_label(text, &it.label))
+                && spec.accepted.texts.iter().any(|text| text.names(&it.label, &it.column))
         };
         let Some(totals::Totals { column, label }) = found.iter().find(|it| !is_named(it)) else { return Ok(()) };
         let (cause, advice) = (baton_types::odd_row(label, column), "remove that row, or leave it out with WHERE");

@@ -79,6 +79,13 @@ impl Signs {
         self.is_contradicted |= self.shown & COMMA != 0 && file.shown & POINT != 0;
     }
 
+    /// For a column of numbers whose first batch's signs are not on record. Semicolons and the `file`'s decimal commas stand in.
+    pub(super) fn presume_comma(&mut self, file: &Self) {
+        if file.shown == COMMA << 2 {
+            self.shown = file.shown;
+        }
+    }
+
     /// Adds what `later` values show.
     pub fn merge(&mut self, later: Self) {
         if self.example.is_none() || (self.needed == 0 && later.needed != 0) {

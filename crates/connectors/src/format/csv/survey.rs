@@ -117,7 +117,9 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
         survey.decimal_signs.extend(evidence.signs.stored().map(|bits| (name.clone(), bits)));
     }
     let suspects = Vec::from_iter(suspects.into_iter().map(|index| &files[index]));
-    for (file, found) in suspects.iter().zip(opener.map(&suspects, 1, |file| totals::find(opener.open(file)?, spec))) {
+    for (file, found) in
+        suspects.iter().zip(opener.map(&suspects, 1, |file| totals::find(opener.open(file)?, spec, false)))
+    {
         found?.into_iter().for_each(|totals| doubt_totals(&mut survey.doubts, &file.path, totals));
     }
     Ok(survey)

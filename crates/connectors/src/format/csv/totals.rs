@@ -35,6 +35,8 @@ const MOST_LABEL_BYTES: usize = 60;
 const MOST_LABELS: usize = 64;
 /// A value may be in a subtotal, a total and a grand total.
 const MOST_LEVELS: u64 = 3;
+/// Up to this, a whole number may well be a count in one ordinary row.
+const MOST_SMALL_COUNT: f64 = 9.0;
 
 /// Rows that would be counted with the others.
 pub(super) struct Totals {
@@ -52,14 +54,18 @@ pub(super) fn is_suspect(sheet: &Sheet) -> Result<bool> {
 #[inline]
 fn is_label(text: &str) -> bool {
     (3..=MOST_LABEL_BYTES).contains(&text.len()) && {
-        let mut words = words(text);
+        let mut words = words(text).filter(|word| !is_qualifier(word));
         words.next().is_some_and(is_word) || words.next_back().is_some_and(is_word)
     }
 }
 
 /// A label that has nothing of a name.
 fn is_bare(label: &str) -> bool {
-    words(label).all(|word| is_word(word) || word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub"))
+    words(label).all(|word| is_word(word) || is_qualifier(word))
+}
+
+fn is_qualifier(word: &[u8]) -> bool {
+    word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub")
 }
 
 fn words(text: &str) -> impl DoubleEndedIterator<Item = &[u8]> {
@@ -84,6 +90,7 @@ fn repeats_header(sheet: &Sheet) -> Result<bool> {
 #[derive(Clone, Copy, Default)]
 struct Sum {
     count: u64,
+    nonzero: u64,
     total: f64,
     largest: f64,
     has_fractions: bool,
@@ -93,6 +100,7 @@ impl Sum {
     fn add(&mut self, number: Option<f64>) {
         let Some(number) = number else { return };
         (self.count, self.total) = (self.count + 1, self.total + number);
+        self.nonzero += u64::from(number != 0.0);
         self.largest = self.largest.max(number.abs());
         self.has_fractions |= number.fract() != 0.0;
     }
@@ -105,6 +113,13 @@ impl Sum {
             self.count < level * count && (self.total / level as f64 - rest).abs() <= rounding + 1e-12 * rest.abs()
         };
         rest != 0.0 && (1..=MOST_LEVELS.min(self.count)).any(is_level)
+    }
+
+    /// Flags add up by chance. So do small counts and repeated amounts, in a field that most of the file's `rows` leave at zero.
+    fn may_be_chance(self, all: Self, rows: u64) -> bool {
+        let others = all.nonzero - self.nonzero;
+        let is_at_most = |most: f64| !all.has_fractions && all.largest <= most;
+        is_at_most(1.0) || (2 * others <= rows - self.count && (is_at_most(MOST_SMALL_COUNT) || others <= self.nonzero))
     }
 }
 
@@ -130,14 +145,15 @@ struct Label {
     sums: Vec<[Sum; 2]>,
 }
 
-/// Reads the whole file.
-pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec) -> Result<Vec<Totals>> {
+/// Reads the whole file. A find fails the run if it `is_later` than a stream's first batch, so that takes more evidence.
+pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Result<Vec<Totals>> {
     let mut sheet = Sheet::open(file, spec)?;
     let (mut seen, mut rows, mut header) = (Vec::from_iter(sheet.columns.iter().map(|_| Seen::default())), 0, None);
     let mut labelled_columns = 0;
     while sheet.advance(u64::MAX)? {
         let fields = Vec::from_iter(sheet.records.fields()?);
-        let text = |(_, at): &(String, usize)| fields.get(*at).map_or("", |field| sheet.notation.text(field).trim());
+        let value = |(_, at): &(String, usize)| fields.get(*at).map_or("", |field| sheet.notation.text(field));
+        let text = |column: &(String, usize)| value(column).trim();
         // A column without a name is an index.
         let first = sheet.columns.iter().position(|column| !column.0.is_empty() && !text(column).is_empty());
         if repeats_header(&sheet)? {
@@ -152,6 +168,8 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec) -> Result<Vec<Totals>>
                 labelled_columns += usize::from(seen.labels.is_empty());
                 add_row(&mut seen.labelled, &numbers);
                 let room = if is_bare(text) { 2 * MOST_LABELS } else { MOST_LABELS };
+                // A query sees its spaces too.
+                let text = value(&sheet.columns[at]);
                 if seen.labels.len() < room || seen.labels.contains_key(text) {
                     let label = seen.labels.entry(text.into()).or_default();
                     (label.rows, label.last_row) = (label.rows + 1, rows);
@@ -170,19 +188,31 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec) -> Result<Vec<Totals>>
     let mut found = Vec::from_iter(header.map(|(column, label)| Totals { column, label }));
     for (at, ((column, _), own)) in sheet.columns.iter().zip(&seen).enumerate() {
         // What comes before a label may be a running number, and 3 is the sum of 1 and 2.
-        let any_later = |sums: &[[Sum; 2]], test: fn(Sum, Sum) -> bool| {
+        let any_later = |sums: &[[Sum; 2]], test: &dyn Fn(Sum, Sum) -> bool| {
             let mut later = sums.iter().zip(&seen).skip(at + 1).flat_map(|(sums, all)| sums.iter().zip(all.sums));
             later.any(|(&sum, all)| sum.count > 0 && test(sum, all))
         };
-        let (all_sum_up, is_among_numbers) =
-            (any_later(&own.labelled, Sum::sums_up), own.numbers > 0 && !own.has_texts);
+        let is_sum = |sum: Sum, all: Sum| sum.sums_up(all) && !sum.may_be_chance(all, rows);
+        let (all_sum_up, is_among_numbers) = (any_later(&own.labelled, &is_sum), own.numbers > 0 && !own.has_texts);
         for (text, label) in &own.labels {
-            // A total need not be right, as rows may have been removed or added since.
-            let is_large = any_later(&label.sums, |sum, all| sum.largest >= all.largest);
-            let is_last =
-                label.rows == 1 && label.last_row == rows && (is_large || !any_later(&label.sums, |_, _| true));
+            let any = |test: &dyn Fn(Sum, Sum) -> bool| any_later(&label.sums, test);
+            let is_large = if is_later {
+                any(&|sum, all| sum.largest > 1.0 && 2.0 * sum.total == all.total)
+                    && !any(&|sum, all| 2.0 * sum.total.abs() > all.total.abs())
+            } else {
+                // A total need not be right, as rows may have been removed or added since.
+                any(&|sum, all| sum.largest >= all.largest) || !any(&|_, _| true)
+            };
+            let is_last = label.rows == 1 && label.last_row == rows && is_large;
             let is_placed = is_bare(text) && !label.is_inside && (is_among_numbers || is_last);
-            if all_sum_up || any_later(&label.sums, Sum::sums_up) || (is_placed && spec.declared(column).is_none()) {
+            // Where no field speaks against it, only flags are put down to chance.
+            let is_unanimous =
+                any(&|sum, _| sum.largest > 1.0) && !any(&|sum, all| sum.total != 0.0 && !sum.sums_up(all));
+            if all_sum_up
+                || any(&is_sum)
+                || (is_bare(text) && is_unanimous)
+                || (is_placed && spec.declared(column).is_none())
+            {
                 found.push(Totals { column: column.clone(), label: text.clone() });
             }
         }
