@@ -97,3 +97,36 @@ def test_columns_may_have_names_that_javascript_uses(page, cluster, tmp_path):
     show_queue(page, cluster, tmp_path, start)
     page.locator("tr.clickable").click()
     expect(page.locator("aside dd")).to_have_text(["5", "6"])
+
+
+def test_a_click_follows_a_claim_whose_other_id_changes(page, cluster, tmp_path):
+    steps = {"s": "SELECT 7 AS claim_id, 100 - $iteration AS ring_id"}
+    run = finished(cluster, tmp_path, 6, steps=steps, sinks={"s": {"from": "s"}})
+    page.goto(address(cluster, f"runs/{run}/queue"))
+    page.locator("tr.clickable").click()
+    expect(page.locator("aside")).to_contain_text("of 6 saved versions")
+    assert "In 6 of 6" in page.locator("aside").inner_text()
+    expect(page.locator("tr.selected")).to_have_count(1)
+
+
+def test_a_filter_of_two_conditions_is_refused(page, cluster, tmp_path):
+    show_queue(page, cluster, tmp_path, "SELECT 'north' AS region, 900 AS amount")
+    for typed in ("region = 'north' AND amount > 100", "region='north' OR region='south'", "lower(region) LIKE 'n%'"):
+        enter(page.get_by_label("Filter"), typed)
+        expect(page.locator("#view .bad")).to_contain_text(f"`{typed}`")
+    enter(page.get_by_label("Filter"), "region = 'east and west'")
+    expect(card(page, "s")).to_contain_text("no such rows")
+
+
+def test_a_leading_id_is_the_key_though_its_members_change(page, cluster, tmp_path):
+    start = "SELECT value AS provider_id, 10 - value AS weight FROM range(3)"
+    shown = show_state(page, cluster, tmp_path, start, "SELECT provider_id + 1, weight FROM t")
+    expect(shown).to_contain_text("a line for each provider_id")
+
+
+def test_a_resized_editor_keeps_its_size(page, cluster, tmp_path):
+    show_state(page, cluster, tmp_path, "SELECT 1 AS n", "SELECT n FROM t", "change")
+    box = page.get_by_label("Workflow", exact=True)
+    box.evaluate("box => { box.style.height = '460px'; box.dataset.untilRedrawn = '' }")
+    expect(page.locator("[data-until-redrawn]")).to_have_count(0)
+    expect(box).to_have_css("height", "460px")

@@ -45,7 +45,10 @@ function update(old, wanted) {
   if (old instanceof HTMLTextAreaElement && (old.name !== wanted.name || old.defaultValue !== wanted.defaultValue)) {
     old.value = wanted.value;
   }
-  for (const { name } of [...old.attributes]) if (!wanted.hasAttribute(name)) old.removeAttribute(name);
+  // Only the browser sets `style`, on a box that the user has resized.
+  for (const { name } of [...old.attributes]) {
+    if (name !== "style" && !wanted.hasAttribute(name)) old.removeAttribute(name);
+  }
   for (const { name, value } of wanted.attributes) {
     if (old.getAttribute(name) === value) continue;
     old.setAttribute(name, value);

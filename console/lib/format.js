@@ -7,6 +7,7 @@ export const roughly = (number) => short.format(number);
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const time = (seconds) => (seconds < 1 ? `${(seconds * 1e3).toFixed(1)} ms` : `${seconds.toFixed(2)} s`);
 export const parentInWords = ({ run, version }) => `${run} at version ${version}`;
+export const isId = (column) => /(^|_)id$/i.test(column);
 export const isNumber = (value) => typeof value === "number" || value instanceof ExactNumber;
 /** Two values of a table are the same if this is. Their `text` would not tell a NULL from the word. */
 export const identity = (value) => JSON.stringify(value);

@@ -1,7 +1,7 @@
 // A run's saved state over its versions, and the lines that a plot makes of it.
 
 import { get, hasEnded, poll, Refusal } from "./api.js";
-import { identity, isNumber, text } from "./format.js";
+import { identity, isId, isNumber, text } from "./format.js";
 
 const GAP_MS = 500;
 /** The oldest versions are left out beyond either of these. */
@@ -58,6 +58,8 @@ function keyOf(columns, runs) {
   const isKey = (key) =>
     runs.flat().every(remembered(["is key", key], (rows) => new Set(identities(rows, key)).size === rows.length));
   const changes = new Map(columns.map((column) => [column, countChanges(runs[0], [column])]));
+  // A leading id is spared last, however often its members change.
+  if (isId(columns[0])) changes.set(columns[0], -1);
   const spare = (key, column) => [key.filter((other) => other !== column)].find(isKey) ?? key;
   return columns.toSorted((a, b) => changes.get(a) - changes.get(b)).reduceRight(spare, columns);
 }

@@ -2,12 +2,14 @@
 
 import { download, get, outcomeOf, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { isNumber, text, whole } from "../lib/format.js";
+import { isId, isNumber, text, whole } from "../lib/format.js";
 import { card, dataTable, empty, form, switcher, versionPicker } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 import { search, whyCard } from "./why.js";
 
 const PAGE_ROWS = 25;
+/** Only the last click on a row counts, whichever is answered first. */
+let clicks = 0;
 
 export async function queue({ place, signal, draw, live, tables }) {
   const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
@@ -31,18 +33,24 @@ export async function queue({ place, signal, draw, live, tables }) {
     download(place.run, { table: `sinks/${now.query.sink ?? sink.name}`, ...wantedAt(now) });
   };
 
-  // A sink declares no key, and its first id may be a provider's or the like. So a click asks for all of a row's ids.
-  const ids = sink.columns.filter((column) => column !== sink.key && /(^|_)id$/i.test(column));
+  // A sink declares no key, and its first id may be a provider's or the like. So a click may need a row's other ids.
+  const ids = sink.columns.filter((column) => column !== sink.key && isId(column));
   const clickable = (row) => {
     const isPlain = (column) => typeof row[column] !== "object" || isNumber(row[column]);
     const [first, ...others] = [sink.key, ...ids.filter(isPlain)]
       .filter((column) => row[column] !== null)
       .map((column) => [column, text(row[column])]);
     if (!first) return {};
-    const [why, and] = [first.join("="), String(new URLSearchParams(others)) || undefined];
-    const onclick = () => here.with({ why, and }).go();
+    const why = first.join("=");
+    const onclick = async () => {
+      const [click, { hash }] = [++clicks, location];
+      const needed = await neededBeside(first, others, path, version).catch(() => others);
+      if (click !== clicks || location.hash !== hash) return;
+      here.with({ why, and: String(new URLSearchParams(needed)) || undefined }).go();
+    };
     const onkeydown = (event) => event.key === "Enter" && onclick();
-    const isSelected = why === place.query.why && and === place.query.and;
+    const has = ([column, value]) => new Map(others).get(column) === value;
+    const isSelected = why === place.query.why && [...new URLSearchParams(place.query.and)].every(has);
     return { class: ["clickable", isSelected && "selected"], tabindex: 0, onclick, onkeydown };
   };
   const sinks = tables.sinks.map(({ name }) => [
@@ -80,6 +88,22 @@ export async function queue({ place, signal, draw, live, tables }) {
     signal.aborted || document.querySelector("aside .card-head")?.scrollIntoView({ block: "nearest" });
   reveal();
   await search(why, path, { version, status: live.status }, signal, () => reveal(redraw()));
+}
+
+/** Those `others` that it takes to tell a row from the rest of its version. Any more might differ in the next one. */
+async function neededBeside(first, others, path, version) {
+  const { signal } = new AbortController();
+  const rowsWith = async (terms) => {
+    const key = [first, ...terms].map((term) => term.join("="));
+    const { appearances } = await get([...path, "why"], { key, from: version, to: version }, signal);
+    return appearances[0]?.found.total;
+  };
+  let [needed, rows] = [[], others.length && (await rowsWith([]))];
+  for (const term of others) {
+    const left = rows > 1 ? await rowsWith([...needed, term]) : rows;
+    if (left < rows) [needed, rows] = [[...needed, term], left];
+  }
+  return needed;
 }
 
 /** A worker cuts a page of wide rows short. The page before a row must still reach that row, which `end` names. */

@@ -16,17 +16,32 @@ pub fn filtered(rows: &RecordBatch, filter: &str) -> Result<RecordBatch, Refusal
     let names = Vec::from_iter(rows.schema_ref().fields().iter().map(|field| field.name().as_str()));
     let term = |(at, _)| Some((column(&names, &filter[..at])?, &filter[at + 1..]));
     if let Some((name, value)) = filter.rmatch_indices('=').find_map(term) {
-        return equal(rows, name, value);
+        let found = equal(rows, name, value)?;
+        if found.num_rows() == 0 && has_condition(value) {
+            return Err(Refusal::Invalid(format!(
+                "`{filter}` is more than one COLUMN=VALUE; if all after the first `=` is one value, put it in quotes"
+            )));
+        }
+        return Ok(found);
     }
     let found = containing(rows, &filter.to_lowercase()).map_err(unreadable)?;
     let begins_with_column = filter.split_once(' ').is_some_and(|(word, _)| column(&names, word).is_some());
-    if found.num_rows() == 0 && (filter.contains(['=', '<', '>']) || begins_with_column) {
+    let wraps_column = filter.split(['(', ')']).skip(1).any(|part| column(&names, part).is_some());
+    if found.num_rows() == 0 && (filter.contains(['=', '<', '>']) || begins_with_column || wraps_column) {
         return Err(Refusal::Invalid(format!(
             "no value contains `{filter}`, and it is not COLUMN=VALUE for any of the columns: {}",
             names.join(", ")
         )));
     }
     Ok(found)
+}
+
+/// Whether what follows `COLUMN=` has a comparison, an AND or an OR outside its leading quotes.
+fn has_condition(typed: &str) -> bool {
+    let value = typed.strip_prefix('=').unwrap_or(typed).trim();
+    let after_quotes = ['\'', '"'].into_iter().find_map(|quote| value.strip_prefix(quote)?.split_once(quote));
+    let rest = after_quotes.map_or(value, |(_, rest)| rest).to_lowercase();
+    ["=", "<", ">", " and ", " or "].iter().any(|sign| rest.contains(sign))
 }
 
 /// The column of this very name, or else the only one that differs from it just in case, quotes or outer spaces.
