@@ -253,7 +253,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P148 | Damage in an input fails the run when it is read. | inputs, Types | unchecked | | Not checked. |
 | P149 | A Delta table gives exactly the rows of its version, with checkpoints, deletion vectors, column mapping and changes of schema. Other reader features, variants, managed tables and shallow clones are refused. | inputs, Delta and Iceberg tables | held | | Aimed at. |
 | P150 | An Iceberg table of versions 1 to 3 gives exactly the rows of its snapshot, with all kinds of deletes, defaults, and changes of schema and partitioning. ORC, Avro, encryption, variants and a folder without a hint are refused. | inputs, Delta and Iceberg tables | unchecked | | Not checked. |
-| P151 | All tables and views of one PostgreSQL connection are copied at the same moment, and keep their types and values, or are refused. | inputs, Tables of PostgreSQL and of other runs | broken | R2-N-postgres-types-compared-as-text | Aimed at. |
+| P151 | All tables and views of one PostgreSQL connection are copied at the same moment, and keep their types and values, or are refused. | inputs, Tables of PostgreSQL and of other runs | broken | R2-N-postgres-other-spellings-matched-nothing | Aimed at. |
 | P152 | Another run's table is its one `version`, by default the newest saved, without `_version`. | inputs, Tables of PostgreSQL and of other runs | unchecked | | Not checked. |
 | P153 | Partitions, files and row groups that every query's constant filters exclude are not read, and `explain` says how much was skipped. | inputs, Pruning | unchecked | | Not checked. |
 | P154 | In each partition, batch i ends just before the first record dated `from + i * every` or later, so an outage does not change the batches. Cuts are saved with their versions, and `show --cuts` lists them. New partitions are read from their beginning. | inputs, Kafka | broken | R2-A20 | No breach in the record. |
