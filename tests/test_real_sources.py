@@ -7,7 +7,7 @@ import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog.rest import RestCatalog
 
-from harness import baton
+from harness import baton, wait_for
 from harness.postgres import Postgres
 from harness.seaweed import IcebergCatalog
 from harness.secured import SecuredCluster
@@ -63,22 +63,26 @@ def test_the_progress_of_deliveries_is_refused_like_their_rows(tmp_path):
             assert REFUSED in refusal(outsider, reading(table(name)))
 
 
-def test_a_run_closes_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_path):
+def test_a_run_pauses_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_path):
     options = "--restrict-postgres", "cases=siu"
     with Postgres() as database, SecuredCluster(tmp_path, 2, *options, **database.for_secured("claims")) as cluster:
         insider, outsider = people(cluster, tmp_path)
         database.query("CREATE TABLE queue AS SELECT 1 AS n")
         inputs = {"t": table("queue") | {"refresh": 1}, "days": "days/{iteration}/"}
         outsider.batch(1, {"day": [1]}, "open/days")
-        run = outsider.submit(reading(None, "SELECT n FROM t, days") | {"inputs": inputs, "loop": {"iterations": 3}})
+        workflow = reading(None, "SELECT n FROM t, days", **table("copy"))
+        run = outsider.submit(workflow | {"inputs": inputs, "loop": {"iterations": 3}})
         outsider.cluster.wait_for_version(run, 1)
         database.query("ALTER TABLE queue ADD _run text, ADD _uid text, ADD _version bigint, ADD _row bigint")
+        database.query("INSERT INTO queue VALUES (2, 'restricted', 'uid', 1, 0)")
         for day in 2, 3:
             outsider.batch(day, {"day": [day]}, "open/days")
         ended = insider.cluster.wait_for_status(
             run, "its end", lambda it: it["phase"] == "finished" or "of runs" in (it["reason"] or "")
         )
-        assert ended["phase"] == "finished" and REFUSED in outsider.refusal("status", run)
+        assert ended["phase"] == "paused" and "holds the rows of runs" in ended["reason"]
+        wait_for("the sink's table", lambda: database.query("SELECT 1 FROM pg_tables WHERE tablename = 'copy'"))
+        assert wait_for("a delivery", lambda: database.query("SELECT n FROM copy")) == [(1,)]
 
 
 def test_an_open_catalog_tells_nothing_of_a_table_in_a_restricted_place(tmp_path):
@@ -125,3 +129,32 @@ def test_a_table_is_restricted_with_the_place_that_a_link_in_it_leads_to(format,
         assert "Eve" in insider.column(runs[0], "informant")
         for run, workflow in zip(runs, workflows, strict=True):
             assert REFUSED in outsider.refusal("status", run) and REFUSED in refusal(outsider, workflow)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-archived-partitions.md")
+def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(tmp_path):
+    (restricted := tmp_path / "data/archive/siu").mkdir(parents=True)
+    with SecuredCluster(tmp_path, 2, "--restrict-data", f"{restricted}=siu") as cluster:
+        _, outsider = people(cluster, tmp_path)
+        write_deltalake(outsider.root / "t", pa.table({"day": range(61), "n": range(61)}), partition_by=["day"])
+        for day in range(60):
+            link = outsider.root / f"t/day={day}"
+            link.symlink_to(shutil.move(link, restricted.parent))
+        assert outsider.column(outsider.finish(reading("t", "SELECT * FROM t WHERE day = 60")), "n") == [60]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-linked-log.md")
+@pytest.mark.parametrize(("linked", "rows"), [("t/_delta_log", 2), ("t", 0)], ids=["log", "empty"])
+def test_a_run_is_restricted_with_the_place_of_its_tables_log(linked, rows, tmp_path):
+    (tmp_path / "data/siu").mkdir(parents=True)
+    with SecuredCluster(tmp_path, 2) as cluster:
+        _, outsider = people(cluster, tmp_path)
+        write_deltalake(outsider.root / "t", ROWS[:rows])
+        link = outsider.root / linked
+        link.symlink_to(shutil.move(link, cluster.data / "siu"))
+        run = outsider.finish(reading("t"))
+        baton("down", "--dir", cluster.folder)
+        cluster.options += ["--restrict-data", f"{cluster.data}/siu=siu"]
+        cluster.up()
+        _, outsider = people(cluster, tmp_path)
+        assert REFUSED in outsider.refusal("status", run)

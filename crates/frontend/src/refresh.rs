@@ -7,6 +7,7 @@ use baton_protocol::{
     Digest, Version,
     access::Sources,
     checkpoint::{FileName, RunKey},
+    delivery::is_written_by_runs,
     provenance::RefreshedInput,
     record::RunRecord,
     refreshes::{Refresh, Refreshes},
@@ -108,7 +109,7 @@ impl Worker {
         let descent = Descent { kinship: Kinship::Refresh, base: version - 1, refresh: refresh.into() };
         let (mut submission, summary, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
-        pairs.try_for_each(|(input, (old, new))| check_same_run(&input.name, input.spec.service.as_ref(), old, new))?;
+        pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
         if submission.columns != previous.columns || check_fit(graph, &*self.graph_of(&submission).await?, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";
@@ -194,12 +195,16 @@ fn without_data(Diagnostic { line, cause, .. }: &Diagnostic) -> String {
     }
 }
 
-/// An id may pass to another run.
-fn check_same_run(name: &str, service: Option<&Service>, old: &Snapshot, new: &Snapshot) -> Result<(), Refusal> {
+/// An input must still be what the client's rights were checked for. To close the run would not stop its deliveries.
+fn check_source(name: &str, service: Option<&Service>, old: &Snapshot, new: &Snapshot) -> Result<(), Refusal> {
     let uid = |snapshot: &Snapshot| snapshot.table.as_ref().map(|table| table.id.clone());
+    let is_of_runs = |snapshot: &Snapshot| is_written_by_runs(|name| snapshot.schema().index_of(name).is_ok());
     match service {
         Some(Service::Run { id, .. }) if uid(old) != uid(new) => {
             Err(Refusal::Invalid(format!("input `{name}`: run {id} was deleted, and another has its id")))
+        }
+        Some(Service::Postgres(_)) if is_of_runs(new) && !is_of_runs(old) => {
+            Err(Refusal::Invalid(format!("input `{name}`: it now holds the rows of runs")))
         }
         _ => Ok(()),
     }
