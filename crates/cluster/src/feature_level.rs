@@ -1,12 +1,11 @@
 //! Lets neighbouring releases work together.
 //!
-//! A release's **level** is its [`PROTOCOL_VERSION`]. It also works at the level before, and sends and stores nothing of its own level
-//! until the catalog says that the cluster has reached that. It has once every member runs the release.
+//! A release also works at the levels from [`OLDEST_LEVEL`] on, and sends and stores nothing of a level until the catalog says that
+//! the cluster has reached it. The cluster reaches a release's [`FEATURE_LEVEL`] once every member runs that release.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use baton_catalog::{Range, Revision, Unavailable, Watch};
-use baton_net::PROTOCOL_VERSION;
 use tokio::time::sleep;
 
 use crate::{
@@ -17,6 +16,10 @@ use crate::{
     registry::parse,
 };
 
+/// Goes up when workers send, store or compute something that the release before does not understand.
+pub const FEATURE_LEVEL: u16 = 13;
+/// That of commit a42355aa. Commit ab9d6347 has 12.
+const OLDEST_LEVEL: u16 = 11;
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
 impl Fleet {
@@ -24,22 +27,27 @@ impl Fleet {
     /// also right on a worker that has just started.
     pub async fn has_reached(&self, level: u16) -> Result<bool, Unavailable> {
         let entry = self.catalog.get(LEVEL).await?;
-        Ok(entry.map_or(Ok(PROTOCOL_VERSION), |entry| parse(LEVEL, &entry.value))? >= level)
+        Ok(entry.map_or(Ok(FEATURE_LEVEL), |entry| parse(LEVEL, &entry.value))? >= level)
     }
 }
 
 impl Membership {
-    /// The cluster's level, or the one before this release's until that is known.
+    /// The cluster's level, or the oldest until that is known.
     pub fn feature_level(&self) -> u16 {
-        self.feature_level.load(Relaxed).max(PROTOCOL_VERSION - 1)
+        self.feature_level.load(Relaxed).max(OLDEST_LEVEL)
     }
 
-    /// Whether the cluster has reached this release's level. Until it is known to have, this asks the catalog.
+    /// Whether the cluster has reached this release's level.
     pub async fn is_upgraded(&self) -> Result<bool, Unavailable> {
-        if self.feature_level() < PROTOCOL_VERSION {
+        Ok(self.newest_level().await? >= FEATURE_LEVEL)
+    }
+
+    /// The cluster's level. Until that is known to be this release's, this asks the catalog.
+    pub async fn newest_level(&self) -> Result<u16, Unavailable> {
+        if self.feature_level() < FEATURE_LEVEL {
             self.read().await?;
         }
-        Ok(self.feature_level() >= PROTOCOL_VERSION)
+        Ok(self.feature_level())
     }
 
     /// Follows the cluster's level, and raises it. Returns, with the reason, if this release cannot work at that level.
@@ -47,15 +55,15 @@ impl Membership {
         let mut watch = Watch::new(self.registry.catalog.clone(), Range::key(LEVEL));
         loop {
             match self.read_and_raise().await {
-                Ok(PROTOCOL_VERSION) => while watch.changed().await.is_err() {},
-                Ok(level) if level != PROTOCOL_VERSION - 1 => {
-                    let advice = if level > PROTOCOL_VERSION {
+                Ok(FEATURE_LEVEL) => while watch.changed().await.is_err() {},
+                Ok(level) if !(OLDEST_LEVEL..FEATURE_LEVEL).contains(&level) => {
+                    let advice = if level > FEATURE_LEVEL {
                         "upgrade this machine"
                     } else {
                         "upgrade the cluster one release at a time"
                     };
                     return format!(
-                        "the cluster is at feature level {level}, and this release of Baton at {PROTOCOL_VERSION}; {advice}"
+                        "the cluster is at feature level {level}, and this release of Baton at {FEATURE_LEVEL}; {advice}"
                     );
                 }
                 _ => sleep(LOOK_GAP).await,
@@ -71,10 +79,10 @@ impl Membership {
     }
 
     async fn read_and_raise(&self) -> Result<u16, Unavailable> {
-        let Some((level, revision)) = self.read().await? else { return Ok(PROTOCOL_VERSION) };
-        if level == PROTOCOL_VERSION - 1 && self.may_raise().await? {
-            self.registry.catalog.swap(LEVEL, Some(revision), PROTOCOL_VERSION.to_string().into()).await?;
-            tracing::info!(level = PROTOCOL_VERSION, "every worker runs this release, so the feature level is raised");
+        let Some((level, revision)) = self.read().await? else { return Ok(FEATURE_LEVEL) };
+        if (OLDEST_LEVEL..FEATURE_LEVEL).contains(&level) && self.may_raise().await? {
+            self.registry.catalog.swap(LEVEL, Some(revision), FEATURE_LEVEL.to_string().into()).await?;
+            tracing::info!(level = FEATURE_LEVEL, "every worker runs this release, so the feature level is raised");
         }
         Ok(level)
     }
@@ -87,7 +95,7 @@ impl Membership {
             return Ok(false);
         }
         for member in staying {
-            if !matches!(fleet.call(member, &Request::HasLevel(PROTOCOL_VERSION)).await, Ok(Reply::Yes)) {
+            if !matches!(fleet.call(member, &Request::HasLevel(FEATURE_LEVEL)).await, Ok(Reply::Yes)) {
                 return Ok(false);
             }
         }

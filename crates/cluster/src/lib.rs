@@ -66,6 +66,7 @@ pub use crate::{
     answer::Health,
     cluster::Cluster,
     crash_log::report_crash,
+    feature_level::FEATURE_LEVEL,
     fleet::{Fleet, machines},
     lists::Cursor,
     membership::Membership,

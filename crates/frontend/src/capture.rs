@@ -89,8 +89,9 @@ impl Captor for Capturing<'_> {
     }
 
     async fn edition(&mut self) -> Result<u32, Refusal> {
-        let is_upgraded = self.worker.parts.membership.is_upgraded().await.map_err(unavailable)?;
-        Ok(baton_submission::EDITION - u32::from(!is_upgraded))
+        let level = self.worker.parts.membership.newest_level().await.map_err(unavailable)?;
+        // Each level has its own edition.
+        Ok(baton_submission::EDITION - u32::from(baton_cluster::FEATURE_LEVEL.saturating_sub(level)))
     }
 
     fn announce(&mut self, spec: &InputSpec, earlier: Option<&Snapshot>) {

@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Tag;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
-/// Goes up with each release that changes what nodes send each other. Neighbouring versions talk, by the cluster's feature level.
+/// Neighbouring versions talk, so raising it ends rolling upgrades from the one before last. What they may send each other goes by
+/// the cluster's feature level.
 pub const PROTOCOL_VERSION: u16 = 12;
 const FIRST_WITH_NEIGHBOURS: u16 = 11;
 /// More than any two ids, and the numbers.

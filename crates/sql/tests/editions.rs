@@ -10,6 +10,7 @@ use baton_sql::{EDITION, Edition, InputFacts, Predicates, Workflow};
 const CHANGED: [&str; EDITION as usize] = [
     include_str!("../../../tests/editions/changed-since-0.txt"),
     include_str!("../../../tests/editions/changed-since-1.txt"),
+    include_str!("../../../tests/editions/changed-since-2.txt"),
 ];
 
 /// Those of `tests/peers/table.py`.

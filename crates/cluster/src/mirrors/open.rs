@@ -105,7 +105,7 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
         state.holders = heard.iter().filter(has_base).map(|it| it.member.name.clone()).collect();
     } else {
         build_index(catalog, &mut swaps).await?;
-        swaps.put(LEVEL, baton_net::PROTOCOL_VERSION.to_string()).await?;
+        swaps.put(LEVEL, crate::FEATURE_LEVEL.to_string()).await?;
     }
     for (key, value) in founded.iter().map(enrolment) {
         swaps.put(key, value).await?;

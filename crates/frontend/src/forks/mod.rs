@@ -90,9 +90,9 @@ impl Worker {
         .await?
     }
 
-    /// Comes before a run is given something that workers of the release before do not know of.
+    /// Comes before a run is given something that workers below feature level 12 do not know of.
     async fn require_upgrade(&self) -> Result<(), Refusal> {
-        let is_upgraded = self.parts.membership.is_upgraded().await.map_err(unavailable)?;
+        let is_upgraded = self.parts.membership.newest_level().await.map_err(unavailable)? >= 12;
         is_upgraded
             .then_some(())
             .ok_or_else(|| Refusal::Unavailable("this needs every worker to be upgraded or forgotten".into()))

@@ -108,9 +108,10 @@ fn since_kernel(name: &str, arguments: &[Expr]) -> u32 {
             _ => matches!(span.data_type, Duration(_)),
         },
         (Some("divide_interval"), [span, _]) => matches!(span.data_type, Duration(_)),
-        _ => KERNELS.split(' ').any(|it| name.starts_with(it)),
+        _ if KERNELS.split(' ').any(|it| name.starts_with(it)) => true,
+        _ => return EDITION,
     };
-    if is_listed { 1 } else { EDITION }
+    if is_listed { 1 } else { 2 }
 }
 
 fn since_binary(operator: Operator, left: &DataType, right: &DataType, result: &DataType) -> u32 {
