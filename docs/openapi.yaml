@@ -785,7 +785,7 @@ components:
               start: {type: integer, description: The first offset.}
               end: {type: integer, description: The one after the last.}
               records: {type: integer, description: How many of those have a committed record.}
-              dated_ahead: {type: integer, description: How many of those were dated over an hour ahead of the clock.}
+              dated_ahead: {type: integer, description: How many of those were dated over an hour ahead.}
               bytes: {type: integer}
               digest: {type: integer, description: "64 bits, of the records' offsets, timestamps and values."}
               after: {type: [object, "null"], description: "The `offset` and `digest` of the last committed record before these."}

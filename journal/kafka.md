@@ -36,6 +36,23 @@ Leader epochs would not do, as a restored disk repeats them.
 
 A partition is never taken to be idle because nothing arrives. After the grace the brokers are asked for its high watermark, and it is read up to there. So a broker that is down, or an open transaction, delays a cut, and does not move it.
 
+## False dates
+
+Kafka does not keep when a record came, unless the topic has `message.timestamp.type=LogAppendTime`, which allows no false date. Take a run that is down from 10:00 to 13:00,
+and a record dated 12:00. The topic has the same bytes whether it was sent at 12:00 or at 10:00, and so it has with any records behind it, as those may be late. So only two of these can hold:
+
+1. A true date is never a reject.
+2. A live run rejects a date that is hours ahead, so that it does not hold back its partition.
+3. No outage changes what is a reject.
+
+| without | the rule | the harm |
+| --- | --- | --- |
+| 1 | judge by the batch's end, or by the records behind | After a pause, a quiet hour or a late record makes rejects of sound ones, or fails the run. |
+| 2 | reject only what was ahead at the submission | One record that is dated years ahead stops its partition, in silence. |
+| **3** | **judge by the batch's end, but spare a date that has come** | After a long outage a false date counts as true, and those behind it are in its batch. |
+
+Only the last leaves sound topics alone, and keeps no record waiting for over an hour.
+
 ## Recording it
 
 A folder's batch is written to the run's record before its version opens, so that a failure cannot decide which contents of a replaced batch are read. Doing that for cuts would put a write to the catalog before every

@@ -1,6 +1,6 @@
 # R2-A6: A `from` whose records had been removed was accepted
 
-**State:** fixed.
+**State:** fixed as far as the brokers tell. No fix is possible for the rest.
 
 **Found by** the round's opening check of the connectors.
 
@@ -10,10 +10,12 @@
 was shorter.
 
 **Fix.** The retention is not consulted. If a partition has lost records and has none left from before `from`, a `from`
-in the past is refused.
+in the past is refused. So it is if the brokers' search finds no record since `from`, although the partition's greatest timestamp is that late.
 
-**Test.** `tests/kafka/test_positions.py::test_a_from_whose_records_were_removed_is_refused_whatever_the_retention`.
+**Test.** In `tests/kafka/test_positions.py`, `test_a_from_whose_records_were_removed_is_refused_whatever_the_retention` and
+`test_a_late_record_does_not_vouch_for_a_removed_one_whose_date_the_brokers_know`. `test_nor_for_one_whose_date_they_do_not_tell` is expected to fail.
 
-**Cost.** While a partition is empty because all its records have expired, only a `from` that has yet to come is
-accepted ([open](R2-N-kafka-an-emptied-partition-refused-any-past-from.md)). The brokers keep no date of what they have removed. For that reason too, a late record that is the oldest one
-left still vouches for those before it.
+**Cost.** [Some sound topics are refused](R2-N-kafka-an-emptied-partition-refused-any-past-from.md).
+
+**What is left.** The oldest record that is left may have come late, after a removed one that was dated from `from` on. Once a newer record follows,
+every answer of the brokers is that for a topic whose removed records were all older. To refuse it is to refuse every topic that has a retention.

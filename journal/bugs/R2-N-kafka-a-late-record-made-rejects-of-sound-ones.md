@@ -1,6 +1,6 @@
 # After an outage, one late record made rejects of sound ones
 
-**State:** fixed where the late records are fewer than the sound ones before them, and open otherwise.
+**State:** fixed.
 
 **Found by** the review of the fix for A20, which caused it.
 
@@ -8,9 +8,10 @@
 
 **Cause.** One record with an earlier date counted as proof that all before it were dated ahead.
 
-**Fix.** Both histories leave the same bytes, so `kafka/ahead.rs` takes the one by which fewer records are out of place. A tie goes to "dated ahead".
+**Fix.** No record is judged by another. The search for such proof is deleted.
 
-**Test.** `tests/kafka/test_positions.py::test_nor_does_a_late_record_make_rejects_of_those_before_it`. `test_not_even_of_a_single_one` is expected to fail.
+**Test.** `tests/kafka/test_outages.py::test_late_records_make_no_rejects_of_sound_ones`.
 
-**Cost.** After such an outage, records that were dated ahead and outnumber the sound ones behind them are rows of the batch that they are dated in,
-and hold those back until then.
+**Cost.** See what is left of [A20](R2-A20-an-outage-decided-what-was-rejected.md).
+
+**Attempts that failed.** To take the history by which fewer records are out of place. A backlog that followed one fresh record still made a reject of it.

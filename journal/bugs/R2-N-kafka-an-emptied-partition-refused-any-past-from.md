@@ -1,6 +1,6 @@
 # An emptied partition refused any past `from`
 
-**State:** fixed while the brokers know the dates of what was removed, and open otherwise.
+**State:** fixed while the brokers know the dates of what was removed, and open otherwise. The brokers then answer just as for [A6](R2-A6-a-from-with-removed-records-was-accepted.md), so no fix is possible.
 
 **Found by** the review of the fix for A6, which caused it.
 

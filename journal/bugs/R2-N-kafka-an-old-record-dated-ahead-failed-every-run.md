@@ -8,8 +8,8 @@
 
 **Cause.** A run began at the first record dated `from` or later, however far ahead.
 
-**Fix.** A run begins as a fork without a cut does. Records dated ahead are passed over if a record from before the start is behind them.
+**Fix.** A run without `rejects` begins after the last record that is over an hour older than `from`, of those before its first row.
 
 **Test.** `tests/kafka/test_positions.py::test_one_that_has_old_records_behind_it_is_old_itself`.
 
-**Cost.** See what is left of [A1](R2-A1-records-dated-ahead-vanished.md).
+**Cost.** If that one came over an hour late, such a run does not fail for a false date before it. A run with `rejects` [lists them all](R2-A1-records-dated-ahead-vanished.md).

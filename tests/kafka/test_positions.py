@@ -1,5 +1,6 @@
 """Where a run begins in a topic, and which records it takes to be dated ahead."""
 
+import itertools
 import time
 
 import pytest
@@ -21,7 +22,7 @@ def outcome(cluster, topic, run):
 def test_records_dated_ahead_at_the_start_are_rejects_and_let_no_old_ones_in(cluster, topic):
     ahead = topic.now() + 2 * HOUR
     topic.send((0, 0), (1, ahead), (1, ahead), (2, -9), (2, ahead), (2, -8), (2, ahead), (2, 1), (2, -7))
-    rejects = [(1, 0), (1, 1), (2, 3)]
+    rejects = [(1, 0), (1, 1), (2, 1), (2, 3)]
     assert outcome(cluster, topic, topic.submit(cluster, 3, rejects=True)) == ([1, 8, 9], rejects)
     assert cluster.wait_for_phase(topic.submit(cluster, 3), "failed")["saved_version"] == 0
 
@@ -32,11 +33,25 @@ def test_one_that_has_old_records_behind_it_is_old_itself(cluster, topic):
     assert topic.output(cluster, run) == rows_of({4: 1})
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A1-records-dated-ahead-vanished.md")
 def test_but_not_one_that_has_only_a_late_record_behind_it(cluster, topic):
     topic.start = now_ms()
     topic.send((0, 2 * HOUR), (0, -1))
-    assert outcome(cluster, topic, topic.submit(cluster, 1, rejects=True))[1] == [(0, 0)]
+    assert outcome(cluster, topic, topic.submit(cluster, 1, rejects=True)) == ([], [(0, 0)])
+    assert "partition 0, offset 0" in cluster.wait_for_phase(topic.submit(cluster, 1), "failed")["reason"]
+
+
+def test_in_any_order_each_record_from_the_start_on_is_one_row_or_one_reject(cluster, broker, tmp_path):
+    orders = list(itertools.product([-2 * HOUR, -1, 0, 150, 9000 * HOUR], repeat=3))
+    topic = Topic(broker, tmp_path, len(orders))
+    sent = topic.send(*[(partition, at) for partition, order in enumerate(orders) for at in (*order, *order)])
+    ids, rejects = outcome(cluster, topic, run := topic.submit(cluster, 3, rejects=True))
+    assert rejects == sorted((it.partition, it.offset) for it in sent if it.time > HOUR)
+    assert {it.id for it in sent if 0 <= it.time < HOUR} <= set(ids)
+    topic.committed = [it for it in sent if it.time < HOUR]
+    assert topic.output(cluster, run) == rows_of(topic.by_timestamps())
+
+    fork = cluster.command("fork", run, "--at", 1, "--refresh", "live").stdout.strip()
+    assert outcome(cluster, topic, fork)[0] == sorted(id for id, it in topic.by_timestamps().items() if it > 1)
 
 
 def test_late_records_behind_one_dated_ahead_are_rows_of_a_live_first_batch(cluster, broker, tmp_path):
@@ -65,7 +80,7 @@ def test_nor_do_they_vanish_where_a_fork_begins_in_a_new_topic(cluster, broker, 
     topic.send((0, ahead), (0, 50), (0, ahead), (0, version * topic.every), (1, ahead))
     workflow = topic.workflow(version + 1, rejects=True)
     fork = cluster.command("fork", run, "--at", version, "--refresh", "live", "--file", workflow).stdout.strip()
-    assert outcome(cluster, topic, fork) == ([5], [(0, 2), (1, 0)])
+    assert outcome(cluster, topic, fork) == ([5], [(0, 0), (0, 2), (1, 0)])
 
 
 @pytest.mark.parametrize("removed", [2, 3])
@@ -90,6 +105,20 @@ def test_also_once_the_brokers_cannot_tell_the_date_of_that(cluster, broker, top
     assert cluster.command("submit", topic.workflow(1), "--data", topic.folder, check=False).returncode == 0
 
 
+def test_a_late_record_does_not_vouch_for_a_removed_one_whose_date_the_brokers_know(cluster, broker, topic):
+    topic.send((0, 0), (0, -1))
+    broker.expire(topic.name, 0, before=1)
+    refused = cluster.command("submit", topic.workflow(1), "--data", topic.folder, check=False)
+    assert "give a later `from`" in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A6-a-from-with-removed-records-was-accepted.md")
+def test_nor_for_one_whose_date_they_do_not_tell(cluster, broker, topic):
+    topic.send((0, 0), (0, -1), (0, 1))
+    broker.expire(topic.name, 0, before=1)
+    assert cluster.command("submit", topic.workflow(1), "--data", topic.folder, check=False).returncode
+
+
 def after_an_outage(cluster, topic, records):
     """`records` is given a time that is over an hour ahead of the run's last batch, and no longer of the clock."""
     topic.start = now_ms() + 3000
@@ -111,16 +140,6 @@ def test_an_outage_does_not_let_a_record_dated_ahead_hold_back_its_partition(clu
     assert after_an_outage(cluster, topic, records) == ([1, 4, 6, 8], [(0, 1), (0, 2), (0, 4), (1, 0)])
 
 
-def test_nor_does_a_late_record_make_rejects_of_those_before_it(cluster, topic):
-    assert after_an_outage(cluster, topic, lambda later: [(0, 0), (0, later), (0, later), (0, 1)]) == ([1], [])
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md")
-def test_not_even_of_a_single_one(cluster, topic):
-    assert after_an_outage(cluster, topic, lambda later: [(0, 0), (0, later), (0, 1)]) == ([1], [])
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A20-an-outage-decided-what-was-rejected.md")
 def test_nor_does_it_decide_about_one_that_is_the_last_of_its_partition(cluster, topic):
     assert after_an_outage(cluster, topic, lambda ahead: [(0, 0), (0, ahead)]) == ([1], [(0, 1)])
 

@@ -32,15 +32,15 @@ pub struct Slice {
     pub start: i64,
     /// The one after the last.
     pub end: i64,
-    /// How many of them have a committed record.
+    /// How many of them have a committed record of the batch.
     pub records: u64,
-    /// How many of those were dated too far ahead of the clock. No others have a timestamp from [`TopicCut::until_ms`] on.
+    /// How many of those were dated too far ahead. No others have a timestamp from [`TopicCut::until_ms`] on.
     pub dated_ahead: u64,
     /// The size of the records' values.
     pub bytes: u64,
     /// Of their offsets, timestamps and values.
     pub digest: Digest,
-    /// The last committed record before them, if one is known.
+    /// The last committed record before the batch, if one is known. See [`Slice::has_old_records`].
     pub after: Option<Landmark>,
     /// The last before `end`.
     pub last: Option<Landmark>,
@@ -59,6 +59,12 @@ impl Slice {
     /// One that has no offset yet.
     pub fn empty(start: i64, after: Option<Landmark>) -> Self {
         Self { start, end: start, after, last: after, ..Self::default() }
+    }
+
+    /// Whether it begins with a record that is dated ahead, among those before a run's first batch. Up to [`Slice::after`],
+    /// the records that are dated before the batch are then no part of it.
+    pub fn has_old_records(&self) -> bool {
+        self.after.is_some_and(|after| after.offset >= self.start)
     }
 
     /// The beginning of the one that follows it.

@@ -24,7 +24,7 @@ pub const KINDS: &[Kind] = &[
     },
     Kind {
         code: "awaiting_brokers",
-        wordings: &["waiting for the brokers"],
+        wordings: &["waiting for the brokers", "waiting for the upgrade of all workers, as … begins with false dates"],
         advice: "A batch of a Kafka topic is 3 s overdue. After 15 s another worker tries.",
     },
     Kind {

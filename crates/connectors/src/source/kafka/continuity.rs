@@ -35,9 +35,10 @@ pub(super) struct Approach {
 
 impl Approach {
     pub fn new(client: &Arc<Client>, partition: usize, slice: &Slice) -> Result<Self> {
-        let from = slice.after.map_or(slice.start, |after| after.offset);
+        let expected = slice.after.filter(|_| !slice.has_old_records());
+        let from = expected.map_or(slice.start, |after| after.offset);
         let cursor = Cursor::open(client, partition, from).map_err(|code| client.explain(code))?;
-        Ok(Self { cursor, client: client.clone(), partition, start: slice.start, expected: slice.after })
+        Ok(Self { cursor, client: client.clone(), partition, start: slice.start, expected })
     }
 
     /// Gives a cursor whose next record is the first from the slice's start on.

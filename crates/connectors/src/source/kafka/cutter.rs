@@ -2,6 +2,8 @@
 //!
 //! It looks at every record. The brokers' index of times would also find aborted ones, and be of no use after one that is
 //! dated years ahead.
+//!
+//! Slices follow each other without a gap. The only records in none are those before the first batch that are also dated before it.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -20,7 +22,7 @@ use tokio::sync::mpsc;
 
 use super::{
     PinnedTopic,
-    ahead::{Dated, Evidence},
+    ahead::{HOUR_MS, is_dated_ahead},
     connection::Client,
     continuity::{Approach, landmark},
     native::{Cursor, GLANCE, Record},
@@ -98,9 +100,6 @@ struct Partition {
     cursor: Cursor,
     /// The beginning of its next slice.
     next: Slice,
-    /// The same, if the last slice had left it the records dated ahead that it ended with.
-    with_ahead: Slice,
-    evidence: Evidence,
 }
 
 impl<'a> Following<'a> {
@@ -128,12 +127,7 @@ impl<'a> Following<'a> {
         let mut this = Self { cutting, cuts, cursors, records: 0, fetcher, inquirer, described_ms: -1, ends };
         this.follow(starts)?;
         if this.cutting.previous.is_none() {
-            // This cut is thrown away, but for the records dated ahead that it ends with: nothing shows those to be old.
-            let cut = this.cut(this.cutting.version - 1)?;
-            if cut.partitions.iter().any(|slice| slice.dated_ahead > 0) {
-                let starts = this.cursors.drain(..).map(|partition| partition.into_inner().with_ahead).collect();
-                this.follow(starts)?;
-            }
+            this.cut(this.cutting.version - 1)?;
         }
         Ok(this)
     }
@@ -151,7 +145,7 @@ impl<'a> Following<'a> {
         let approaches: Vec<_> = (self.cursors.len()..).zip(&slices).map(approach).collect::<Result<_>>()?;
         for (approach, slice) in approaches.into_iter().zip(slices) {
             let cursor = approach.finish(&self.cutting.pinned.id)?;
-            self.cursors.push(Partition { cursor, next: slice, with_ahead: slice, evidence: Evidence::None }.into());
+            self.cursors.push(Partition { cursor, next: slice }.into());
         }
         Ok(())
     }
@@ -189,7 +183,21 @@ impl<'a> Following<'a> {
     /// Up to the first record of a later batch, or else up to where the partition ended once the batch was due. The brokers
     /// must say where that is: silence is not taken for an idle partition. A transaction that is open before that end is waited for.
     fn slice(&self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
-        let Partition { cursor, next, with_ahead, evidence } = &mut *self.cursors[partition].lock();
+        let Partition { cursor, next } = &mut *self.cursors[partition].lock();
+        let Cutting { ref topic, submitted_at_ms, version, .. } = self.cutting;
+        // The search for where the first batch begins leaves that batch all that is dated ahead.
+        let is_search = until_ms < topic.until_ms(version);
+        let take = |slice: &mut Slice, record: &Record| {
+            let is_later = record.timestamp_ms >= until_ms;
+            if is_later && !is_dated_ahead(record.timestamp_ms, until_ms.max(submitted_at_ms), now_ms()) {
+                return false;
+            } else if is_search && !is_later {
+                pass_over(slice, record, topic, until_ms);
+            } else {
+                add(slice, record, topic.until_ms(version));
+            }
+            true
+        };
         let mut slice = *next;
         let mut moved_ms = now_ms();
         while !self.cuts.is_closed() {
@@ -198,20 +206,10 @@ impl<'a> Following<'a> {
             let wait =
                 if now_ms < due_ms { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) } else { GLANCE };
             let before = cursor.position;
-            let (records, stop) = (slice.records, extend(&mut slice, cursor, (end, until_ms), wait));
-            if let Some(last) = slice.last.filter(|_| slice.records > records) {
-                *with_ahead = Slice::empty(last.offset + 1, Some(last));
-            }
-            let code = match stop {
-                Ok(Stop::Later(record)) if evidence.is_ahead(&self.cutting, partition, record, until_ms)? => {
-                    add(&mut slice, &cursor.peek(GLANCE).ok().flatten().expect("it has just been seen"), until_ms);
-                    cursor.advance();
-                    moved_ms = super::now_ms();
-                    continue;
-                }
-                Ok(Stop::Later(_) | Stop::End) => {
+            let code = match extend(cursor, end, wait, |record| take(&mut slice, record)) {
+                Ok(Stop::End) => {
                     slice.end = cursor.position;
-                    *next = slice.next();
+                    *next = if is_search && slice.records > 0 { slice } else { slice.next() };
                     return Ok(slice);
                 }
                 Ok(Stop::Pause) if cursor.position > before || now_ms < due_ms => {
@@ -269,39 +267,46 @@ fn first_slices(
 /// Why [`extend`] has stopped.
 enum Stop {
     End,
-    /// The next record is dated after the batch.
-    Later(Dated),
     /// There may be more.
     Pause,
 }
 
-/// Adds some records that are dated before `until_ms` to the slice.
+/// Offers some records before `end` to `take`, until it declines one.
 fn extend(
-    slice: &mut Slice,
     cursor: &mut Cursor,
-    (end, until_ms): (i64, i64),
+    end: i64,
     mut wait: Duration,
+    mut take: impl FnMut(&Record) -> bool,
 ) -> Result<Stop, Code> {
     for _ in 0..crate::BATCH_ROWS {
         if cursor.position >= end {
             return Ok(Stop::End);
         }
         let Some(record) = cursor.peek(std::mem::take(&mut wait))? else { break };
-        if record.offset >= end {
+        if record.offset >= end || !take(&record) {
             return Ok(Stop::End);
-        } else if record.timestamp_ms >= until_ms {
-            return Ok(Stop::Later(Dated { offset: record.offset, timestamp_ms: record.timestamp_ms }));
         }
-        add(slice, &record, until_ms);
         cursor.advance();
     }
     Ok(Stop::Pause)
 }
 
+/// Leaves a record out of the first batch, which begins at `from_ms`.
+fn pass_over(slice: &mut Slice, record: &Record, topic: &Topic, from_ms: i64) {
+    let passed = Some(landmark(record));
+    // A false date in the distant past would otherwise fail every run, for as long as the brokers keep it.
+    let is_distant = !topic.has_rejects && record.timestamp_ms < from_ms - HOUR_MS;
+    *slice = match slice.records == 0 || is_distant {
+        true => Slice::empty(record.offset + 1, passed),
+        false => Slice { after: passed, last: passed, ..*slice },
+    };
+}
+
 /// Counts a record of a batch that ends at `until_ms`.
 pub(super) fn add(slice: &mut Slice, record: &Record, until_ms: i64) {
-    let last = slice.last.insert(landmark(record));
-    slice.digest = slice.digest.then(last.digest);
+    let added = landmark(record);
+    slice.last = slice.last.max(Some(added));
+    slice.digest = slice.digest.then(added.digest);
     slice.records += 1;
     slice.dated_ahead += u64::from(record.timestamp_ms >= until_ms);
     slice.bytes += record.value.unwrap_or_default().len() as u64;

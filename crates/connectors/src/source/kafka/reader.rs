@@ -119,12 +119,18 @@ impl SliceReader {
                 }
                 continue;
             };
-            cutter::add(&mut self.seen, &record, until_ms);
-            let value = record.value.map(|value| {
-                values.extend_from_slice(value);
-                values.len() - value.len()..values.len()
-            });
-            records.push(Fetched { offset: record.offset, timestamp_ms: record.timestamp_ms, value });
+            let is_old = slice.after.is_some_and(|after| record.offset <= after.offset)
+                && record.timestamp_ms < until_ms - self.topic.every_ms;
+            if is_old {
+                Supervisor::checkpoint();
+            } else {
+                cutter::add(&mut self.seen, &record, until_ms);
+                let value = record.value.map(|value| {
+                    values.extend_from_slice(value);
+                    values.len() - value.len()..values.len()
+                });
+                records.push(Fetched { offset: record.offset, timestamp_ms: record.timestamp_ms, value });
+            }
             cursor.advance();
             silent_since = None;
         }

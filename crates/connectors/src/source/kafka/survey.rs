@@ -3,7 +3,7 @@
 use arrow::datatypes::{Field, Schema};
 use baton_protocol::cuts::Timetable;
 use baton_types::Topic;
-use rdkafka::Offset;
+use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
 use serde::{Deserialize, Serialize};
 
 use super::{connection::Client, now_ms, reader::rejects_schema, retries::patiently};
@@ -40,24 +40,9 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
         let found = client.offsets(partitions, Offset::Offset(time_ms))?;
         Ok(found.into_iter().zip(&ends).map(|(found, end)| found.unwrap_or(*end)).collect())
     };
-    let (first, oldest) = (offsets_at(topic.from_ms)?, client.edges(partitions, Offset::Beginning)?);
-    // The topic's retention proves nothing: it may have been shorter, and records can be deleted on request. But the
-    // brokers know the dates of deleted records for as long as they keep the segment.
-    let ended_before = |partition| {
-        let newest_ms = patiently(|limit| client.handle.newest_ms(partition, limit));
-        matches!(newest_ms, Ok(Some(newest_ms)) if newest_ms < topic.from_ms)
-    };
-    if !topic.begins_later
-        && topic.from_ms < now_ms
-        && let Some(partition) =
-            (0..partitions).find(|&it| oldest[it] > 0 && first[it] <= oldest[it] && !ended_before(it))
-    {
-        let problem = format!(
-            "may no longer have all records since `from`: those before offset {} of partition {partition} have expired; \
-             give a later `from`: after that partition's oldest record, or one that has yet to come",
-            oldest[partition]
-        );
-        return Err(InputError::path(&client.path, problem));
+    let first = offsets_at(topic.from_ms)?;
+    if !topic.begins_later && topic.from_ms < now_ms {
+        check_none_removed(topic, partitions)?;
     }
 
     let per_batch = |starts: &[i64], ends: &[i64], span_ms: i64| {
@@ -71,4 +56,39 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
     let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: topic.from_ms as u64 };
     let fields = Vec::from_iter(spec.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone(), true)));
     Ok((Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)), Some(PinnedTopic { id, first, timetable })))
+}
+
+/// Refuses a `from` unless the removed records of each partition are known to be older.
+///
+/// The topic's retention proves nothing: it may have been shorter, and records can be deleted on request.
+fn check_none_removed(topic: &Topic, partitions: usize) -> Result<()> {
+    let (client, from) = (Client::inquirer(topic)?, Offset::Offset(topic.from_ms));
+    let (first, oldest) = (client.offsets(partitions, from)?, client.edges(partitions, Offset::Beginning)?);
+    let ends = client.edges(partitions, Offset::End)?;
+    for partition in (0..partitions).filter(|&it| oldest[it] > 0) {
+        let follows_older = |first: Option<i64>| first > Some(oldest[partition]);
+        let is_whole = match first[partition] {
+            found @ Some(_) => follows_older(found),
+            // The brokers know the dates of deleted records for as long as they keep the segment. Their search ends in
+            // that segment, so it may find nothing although later ones have such records.
+            None => match patiently(|limit| client.handle.newest_ms(partition, limit)) {
+                Ok(Some(newest_ms)) if newest_ms < topic.from_ms => true,
+                // It may only just have come.
+                Ok(Some(_)) => follows_older(client.offsets(partitions, from)?[partition]),
+                Ok(None) | Err(Code::UnsupportedFeature | Code::UnsupportedVersion) => {
+                    oldest[partition] < ends[partition]
+                }
+                Err(code) => return Err(client.explain(code)),
+            },
+        };
+        if !is_whole {
+            let problem = format!(
+                "may no longer have all records since `from`: those before offset {} of partition {partition} have expired; \
+                 give a later `from`: after that partition's oldest record, or one that has yet to come",
+                oldest[partition]
+            );
+            return Err(InputError::path(&client.path, problem));
+        }
+    }
+    Ok(())
 }
