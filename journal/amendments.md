@@ -19,7 +19,7 @@ Only the second was built. It adds no message and no kind of recovery: the epoch
 ## Why it is safe
 
 - The write that records an amendment computes `A` from the record that it swaps. So `A` is unsaved at that moment.
-- A commit swaps the same record, and does nothing if its amendments are not those that the epoch began with (`coordinator/saver.rs`). That also
+- A commit swaps the same record, and does nothing if it has read a version that was amended since the epoch began (`coordinator/saver.rs`). That also
   covers the end of the run: it cannot fail, or finish by `until`, on rows that have been replaced.
 - Every state passes through `LoopEnd::set_state`, be it from `start`, `next` or a checkpoint, and the rows are put in there. Doing so twice changes nothing.
   A replay and a fork use the same code.
@@ -53,5 +53,5 @@ That aim **is missed** here, where two iterations take 30 ms even on 100 million
 worker's part is the sandbox, which compiles the workflow to check the rows, and a third is the three rounds of fsyncs that confirm the write. Checking the rules in the worker would save
 about 10 of 55 ms, and give up the sandbox's limits. It was not built.
 
-An amendment waits up to 0.4 s for the run to save a version after the one before. A slower loop saves nothing for as long as they follow each other
-faster than it iterates.
+An amendment waits up to 0.4 s for the run to save a version after the one before. In a slower loop,
+[a long series takes the version after](bugs/R2-H11-amendments-keep-a-slow-loop-from-saving.md).

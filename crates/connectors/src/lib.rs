@@ -70,7 +70,10 @@ pub use split::{Cut, Split, split, split_like};
 pub use store::{
     copy::{InputCopy, read_pinned},
     folder::{block_bytes, watch_mounts},
-    s3::{S3Traffic, bucket_silence, limit_bucket_reads, s3_client, s3_traffic, share_buckets, spare_the_network},
+    s3::{
+        READ_PATIENCE, ReadDelay, ReadRetries, S3Traffic, bucket_silence, limit_bucket_reads, s3_client, s3_traffic,
+        share_buckets, spare_the_network,
+    },
 };
 
 /// The most rows in a batch. Prepared tables have batches of this size, so they can keep those that are read as they are.

@@ -5,14 +5,16 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    File, InputError, Split,
+    File, InputError, Split, format,
     root::inside,
     source,
-    store::{OpenFile, Store},
+    store::{Entry, Found, OpenFile, Store},
 };
 
 /// A probe goes to every worker, so it names only a sample of a large folder.
 const MOST_NEIGHBOURS: usize = 256;
+/// Links may lead in a circle.
+const MOST_PARTITION_DEPTH: usize = 8;
 
 /// A place in a pinned file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,8 +48,8 @@ impl Probe {
         })
     }
 
-    /// Notes the paths of the files that the run has seen. Only if one of those is still there can this one count as
-    /// removed. Otherwise its folder may be a mount point with nothing mounted on it.
+    /// Notes the paths of the files that the run has seen. If one of those is still there, this one counts as
+    /// removed: its folder is then no mount point with nothing mounted on it.
     pub fn among<'a>(mut self, known: impl IntoIterator<Item = &'a str>) -> Self {
         let folder = Path::new(&self.file.path).ancestors().nth(1 + self.file.part.partition.len());
         let folder = folder.unwrap_or(Path::new(""));
@@ -84,10 +86,61 @@ impl Probe {
             // A vacuum may leave none of the files, but it leaves the log.
             let mut folders = Path::new(&self.file.path).ancestors().skip(1).filter_map(Path::to_str);
             return Ok(folders.any(|folder| matches!(source::table::kind_at(store, folder), Ok(Some(_)))));
-        } else if self.file.part.partition.is_empty() {
-            return store.is_removed(&self.file.path, &self.neighbours);
         }
-        // Writers replace or drop a partition as a whole, so the other partitions must show that the input is mounted.
-        self.neighbours.iter().map(|path| store.exists(path)).find(|exists| *exists != Ok(false)).unwrap_or(Ok(false))
+        let has_neighbour = if self.file.part.partition.is_empty() {
+            store.is_removed(&self.file.path, &self.neighbours)
+        } else {
+            // Writers replace or drop a partition as a whole, so the other partitions must show that the input is mounted.
+            self.neighbours
+                .iter()
+                .map(|path| store.exists(path))
+                .find(|exists| *exists != Ok(false))
+                .unwrap_or(Ok(false))
+        };
+        Ok(has_neighbour? || self.is_replaced(store)?)
     }
+
+    /// Whether other data is where the file or its partition was, as after a job has written a table anew. A bare mount point
+    /// may hold notes and markers, and a name that is still there may lead into one.
+    fn is_replaced(&self, store: &dyn Store) -> Result<bool, InputError> {
+        let mut path = self.file.path.as_str();
+        for _ in 0..=self.file.part.partition.len() {
+            let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+            if let Some(entries) = entries(store, folder)? {
+                let is_gone = entries.iter().all(|entry| entry.name != name);
+                return Ok(is_gone && holds_data(store, folder, &entries, MOST_PARTITION_DEPTH)?);
+            }
+            path = folder;
+        }
+        Ok(false)
+    }
+}
+
+/// None if there is no such folder in sight.
+fn entries(store: &dyn Store, folder: &str) -> Result<Option<Vec<Entry>>, InputError> {
+    match store.find(folder) {
+        Ok(Found::Folder(entries)) => Ok(Some(entries)),
+        Err(error) if error.is_transient() => Err(error),
+        Ok(Found::File(_)) | Err(_) => Ok(None),
+    }
+}
+
+/// Whether a data file is among the `listed` entries of the `folder`, or in their partitions.
+fn holds_data(store: &dyn Store, folder: &str, listed: &[Entry], depth: usize) -> Result<bool, InputError> {
+    for Entry { name, is_folder, .. } in
+        listed.iter().filter(|it| it.flaw.is_none() && !it.name.starts_with(['.', '_']))
+    {
+        let path = source::join(folder, name);
+        let is_found = match is_folder {
+            true if depth > 0 && name.contains('=') => {
+                holds_data(store, &path, &entries(store, &path)?.unwrap_or_default(), depth - 1)?
+            }
+            true => false,
+            false => format::of(name).is_some() && matches!(store.find(&path), Ok(Found::File(file)) if file.bytes > 0),
+        };
+        if is_found {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

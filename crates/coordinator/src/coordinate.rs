@@ -18,14 +18,14 @@ use baton_protocol::{
 use baton_runtime::{CrashScope, RetryableFailure};
 use baton_scheduler::Reservation;
 use futures::future::try_join;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    CoordinatorService,
+    CoordinatorService, consider,
     epoch::{self, Outcome},
     failures, fallback,
     lease::Lease,
-    offer, pauses, probation, scale_out, sharding, stalled_disks,
+    offer, pauses, probation, scale_out, sharding, stalled_disks, standstill,
     timings::Timings,
     unreadable,
     worker_group::{self, Blocklist, ONE_MACHINE},
@@ -88,7 +88,10 @@ pub(crate) async fn coordinate(
             }
             return Ok(());
         } else if service.fleet.is_draining() || blocklist.should_resign(&service.fleet.me.name) {
-            return step_down(service, &entry, record, None).await;
+            step_down(service, &entry, record.clone(), None).await?;
+            let last_group = Vec::from_iter(record.workers.iter().filter_map(|name| service.fleet.named(name)));
+            failures::find_successor(&service.fleet, &record, &last_group).await;
+            return Ok(());
         }
         let submission = match service.submission_at(&record, record.reached_version() + 1).await {
             Ok(submission) => submission,
@@ -180,12 +183,12 @@ pub(crate) async fn coordinate(
         // Only now, as a worker that is itself cut off finds all others absent, and never gets this far.
         failures::report(&service.fleet, lost);
         let admitted = worker_group::names(worker_group);
-        let reservation = reservation
+        let kept = reservation
             .get_or_insert_with(|| Arc::new(Reservation::keep(&service.fleet, &record, &demand, admitted.clone())));
-        let lease = Lease::new(service.clone(), entry, reservation.clone());
+        let lease = Lease::new(service.clone(), entry, kept.clone());
         (epoch, placement) = (lease.epoch, None);
         *lease.replayed.lock() = replayed;
-        reservation.begin(epoch, admitted);
+        kept.begin(epoch, admitted);
         tracing::info!(
             run = id,
             epoch,
@@ -194,7 +197,7 @@ pub(crate) async fn coordinate(
             "an epoch begins"
         );
 
-        let crash_scope = CrashScope::of_epoch(&record, &crashes);
+        let (crash_scope, began) = (CrashScope::of_epoch(&record, &crashes), Instant::now());
         let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &timings, crash_scope, lack_of_disks);
         let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
             service.readings.archive(id);
@@ -238,6 +241,15 @@ pub(crate) async fn coordinate(
         {
             let _ = lease.write(|record| record.give_up_replay(Condition::Input, cause)).await;
             return Ok(());
+        }
+        if standstill::is_turn_over(&lease, &cause, began.elapsed()).await {
+            // A replay waits in no queue. It only lets go of its memory for a moment, in which the others are admitted.
+            reservation = None;
+            if lease.record().missing.is_none() {
+                standstill::end_turn(&lease, &worker_group[reporter], &cause).await;
+                consider(service, id);
+                return Ok(());
+            }
         }
         if let RetryableFailure::Unreadable(cause) | RetryableFailure::CannotSpill(cause) = &cause
             && unreadable::note(&lease, worker_group, &worker_group[reporter], cause).await.is_break()

@@ -291,15 +291,18 @@ impl Coordinating<'_> {
         loop {
             let sequence = self.lease.record().sequence;
             // Its turn begins, although it may save nothing for a day.
-            if self.idle_until().is_some() && service.executors.get(self.lease.fence).is_some_and(|it| it.is_prepared())
-            {
+            let is_prepared = || service.executors.get(self.lease.fence).is_some_and(|it| it.is_prepared());
+            if (self.idle_until().is_some() && is_prepared()) || self.awaits_mending() {
                 self.lease.reservation.note_prepared();
             }
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
-            let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
-            if has_left || fan_out::must_leave(&service.fleet, &self.submission.demand, self.worker_group.len(), began)
-            {
+            let must_leave = match service.executors.get(self.lease.fence) {
+                Some(executor) => executor.must_leave(),
+                None if self.loop_end.has_begun() => true,
+                None => fan_out::is_past_grace(&service.fleet, &self.submission.demand, self.worker_group.len(), began),
+            };
+            if must_leave {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
             if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)
@@ -322,7 +325,8 @@ impl Coordinating<'_> {
             if self.lease.record().sequence == sequence {
                 self.lease.write(|record| self.loop_end.report(record)).await?;
             }
-            if self.lease.is_outdated_by(&self.lease.record()) {
+            let next = self.lease.record().reached_version() + 1;
+            if self.lease.is_outdated(self.loop_end.ledger.peek(|ledger| ledger.newest_read_by(next))).await {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
         }
@@ -334,8 +338,14 @@ impl Coordinating<'_> {
         (absent.version == self.lease.record().reached_version() + 1).then_some(absent)
     }
 
-    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use, or
-    /// while its first still prepares. One that only waits for its stream stays away until the batch has come.
+    /// Whether the run lacks something of its own, for however long: an input to refresh, or the files to begin with.
+    fn awaits_mending(&self) -> bool {
+        self.loop_end.unrefreshed.lock().is_some()
+            || (!self.loop_end.has_begun() && !self.loop_end.obstructed().is_empty())
+    }
+
+    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use or can be of
+    /// none, or while its first still prepares. One that only waits for its stream stays away until the batch has come.
     async fn yield_reservation(&self) -> Outcome {
         let before = self.lease.record().saved_version();
         loop {
@@ -348,7 +358,9 @@ impl Coordinating<'_> {
                 let reason = batch.unconfirmed.clone().map_or(reason, |(_, reason)| reason);
                 let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
                 return Outcome::Done;
-            } else if (has_just_begun || record.saved_version() > before) && record.missing.is_none() {
+            } else if (has_just_begun || record.saved_version() > before || self.awaits_mending())
+                && record.missing.is_none()
+            {
                 if self.lease.write(RunRecord::go_back_to_queue).await.is_ok() {
                     tracing::info!(run = record.run.id, "the run has had its turn, and goes back to the queue");
                 }

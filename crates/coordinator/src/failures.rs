@@ -62,3 +62,15 @@ pub(crate) async fn hand_over(fleet: &Fleet, record: &RunRecord, placement: Opti
         sleep(TIME_TO_CLAIM).await;
     }
 }
+
+/// Asks the `candidates` in turn to coordinate a run that this worker has given up, until one will.
+pub(crate) async fn find_successor(fleet: &Fleet, record: &RunRecord, candidates: &[Member]) {
+    let mut successors = Vec::from_iter(candidates.iter().filter(|it| it.name != fleet.me.name && !it.draining));
+    successors
+        .sort_by_cached_key(|member| (record.retry_status.unable.contains(&member.name), fleet.is_suspect(member)));
+    for successor in successors {
+        if matches!(fleet.call(successor, &Request::Coordinate(record.run.id.clone(), None)).await, Ok(true)) {
+            return;
+        }
+    }
+}

@@ -41,6 +41,18 @@ pub async fn amendments_of(store: &Store, record: &RunRecord) -> Result<Vec<Amen
     Ok(amendment_lists(store, record).await?.into_iter().rev().flat_map(|list| list.recent).collect())
 }
 
+/// The earliest version among the amendments that `record` has beyond the `known` ones. It is 0 if those are not its first.
+pub(crate) async fn first_amended(store: &Store, record: &RunRecord, known: &Amendments) -> Result<Version, Missing> {
+    let (mut list, mut added) = (record.amendments.clone(), Vec::new());
+    while list.earlier != known.earlier {
+        let Some(file) = list.earlier else { return Ok(0) };
+        added.append(&mut list.recent);
+        list = store.load(&record.run, &[FileName::irreplaceable(file)]).await?;
+    }
+    let Some(rest) = list.recent.strip_prefix(&known.recent[..]) else { return Ok(0) };
+    Ok(added.iter().chain(rest).map(|amendment| amendment.version).min().unwrap_or(Version::MAX))
+}
+
 /// The record's own list, and then those in files.
 async fn amendment_lists(store: &Store, record: &RunRecord) -> Result<Vec<Amendments>, Missing> {
     let mut lists = vec![record.amendments.clone()];

@@ -14,9 +14,9 @@ use baton_protocol::{
 };
 use baton_scheduler::Reservation;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{CoordinatorService, old_batches::OldBatches};
+use crate::{CoordinatorService, given::first_amended, old_batches::OldBatches};
 
 /// The record is written this often even if nothing is saved. That shows the coordinator alive, and shows it a pause or
 /// a cancel.
@@ -35,8 +35,8 @@ pub(crate) struct Lease {
     pub fence: Fence,
     /// See [`baton_protocol::record::Facts::stops_after`].
     pub stops_after: Option<Version>,
-    /// Those that the epoch has begun with.
-    amendments: Amendments,
+    /// Those that have been reviewed, and the first version of the state that they have changed since the epoch began.
+    amendments: Mutex<(Amendments, Version)>,
     pub reservation: Arc<Reservation>,
     /// As last written.
     record: Mutex<RunRecord>,
@@ -64,7 +64,7 @@ impl Lease {
             epoch: record.epoch,
             fence,
             stops_after: record.facts.stops_after,
-            amendments: record.amendments.clone(),
+            amendments: Mutex::new((record.amendments.clone(), Version::MAX)),
             reservation,
             expected_end_ms: Mutex::new(record.expected_end_ms),
             record: Mutex::new(record),
@@ -80,9 +80,22 @@ impl Lease {
         self.record.lock().clone()
     }
 
-    /// Whether `record` has an amendment that this epoch has begun without. Its work may then be wrong, and must not be saved.
-    pub fn is_outdated_by(&self, record: &RunRecord) -> bool {
-        record.amendments != self.amendments
+    /// Whether `record` may amend a version of the state up to `newest_read`, in a way that this epoch has begun without.
+    /// What was made from that must not be saved.
+    pub fn is_outdated_by(&self, record: &RunRecord, newest_read: Version) -> bool {
+        let (reviewed, first_changed) = &*self.amendments.lock();
+        record.amendments != *reviewed || *first_changed <= newest_read
+    }
+
+    /// The same for the record as last written, once it has been found out which versions its new amendments are for.
+    pub async fn is_outdated(&self, newest_read: Version) -> bool {
+        let ((reviewed, mut first_changed), record) = (self.amendments.lock().clone(), self.record());
+        if record.amendments != reviewed {
+            let found = timeout(RENEWAL_GAP, first_amended(&self.service.store, &record, &reviewed)).await;
+            first_changed = first_changed.min(found.ok().and_then(Result::ok).unwrap_or(0));
+            *self.amendments.lock() = (record.amendments, first_changed);
+        }
+        first_changed <= newest_read
     }
 
     /// Changes the record, if the fence is still ours, and waits for a quorum for as long as it takes. An attempt whose

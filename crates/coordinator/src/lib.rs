@@ -15,7 +15,7 @@
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
 //! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable`, `other_plans` | machines that keep failing, cannot read or spill, or are of another release |
-//! | `pauses` | runs that wait for room, for a batch or for a copy, and when they go on |
+//! | `pauses`, `standstill` | runs that wait for room, for a batch or for a copy; runs that keep failing, while others wait |
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `hindrances`, `obstacles` | why an epoch that has not failed yet stands still, and whether other workers could save it |
 //! | `progress` | what a run has left to do, for its rank and its expected end |
@@ -55,6 +55,7 @@ mod scale_out;
 mod sharding;
 mod splits;
 mod stalled_disks;
+mod standstill;
 mod stragglers;
 mod streams;
 mod takeover;

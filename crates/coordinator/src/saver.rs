@@ -3,7 +3,10 @@
 //! One checkpoint is under way at a time, and takes all the versions that are complete by then. So a slow disk or
 //! catalog makes checkpoints larger, and not the loop slower.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use baton_cluster::run_errors;
 use baton_host::{MANY_BYTES, Turn};
@@ -113,7 +116,7 @@ impl<'a> Saver<'a> {
                 if ending.is_some() || self.head.version == replay.saved.head.version {
                     let unconfirmed = self.lease.old_batches.unconfirmed();
                     let end = |record: &mut RunRecord| replay.end(record, saved, ending.as_ref(), unconfirmed.as_ref());
-                    return self.record(saved, end).await.map(drop);
+                    return self.record(saved, ending.as_ref(), end).await.map(drop);
                 }
                 *self.loop_end.replayed.lock() = saved;
             } else if !self.commit(saved, ending.as_ref()).await? || ending.is_some() {
@@ -159,7 +162,7 @@ impl<'a> Saver<'a> {
             ending.into_iter().for_each(|ending| record.end(ending.clone()));
             record.batches.extend(failed_batches);
         };
-        let is_committed = self.record(saved, change).await?;
+        let is_committed = self.record(saved, ending, change).await?;
         if is_committed {
             self.retention.note_committed(&self.head);
             self.trace("committed", before + 1);
@@ -178,23 +181,36 @@ impl<'a> Saver<'a> {
     }
 
     /// Makes the `change` that names `saved`, and gives whether it could. If no copy of one of the files is in reach,
-    /// the next epoch must compute it again. So it must after an amendment.
-    async fn record(&mut self, saved: Option<Saved>, change: impl Fn(&mut RunRecord)) -> Result<bool, Deposed> {
-        let lease = self.lease;
+    /// the next epoch must compute it again. So it must if a state that has been read is amended.
+    async fn record(
+        &mut self,
+        saved: Option<Saved>,
+        ending: Option<&Ending>,
+        change: impl Fn(&mut RunRecord),
+    ) -> Result<bool, Deposed> {
+        // An error is that of the next iteration.
+        let iteration = self.head.version + Version::from(matches!(ending, Some(Ending::Failed(_))));
+        let newest_read = self.loop_end.ledger.peek(|ledger| ledger.newest_read_by(iteration));
+        let (lease, is_made) = (self.lease, AtomicBool::new(false));
         let change = |record: &mut RunRecord| {
-            if !lease.is_outdated_by(record) {
+            is_made.store(!lease.is_outdated_by(record, newest_read), Relaxed);
+            if is_made.load(Relaxed) {
                 change(record);
             }
         };
-        let is_made = || !lease.is_outdated_by(&lease.record());
-        let Some(saved) = saved else { return lease.write(change).await.map(|()| is_made()) };
-        let Err(missing) = self.durability.commit((saved.head, &self.head), change).await? else {
-            return Ok(is_made());
-        };
-        if self.replay.is_none() {
-            self.lease.write(|record| record.missing = Some(missing.file)).await?;
+        while !is_made.load(Relaxed) && !lease.is_outdated(newest_read).await {
+            let Some(saved) = saved else {
+                lease.write(&change).await?;
+                continue;
+            };
+            if let Err(missing) = self.durability.commit((saved.head, &self.head), &change).await? {
+                if self.replay.is_none() {
+                    lease.write(|record| record.missing = Some(missing.file)).await?;
+                }
+                return Ok(false);
+            }
         }
-        Ok(false)
+        Ok(is_made.load(Relaxed))
     }
 
     /// Makes a checkpoint of the cut, and returns once its new files are durable.

@@ -12,7 +12,7 @@ use baton_protocol::{Version, copies::Member, pause::Condition, record::RunRecor
 use baton_submission::Submission;
 use tokio::time::sleep;
 
-use crate::{Request, lease::Lease, old_batches};
+use crate::{failures, lease::Lease, old_batches};
 
 /// If no worker can read, the run would otherwise go from coordinator to coordinator as fast as the store can refuse.
 const RESIGNING_GAP: Duration = Duration::from_millis(500);
@@ -76,14 +76,7 @@ pub(crate) async fn note(lease: &Lease, worker_group: &[Member], unable: &Member
     } else if !resigns {
         return ControlFlow::Continue(());
     }
-    let unable = lease.record().retry_status.unable;
-    let mut successors = Vec::from_iter(worker_group.iter().filter(|member| member.name != service.fleet.me.name));
-    successors.sort_by_key(|member| unable.contains(&member.name));
-    for successor in successors {
-        if matches!(service.fleet.call(successor, &Request::Coordinate(lease.run.id.clone(), None)).await, Ok(true)) {
-            break;
-        }
-    }
+    failures::find_successor(&service.fleet, &lease.record(), worker_group).await;
     ControlFlow::Break(())
 }
 

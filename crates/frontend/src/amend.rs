@@ -45,6 +45,9 @@ impl Worker {
         let (digest, by) = (Digest::of(&rows), request.by.as_str().into());
         let new = Amendment { id: request.id, version: 0, table, rows: digest, by, at_ms: parts.fleet.host.now_ms() };
         let _ = timeout(MOST_WAIT, self.let_it_save(run.record.clone(), run.graph.in_flight)).await;
+        let has_batches = run.graph.inputs.iter().any(|input| input.is_stream_of_files());
+        // A worker of an earlier release could give a later amendment an earlier version.
+        let may_spare = parts.membership.feature_level() >= 13;
         let mut seen = run.record;
         loop {
             let known = amendments_of(&parts.store, &seen).await.map_err(out_of_reach)?;
@@ -76,7 +79,8 @@ impl Worker {
                 } else if record.phase.has_ended() || record.facts.stops_after.is_some() {
                     return Err(Refusal::Invalid(format!("run {id} has ended; `baton fork --state` goes on from it")));
                 }
-                let version = record.amendable_version(run.graph.in_flight);
+                let is_under_way = may_spare && record.is_iterating(has_batches, parts.fleet.host.now_ms());
+                let version = record.version_to_amend(&known, table, run.graph.in_flight, is_under_way);
                 record.amendments = earlier.clone();
                 record.amendments.recent.push(Amendment { version, ..new.clone() });
                 Ok(())
@@ -88,7 +92,7 @@ impl Worker {
         }
     }
 
-    /// Returns once the run has saved a version since its last amendment. Each ends an epoch, so a series would leave it no time to.
+    /// Returns once the run has saved a version since its last amendment. So in a quick loop each of a series has a version of its own.
     async fn let_it_save(&self, mut record: RunRecord, in_flight: u64) -> Option<()> {
         while record.phase == Phase::Running
             && record.amendments.recent.last()?.version == record.amendable_version(in_flight)

@@ -7,7 +7,7 @@ use baton_protocol::{
     copies::Member,
     view::{Refusal, WorkerAddress, WorkerStatus},
 };
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Worker, unavailable};
@@ -29,13 +29,15 @@ impl Worker {
         self.parts.fleet.begin_to_stop();
         tracing::info!("worker stops, once its runs have had a few seconds to end");
         let (executors, began) = (&self.parts.executors, Instant::now());
+        sleep(STOP_LOOK_GAP).await;
+        let epochs = executors.all();
+        let until_saved = join_all(Vec::from_iter(epochs.iter().map(|epoch| epoch.stay_for_a_version())));
         let until_idle = async {
-            sleep(STOP_LOOK_GAP).await;
             while executors.count() > 0 && (began.elapsed() < STOP_GRACE || !executors.have_had_their_grace()) {
                 sleep(STOP_LOOK_GAP).await;
             }
         };
-        let _ = timeout(MOST_STOP_GRACE, until_idle).await;
+        let _ = join(timeout(MOST_STOP_GRACE, until_idle), until_saved).await;
     }
 
     /// Its name in the cluster.

@@ -100,7 +100,15 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let inputs = Inputs::new(host.clone(), fleet.clone(), config.reference_machines);
     let (plans, submissions) = (Plans::new(&host, config.memory_bytes), Submissions::new(cluster.submissions.clone()));
     let queue = AdmissionQueue::new(tuning.admission, fleet.clone(), registry.clone());
-    let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);
+    let executors = Executors::new(
+        fleet.clone(),
+        registry.clone(),
+        store.clone(),
+        inputs.clone(),
+        plans.clone(),
+        memory,
+        config.trace,
+    );
     let coordinator = Arc::new(CoordinatorService {
         fleet: fleet.clone(),
         membership: cluster.membership.clone(),
@@ -142,7 +150,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     dispatcher.0.get_or_init(|| services);
 
     cluster.start();
-    executors.start(registry.clone());
+    executors.start();
     coordinator.start();
     queue.start(move |id| baton_coordinator::consider(&coordinator, id));
     fleet.host.spawn(worker.clone().clear_scratch_runs());

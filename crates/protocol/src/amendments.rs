@@ -1,7 +1,7 @@
 //! A run's amendments: new rows for one of its state tables, from one version on.
 //!
 //! The write that records one also picks its version, from the same record. No checkpoint holds anything that was made from
-//! that version, and an epoch that began without the amendment commits nothing after it. See journal/amendments.md.
+//! that version, and an epoch that began without the amendment commits nothing that has read it. See journal/amendments.md.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,9 @@ use crate::{
 
 /// A record has no more amendments than these. It is written at every checkpoint, so older ones move to a file.
 pub const MAX_RECENT_AMENDMENTS: usize = 8;
+
+/// So many amendments of one table may have an iteration begin again. That leaves room to correct a mistake.
+const MOST_RESTARTS: usize = 3;
 
 /// All of a run's amendments. Each digest names an [irreplaceable](crate::checkpoint::FileName::irreplaceable) file of the run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,5 +53,14 @@ impl RunRecord {
     /// by the `next` of a saved iteration.
     pub fn amendable_version(&self, in_flight: u64) -> Version {
         self.reached_version().max(1) + in_flight
+    }
+
+    /// The version for a new amendment of `table`, after `all` that the run has. If the next iteration `is_under_way`, and
+    /// has too often been begun again, it is the first version which that does not read. It is never before the table's last.
+    pub fn version_to_amend(&self, all: &[Amendment], table: usize, in_flight: u64, is_under_way: bool) -> Version {
+        let first = self.amendable_version(in_flight);
+        let unread = all.iter().filter(|it| it.table == table && it.version >= first).map(|it| it.version);
+        let is_spared = is_under_way && unread.clone().count() >= MOST_RESTARTS;
+        unread.fold(if is_spared { self.reached_version() + 1 + in_flight } else { first }, Version::max)
     }
 }

@@ -100,7 +100,12 @@ impl<S: Clone, O> Ledger<S, O> {
 
     /// The state that `next` reads in iteration `version`, once it has been made.
     pub fn newest_state(&self, version: Version) -> Option<S> {
-        self.states.get(&(version + self.in_flight - 1)).cloned()
+        self.states.get(&self.newest_read_by(version)).cloned()
+    }
+
+    /// The number of that state.
+    pub fn newest_read_by(&self, version: Version) -> Version {
+        version + self.in_flight - 1
     }
 
     /// The next version and its state, if it may open now.

@@ -288,6 +288,19 @@ impl RunRecord {
         self.epoch
     }
 
+    /// How many it has begun since the last that has saved a version.
+    pub fn fruitless_epochs(&self) -> u64 {
+        self.epoch.saturating_sub(self.saved.map_or(0, |saved| saved.head.epoch))
+    }
+
+    /// Whether it is at work on its next version, and waits neither for its turn nor for a stream. `has_batches` says whether
+    /// it reads a stream of files.
+    pub fn is_iterating(&self, has_batches: bool, now_ms: u64) -> bool {
+        let next = self.reached_version() + 1;
+        let awaits_files = has_batches && next > 1 && !self.batches.contains_key(&next);
+        self.phase == Phase::Running && !awaits_files && self.lag_ms(now_ms) != Some(0)
+    }
+
     /// The name of the submission's spare copy, if the run is from disk format 8.
     pub fn submission_file(&self) -> FileName {
         FileName::of_submission(self.facts.submission)

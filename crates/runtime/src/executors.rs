@@ -44,6 +44,7 @@ pub struct Executors {
     pub sorted_sink_rows: AtomicU64,
     pub(crate) host: Host,
     pub(crate) fleet: Arc<Fleet>,
+    pub(crate) registry: Arc<Registry>,
     pub(crate) store: Store,
     pub(crate) inputs: Arc<Inputs>,
     /// What this worker has lately made of workflows.
@@ -62,6 +63,7 @@ impl Executors {
     /// None so far.
     pub fn new(
         fleet: Arc<Fleet>,
+        registry: Arc<Registry>,
         store: Store,
         inputs: Arc<Inputs>,
         plans: Arc<Plans>,
@@ -77,6 +79,7 @@ impl Executors {
             sorted_sink_rows,
             host,
             fleet,
+            registry,
             store,
             inputs,
             plans,
@@ -90,10 +93,10 @@ impl Executors {
 
     /// Starts the tasks that give memory back, and write the cache to disk, while there are no executors; and the guard
     /// of the budget.
-    pub fn start(self: &Arc<Self>, registry: Arc<Registry>) {
+    pub fn start(self: &Arc<Self>) {
         guard(self);
         self.host.spawn(rest_when_idle(self.clone()));
-        self.host.spawn(write_when_idle(self.clone(), registry));
+        self.host.spawn(write_when_idle(self.clone(), self.registry.clone()));
     }
 
     /// The executor of the epoch with this fence, if the worker is in it.
@@ -177,8 +180,7 @@ impl Executors {
                 let executor = self.get(fence)?;
                 executor.set_backlog(backlog);
                 executor.hear_coordinator();
-                let (demand, workers) = (&executor.start.demand, executor.start.worker_group.len());
-                Reply::Alive { draining: crate::fan_out::must_leave(&self.fleet, demand, workers, executor.joined_at) }
+                Reply::Alive { draining: executor.must_leave() }
             }
             Request::IsRunning(fence) if self.planning.lock().contains(&fence) => Reply::Yes,
             Request::IsRunning(fence) => self.get(fence).map(|_| Reply::Yes)?,

@@ -19,9 +19,9 @@ const DRAIN_GRACE: Duration = Duration::from_secs(4);
 const DRAIN_GRACE_PER_WORKER: Duration = Duration::from_millis(200);
 const MOST_DRAIN_GRACE: Duration = Duration::from_secs(25);
 
-/// Whether this worker's drain ends an epoch, which it has been in since then. A brief run is given all the time that any
+/// Whether this worker drains, and an epoch that it joined then is old enough to leave. A brief run is given all the time that any
 /// is: if it is late, the fleet is busy, and a new epoch would only add to that.
-pub fn must_leave(fleet: &Fleet, demand: &Demand, workers: usize, joined_at: Instant) -> bool {
+pub fn is_past_grace(fleet: &Fleet, demand: &Demand, workers: usize, joined_at: Instant) -> bool {
     fleet.is_draining() && joined_at.elapsed() >= if demand.is_brief() { MOST_DRAIN_GRACE } else { grace(workers) }
 }
 

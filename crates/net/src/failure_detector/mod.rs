@@ -32,7 +32,7 @@ use crate::{
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(125);
-/// After a tick that took longer, this node has been paused or starved, and what it has not heard proves nothing.
+/// After a tick that took longer, this node has been paused or starved, and may have answers that it has yet to read.
 const LATE_TICK: Duration = Duration::from_millis(500);
 
 pub(crate) struct FailureDetector {
@@ -124,11 +124,11 @@ impl FailureDetector {
             }
             let before = Instant::now();
             sleep(TICK).await;
-            self.tick(before.elapsed() > LATE_TICK);
+            self.tick(before.elapsed());
         }
     }
 
-    fn tick(&self, is_late: bool) {
+    fn tick(&self, length: Duration) {
         let watched = Vec::from_iter(mem::take(&mut *self.watched.lock()).iter().filter_map(Weak::upgrade));
         let mut waiting = BTreeMap::<PeerId, Waiting>::new();
         let mut stuck = Vec::new();
@@ -141,8 +141,8 @@ impl FailureDetector {
         }
         let mut state = self.state.lock();
         let mut suspicions = mem::take(&mut state.suspicions);
-        if is_late {
-            suspicions.restart();
+        if length > LATE_TICK {
+            suspicions.note_stall(length.div_duration_f32(TICK) as u32);
         }
         let actions = suspicions.tick(&waiting, |suspect| self.pick_helper(&state, suspect));
         let stuck = Vec::from_iter(stuck.into_iter().map(|it| (suspicions.is_path_clear(&it.peer), it)));

@@ -53,6 +53,8 @@ pub(super) struct Suspicions {
     /// Those that have failed, and have not answered since. They get no benefit of the doubt a second time.
     failed: BTreeSet<PeerId>,
     congested_until: u64,
+    /// Until then only [`CUT_OFF_TICKS`] fail a peer.
+    waking_until: u64,
     /// When any peer last answered a ping.
     answered_at: u64,
 }
@@ -133,7 +135,10 @@ impl Suspicions {
                 suspect.pings >= pinged_ticks / 2 || self.now - self.answered_at >= pinged_ticks.into();
             suspect.quiet_ticks >= ticks && has_been_asked
         };
-        has_been_quiet(CUT_OFF_TICKS) || (has_been_quiet(FAILED_TICKS) && (self.failed.contains(id) || is_confirmed()))
+        has_been_quiet(CUT_OFF_TICKS)
+            || (self.now >= self.waking_until
+                && has_been_quiet(FAILED_TICKS)
+                && (self.failed.contains(id) || is_confirmed()))
     }
 
     fn probe(&mut self, id: &PeerId, pick_helper: impl Fn(&str) -> Option<PeerId>, probes: &mut Vec<(PeerId, Probe)>) {
@@ -191,6 +196,12 @@ impl Suspicions {
         self.suspects.get(id).is_some_and(|suspect| self.now < suspect.clear_until)
     }
 
+    /// This node has been held up for so many `ticks`, which count against no peer. Its peers may have been too, so they get
+    /// as long to answer anew. The pings that went unanswered before still count.
+    pub fn note_stall(&mut self, ticks: u32) {
+        self.waking_until = self.waking_until.max(self.now + u64::from(ticks.min(FAILED_TICKS)));
+    }
+
     /// Begins all counts again.
     pub fn restart(&mut self) {
         self.suspects.clear();
@@ -226,6 +237,20 @@ mod tests {
     fn a_peer_that_no_one_hears_fails_soon_and_one_that_answers_never() {
         assert_eq!(verdict(&mut Suspicions::default(), helper_reports(None)), Some(FAILED_TICKS));
         assert_eq!(verdict(&mut Suspicions::default(), |suspicions, _| suspicions.take_ack("0", 0)), None);
+    }
+
+    #[test]
+    fn stalls_of_its_own_put_a_nodes_verdict_off_but_not_for_ever() {
+        for (stall_gap, due) in [(1, CUT_OFF_TICKS), (8, FAILED_TICKS), (FAILED_TICKS, FAILED_TICKS + 4)] {
+            let mut suspicions = Suspicions::default();
+            let verdict = (1..200_u32).find(|tick| {
+                if tick.is_multiple_of(stall_gap) {
+                    suspicions.note_stall(5);
+                }
+                !suspicions.tick(&waiting_for(1), |_| None).failed.is_empty()
+            });
+            assert_eq!(verdict, Some(due));
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_cluster::Fleet;
+use baton_connectors::ReadDelay;
 use baton_protocol::{Rank, codec};
 use tokio::time::{sleep, timeout};
 
@@ -64,7 +65,18 @@ impl Executor {
     fn hindrance(&self) -> Option<Hindrance> {
         let pause = self.stuck_connections().map(|reason| Hindrance { reason, is_pause: true });
         let reads = !self.is_prepared.peek(|it| *it) || self.plan.graph.inputs.iter().any(|input| input.is_stream);
-        pause.or_else(|| reads.then(|| silent_bucket(&self.fleet, &self.start)).flatten())
+        pause
+            .or_else(|| reads.then(|| silent_bucket(&self.fleet, &self.start)).flatten())
+            .or_else(|| self.delayed_read())
+    }
+
+    fn delayed_read(&self) -> Option<Hindrance> {
+        let me = &self.fleet.me.name;
+        let reason = match self.read_retries.delay()? {
+            ReadDelay::Overdue(path) => format!("{me} gets no answer from the object store in time for `{path}`"),
+            ReadDelay::Failed(error) => format!("retrying: {me}: {}", error.summary()),
+        };
+        Some(Hindrance { reason, is_pause: false })
     }
 
     /// Either end of a connection may be at fault, so both are named.

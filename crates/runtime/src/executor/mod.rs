@@ -18,6 +18,7 @@
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
+//!   `departure` says when a worker that stops or drains may leave.
 
 mod ahead;
 mod allowance;
@@ -25,6 +26,7 @@ mod arrange;
 mod bundles;
 mod carried;
 mod condense;
+mod departure;
 mod effort;
 mod feedback;
 mod fetch;
@@ -159,6 +161,8 @@ pub struct Executor {
     statistics: Statistics,
     silent_checks: Mutex<u32>,
     pub(crate) joined_at: tokio::time::Instant,
+    departure: departure::Departure,
+    read_retries: Arc<baton_connectors::ReadRetries>,
     allowance: Allowance,
     /// Pays for all that the epoch's tasks and jobs allocate on this worker.
     pub(crate) account: Arc<Account>,
@@ -243,6 +247,8 @@ impl Executor {
             backlog: Arc::new(Mutex::new(start.backlog)),
             silent_checks: Mutex::new(0),
             joined_at: tokio::time::Instant::now(),
+            departure: departure::Departure::default(),
+            read_retries: baton_connectors::ReadRetries::begin(start.crash_scope.tag),
             allowance: Allowance::default(),
             account,
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
@@ -302,6 +308,7 @@ impl Executor {
     pub fn leave(&self) {
         self.over.cancel();
         self.sandboxes.cancel();
+        self.read_retries.end();
         let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
         self.memory.cache.end_epoch(&self.start.run);
         // Work that was stopped for lack of memory may have left the rules half changed.

@@ -6,6 +6,7 @@ mod http;
 mod object;
 mod pending;
 mod refusal;
+mod retries;
 mod silence;
 mod window;
 
@@ -28,13 +29,14 @@ pub(crate) use self::{
 };
 pub use self::{
     http::{S3Traffic, s3_traffic},
+    retries::{READ_PATIENCE, ReadDelay, ReadRetries},
     window::{limit_bucket_reads, share_buckets, spare_the_network},
 };
 use self::{object::Object, refusal::Refusal, silence::Silence, window::Window};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store, may_be_a_log};
 use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
 
-/// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
+/// After this the request's caller is told the cause. A run's reads then go on in [`retries`].
 const RETRY: RetryConfig = RetryConfig {
     backoff: BackoffConfig { init_backoff: Duration::from_millis(20), max_backoff: Duration::from_secs(1), base: 3.0 },
     max_retries: 6,
@@ -171,8 +173,7 @@ impl Store for Prefix {
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
-        let (store, _, window) = self.client()?;
-        let object = Object::new(store, window, self.key(&file.path)?, file)?;
+        let object = Object::new(self.client()?, self.key(&file.path)?, file)?;
         let tail = if tail.is_empty() { Bytes::new() } else { object.read(tail)? };
         Ok((Box::new(object), tail))
     }

@@ -6,10 +6,20 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
+use object_store::{
+    Error, GetOptions, ObjectStore,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
 use parking_lot::Mutex;
 
-use super::{Pending, is_absent, request_error, wait, window::Window};
+use super::{
+    Bucket, Pending, ReadRetries, is_absent, request_error,
+    silence::Silence,
+    wait,
+    window::{Permit, Window},
+};
 use crate::{File, InputError, error::Result, file::Revision, store::Handle};
 
 /// A read that goes on from an earlier one fetches this many times as much as that did.
@@ -25,13 +35,15 @@ pub(crate) struct Object {
     windows: Mutex<VecDeque<(u64, Bytes)>>,
 }
 
-struct Pin {
+pub(super) struct Pin {
     store: Arc<AmazonS3>,
+    pub silence: Arc<Silence>,
     window: Arc<Window>,
     /// Stands for the run that has opened it.
     reader: u64,
+    retries: Option<Arc<ReadRetries>>,
+    pub path: String,
     key: Path,
-    path: String,
     bytes: u64,
     /// A table's file has none, as it is never written twice.
     tag: Option<String>,
@@ -39,16 +51,19 @@ struct Pin {
 }
 
 impl Object {
-    pub fn new(store: Arc<AmazonS3>, window: Arc<Window>, key: Path, file: &File) -> Result<Self> {
+    pub(super) fn new((store, silence, window): Bucket, key: Path, file: &File) -> Result<Self> {
         let (tag, version) = match file.revision.clone() {
             Revision::Object { tag, version } => (Some(tag), version),
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
+        let reader = baton_host::crash::current_tag();
         let pin = Pin {
             store,
+            silence,
             window,
-            reader: baton_host::crash::current_tag(),
+            reader,
+            retries: ReadRetries::of(reader),
             key,
             path: file.path.clone(),
             bytes: file.bytes,
@@ -97,7 +112,24 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let permit = self.window.admit(self.reader, range.end - range.start).await;
+        match &self.retries {
+            Some(retries) => retries.insist(&self, range).await,
+            None => self.attempt(self.admit(&range).await, range).await,
+        }
+    }
+
+    pub async fn admit(&self, range: &Range<u64>) -> Permit<'_> {
+        self.window.admit(self.reader, range.end - range.start).await
+    }
+
+    /// Whether the store gives the first name in its folder. No page of a gateway passes for that.
+    pub async fn can_list_beside(&self) -> bool {
+        let folder = self.key.as_ref().trim_end_matches(|it| it != '/');
+        let options = PaginatedListOptions { delimiter: Some("/".into()), max_keys: Some(1), ..Default::default() };
+        self.store.list_paginated(Some(folder), options).await.is_ok()
+    }
+
+    pub async fn attempt(&self, permit: Permit<'_>, range: Range<u64>) -> Result<Bytes> {
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
             Error::NotFound { .. } if is_absent(&error) => {

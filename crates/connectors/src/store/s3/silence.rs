@@ -1,14 +1,14 @@
 //! For how long a bucket has answered none of this process's requests.
 //!
-//! Each request has its deadlines, but holds a compute thread until then. So on a machine that is cut off from the store,
-//! the reads of several runs would sit out theirs one after another. Once the silence is long, only one request at a time
-//! goes on trying, and the others fail at once. This is a circuit breaker, and that request is its probe.
+//! Each request has its deadlines, but holds its place in the window until then. So on a machine that is cut off from the
+//! store, the reads of several runs would sit out theirs one after another. Once it is known to be, only one request at a
+//! time goes on trying, and the others fail at once. This is a circuit breaker. A long silence alone does not open it, as
+//! all requests under way may be for the same few bad objects.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-const BREAK_AFTER: Duration = Duration::from_secs(10);
 /// A silence lasts through a gap between requests of up to this, which is more than any back-off.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 
@@ -19,6 +19,7 @@ pub(super) struct Silence(Mutex<State>);
 struct State {
     began: Option<Instant>,
     attempts: usize,
+    is_cut_off: bool,
     /// When the last attempt ended, if that had no answer.
     failed_at: Option<Instant>,
 }
@@ -35,13 +36,18 @@ impl Silence {
         self.0.lock().length().unwrap_or_default()
     }
 
+    /// Not even a listing has been answered.
+    pub fn note_cut_off(&self) {
+        self.0.lock().is_cut_off = true;
+    }
+
     /// None if the request is not to be sent.
     pub fn attempt(&self) -> Option<Attempt<'_>> {
         let mut state = self.0.lock();
         match state.length() {
-            Some(length) if length >= BREAK_AFTER && state.attempts > 0 => return None,
+            Some(_) if state.is_cut_off && state.attempts > 0 => return None,
             Some(_) => {}
-            None => state.began = Some(Instant::now()),
+            None => (state.began, state.is_cut_off) = (Some(Instant::now()), false),
         }
         state.attempts += 1;
         Some(Attempt(self))
@@ -55,7 +61,7 @@ impl Attempt<'_> {
     /// Some bytes of its answer have come.
     pub fn hear(&self) {
         let mut state = self.0.0.lock();
-        (state.began, state.failed_at) = (Some(Instant::now()), None);
+        (state.began, state.failed_at, state.is_cut_off) = (Some(Instant::now()), None, false);
     }
 
     pub fn fail(&self) {
@@ -74,7 +80,9 @@ fn after_a_long_silence_one_request_tries_for_all() {
     let silence = Silence::default();
     let first = silence.attempt().unwrap();
     assert!(silence.attempt().is_some());
-    silence.0.lock().began = Instant::now().checked_sub(BREAK_AFTER);
+    silence.0.lock().began = Instant::now().checked_sub(Duration::from_secs(10));
+    assert!(silence.attempt().is_some(), "one object may be to blame");
+    silence.note_cut_off();
     assert!(silence.attempt().is_none());
     first.hear();
     assert!(silence.attempt().is_some());

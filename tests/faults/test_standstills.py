@@ -1,0 +1,242 @@
+"""A run gets past what keeps ending its epochs, and one that cannot holds no other back."""
+
+import collections
+import contextlib
+import io
+import itertools
+import re
+import shutil
+import signal
+import threading
+import time
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import oracle
+from harness import wait_for
+from harness.experiments import answers, given
+from harness.s3 import S3, Proxy
+
+from .fleet import Fleet, kill, start
+
+SUMS = """
+inputs: {claims: claims/}
+loop: {iterations: %d}
+steps: {total: 'SELECT sum(cents %% ($iteration + 7)) AS cents FROM claims'}
+sinks: {total: {from: total}}
+"""
+PAIRS = """
+inputs: {numbers: numbers.csv}
+loop: {iterations: 4, in_flight: %d}
+state: {rate: {start: SELECT CAST(0 AS BIGINT) AS r, next: SELECT r + 1 FROM rate}}
+steps:
+  moved: SELECT n + $iteration + r AS n, r FROM numbers, rate
+  pairs: SELECT max(a.r) AS r FROM moved a, moved b WHERE (a.n * b.n) %% (a.n + b.n) = 0
+sinks: {pairs: {from: pairs}}
+"""
+COUNTER = """
+loop: {iterations: 100000000}
+state: {counter: {start: SELECT 0 AS n, next: SELECT n + 1 FROM counter}}
+"""
+FILES, ROWS = 6, 3000
+
+
+@pytest.fixture(scope="module")
+def s3():
+    with S3() as s3:
+        yield s3
+
+
+@pytest.fixture
+def proxy(s3):
+    with Proxy(s3) as proxy:
+        yield proxy
+
+
+def parquet(cents):
+    pq.write_table(pa.table({"cents": cents}), file := io.BytesIO())
+    return file.getvalue()
+
+
+def submit(fleet, workflow, data):
+    (file := fleet.folder / "workflow.yaml").write_text(workflow)
+    return fleet.submit(file, data)
+
+
+def column(fleet, run, sink, name):
+    fleet.command("results", run, "--out", fleet.folder / run, "--follow")
+    return oracle.read_output(fleet.folder / run)[f"sinks/{sink}"][name].to_pylist()
+
+
+def restart_cold(fleet):
+    kill(fleet.workers)
+    for worker in fleet.workers:
+        shutil.rmtree(worker.dir / "cache", ignore_errors=True)
+    start(fleet.workers)
+    fleet.wait_until_ready()
+
+
+def upload(s3, bucket, prefix):
+    for number in range(FILES):
+        contents = parquet(range(number * ROWS, (number + 1) * ROWS))
+        s3.client.put_object(Bucket=bucket, Key=f"{prefix}/claims/{number}.parquet", Body=contents)
+    return f"s3://{bucket}/{prefix}"
+
+
+@contextlib.contextmanager
+def failing_objects(proxy, pattern, status=None):
+    """After the submission's read of each, they get this status or no answer. Gives an event for the first."""
+    asked, has_failed, healed = collections.Counter(), threading.Event(), threading.Event()
+
+    def fault(method, path):
+        asked[path] += method == "GET" and bool(re.search(pattern, path))
+        if asked[path] > 1 and not healed.is_set():
+            has_failed.set()
+            return status or (healed.wait() and None)
+
+    proxy.fault = fault
+    try:
+        yield has_failed
+    finally:
+        healed.set()
+
+
+def assert_ends_in_epoch(fleet, run, epoch):
+    assert column(fleet, run, "total", "cents") == [sum(n % (i + 7) for n in range(FILES * ROWS)) for i in (1, 2)]
+    assert fleet.status(run)["epoch"] == epoch
+
+
+@pytest.fixture
+def readers(proxy, tmp_path):
+    variables = {"BATON_SPLIT_BYTES": "1KiB", "BATON_REPLAN": "never", "BATON_PACE_MS": "9999999"}
+    with Fleet(tmp_path, 4, members=1, threads=1, **variables, **proxy.environment) as fleet:
+        yield fleet
+
+
+@pytest.mark.parametrize(("status", "seconds"), [(None, 25), (500, 8)], ids=["time out", "fail"])
+def test_reads_of_one_object_that_keep_failing_end_no_epoch(status, seconds, s3, proxy, readers):
+    with failing_objects(proxy, "/claims/3.parquet", status) as has_failed:
+        run = submit(readers, SUMS % 2, upload(s3, s3.new_bucket(), "data"))
+        wait_for("a failed read", has_failed.is_set)
+        time.sleep(seconds)
+        readers.wait_for_status(run, "the cause", lambda it: "claims/3.parquet" in (it["reason"] or ""))
+    assert_ends_in_epoch(readers, run, 1)
+
+
+def test_objects_that_time_out_cost_another_run_over_their_bucket_nothing(s3, proxy, readers):
+    stalled, sound = (upload(s3, bucket, prefix) for bucket in [s3.new_bucket()] for prefix in ("stalled", "sound"))
+    with failing_objects(proxy, "/sound/claims/[1-5]", 403):
+        readers.command("pause", run := submit(readers, SUMS % 2, sound))
+    epoch = readers.status(run)["epoch"]
+    with failing_objects(proxy, "/stalled/claims/[1-5]") as has_failed:
+        submit(readers, SUMS % 2, stalled)
+        wait_for("a failed read", has_failed.is_set)
+        time.sleep(11)
+        readers.command("resume", run)
+        assert_ends_in_epoch(readers, run, epoch + 1)
+
+
+@pytest.mark.parametrize(("how", "epoch", "seconds"), [("stop", 1, 10), ("drain", 1, 10), ("stop", 2, 28)])
+def test_a_worker_that_leaves_first_lets_its_epoch_save_a_version(how, epoch, seconds, s3, proxy, readers):
+    """The run's first version takes for as long as the store holds an object back."""
+    with failing_objects(proxy, "/claims/3.parquet") as has_failed:
+        run = submit(readers, SUMS % 100_000_000, upload(s3, s3.new_bucket(), "data"))
+        wait_for("a failed read", has_failed.is_set)
+        if epoch == 2:
+            readers.workers[-1].kill()
+        readers.wait_for_status(run, "the epoch", lambda it: it["epoch"] == epoch)
+        leaver = readers.workers[1]
+        if how == "stop":
+            leaver.signal(signal.SIGTERM)
+        else:
+            readers.command("drain", leaver.name, "--no-wait")
+        time.sleep(seconds)
+        assert readers.status(run)["epoch"] == epoch
+    readers.wait_for_version(run, 1)
+    leaver.stop() if how == "stop" else readers.command("drain", leaver.name)
+
+
+def test_a_run_that_the_store_refuses_gives_its_turn_to_one_that_waits(s3, proxy, tmp_path):
+    bucket, contents = s3.new_bucket(), parquet(np.tile([3**34, 5**22], 3_000_000))
+    (tmp_path / "data/claims").mkdir(parents=True)
+    for number in range(FILES):
+        s3.client.put_object(Bucket=bucket, Key=f"claims/{number}.parquet", Body=contents)
+        (tmp_path / f"data/claims/{number}.parquet").write_bytes(contents)
+    fleet = Fleet(tmp_path, 2, members=1, threads=1, **proxy.environment)
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "384MiB"]
+    with fleet:
+        with failing_objects(proxy, "/claims/", 403):
+            refused = submit(fleet, SUMS % 2, f"s3://{bucket}")
+            fleet.wait_for_status(refused, "the refusal", lambda it: "403" in (it["reason"] or ""))
+            local = submit(fleet, SUMS % 2, tmp_path / "data")
+            wait_for("its turn", lambda: fleet.status(local)["phase"] != "queued", timeout=90)
+            want = column(fleet, local, "total", "cents")
+            fleet.wait_for_status(refused, "the refusal again", lambda it: "403" in (it["reason"] or ""))
+        assert column(fleet, refused, "total", "cents") == want
+
+
+@pytest.mark.parametrize("in_flight", [1, 2])
+def test_a_loop_that_is_amended_more_often_than_it_iterates_ends_with_the_right_rows(in_flight, tmp_path):
+    (data := tmp_path / "data").mkdir()
+    (data / "numbers.csv").write_text("n\n" + "".join(f"{n}\n" for n in range(40_000)))
+    with Fleet(tmp_path, 2, members=1, threads=1) as fleet:
+        run, rates = submit(fleet, PAIRS % in_flight, data), itertools.count(100, 10)
+
+        def is_too_late():
+            rate = next(rates)
+            rows = given(tmp_path, "rate", f"SELECT {rate} AS r")
+            return "has ended" in fleet.command("amend", run, rows, "--id", rate, check=False).stderr
+
+        wait_for("the run's end", is_too_late)
+        made = [(it["version"], int(it["id"])) for it in answers(fleet, "show", run)[0]["amendments"]]
+        assert made and made == sorted(made)
+        want = [0] * in_flight
+        for version in range(in_flight + 1, 5):
+            want.append(dict(made).get(version, want[-1] + 1))
+        assert column(fleet, run, "pairs", "r") == want
+
+
+@pytest.mark.parametrize(
+    "name", ["{day}-{number}.parquet", "day={day}/{number}.parquet", "part={number}/{day}.parquet"]
+)
+def test_a_folder_that_is_written_anew_under_other_names_fails_the_run(name, tmp_path):
+    def write(day):
+        shutil.rmtree(table := tmp_path / "data/claims", ignore_errors=True)
+        for number in range(4):
+            (file := table / name.format(day=day, number=number)).parent.mkdir(parents=True, exist_ok=True)
+            file.write_bytes(parquet([number]))
+
+    write("monday")
+    with Fleet(tmp_path, 3, members=1, threads=1) as fleet:
+        run = submit(fleet, SUMS % 100_000_000, tmp_path / "data")
+        fleet.wait_for_version(run, 1)
+        write("tuesday")
+        restart_cold(fleet)
+        status = fleet.wait_for_status(
+            run, "a verdict", lambda it: it["phase"] == "failed" or "no worker sees" in (it["reason"] or "")
+        )
+        assert status["phase"] == "failed" and "is no longer in" in status["reason"], status
+
+
+def test_a_coordinator_that_is_held_up_again_and_again_gives_up_a_frozen_worker(tmp_path):
+    with Fleet(tmp_path, 5, members=1, threads=1) as fleet:
+        fleet.width = 2
+        run = submit(fleet, COUNTER, tmp_path)
+        status = fleet.wait_for_version(run, 10)
+        coordinator = fleet.worker(status["coordinator"])
+        (frozen,) = (fleet.worker(name) for name in status["workers"] if name != coordinator.name)
+        frozen.pause()
+        # A stuck connection is given up in any case after 20 s without a stall.
+        for _ in range(15):
+            coordinator.pause()
+            time.sleep(0.6)
+            coordinator.wake()
+            time.sleep(1)
+            if fleet.logged(f"epoch={status['epoch'] + 1}"):
+                break
+        else:
+            pytest.fail("the run still waits for the frozen worker")
