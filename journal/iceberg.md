@@ -40,6 +40,6 @@ shows what a run reads, so each file has its real place, as the target of a symb
   columns can be moved without a new snapshot. The filter goes by position, so it would have tested another column. This was found by
   reading. The second look now counts only if its columns are the same, and otherwise the footers decide.
 - A check of the manifests against the snapshot's `total-data-files` would notice a list that is cut off between two Avro blocks.
-  It was written and taken out: that summary is optional, and a writer that miscounts would make a sound table unreadable.
+  It was first left out for fear of writers that miscount, and [allows for those](bugs/R2-N-lake-a-list-cut-short-was-an-empty-table.md).
 - SeaweedFS's REST catalog, as conda-forge has it, has no OAuth endpoint. So the tests use it without logins, and **a successful login by
   token or OAuth has not been tried against a server.**

@@ -13,9 +13,10 @@
 and cannot be listed is an error, in a bucket and on a disk.
 
 Outside the data root, credentials often allow nothing. There S3's `AccessDenied`, twice in a row, still counts as no
-table, as does a closed folder called `metadata`. So a data root that lies inside a table whose log the workers may
-never list is read as plain files. Nothing that they can see tells it from a plain folder.
+table, as does a closed folder called `metadata`. But a policy may allow more reading than listing, so in a bucket the first commit, `_last_checkpoint` and
+the version hint are asked for by name. A data root inside a table of which the workers may see none of these is read as plain files: nothing tells it from a plain folder.
 
-**Test.** `tests/lake/test_lookups.py::test_a_listing_that_fails_is_not_one_without_a_log`.
+**Test.** In `tests/lake/test_lookups.py`, `test_a_listing_that_fails_is_not_one_without_a_log` and
+`test_a_log_that_may_be_read_but_not_listed_shows_that_the_data_root_is_in_a_table`.
 
-**Cost.** It first refused [credentials for one prefix](R2-N-lake-credentials-for-one-prefix-were-refused.md) of the data root.
+**Cost.** Three requests for each folder above those that may be listed. It first refused [credentials for one prefix](R2-N-lake-credentials-for-one-prefix-were-refused.md) of the data root.

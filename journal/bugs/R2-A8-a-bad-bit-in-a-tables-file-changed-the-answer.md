@@ -1,6 +1,6 @@
 # R2-A8: A bad bit in one machine's Delta file changed a run's sum
 
-**State:** fixed in folders. It was also known as K2.
+**State:** fixed. It was also known as K2.
 
 **Found by** the round's opening check of the known issues.
 
@@ -21,5 +21,7 @@ Its cold run took 1.3 to 1.6 s for 1.0 to 1.5 s, and a warm one 0.6 to 0.7 s for
 Of an Iceberg table, and of a Delta table with column mapping, it reads all columns: a file may have one under another's name, and pins go by name.
 A file that is missing or has another size is refused at submission, and not in mid-run.
 
-**What is left.** In a bucket there is one copy, and a log has no ETags. An object that is overwritten with one of the same size and count of rows, against
-the format's rules and without a commit, goes unnoticed.
+**In a bucket** a log has no ETags, so an object that was overwritten with one of the same size and count of rows went unnoticed. Once all workers are upgraded, a
+submission asks for the ETag of each file that is not pruned. Readers demand it, and it names what is cached. That costs one request for each such file, also in a refresh.
+Runs that were submitted before keep their pins. The tests are `test_a_tables_file_that_is_overwritten_gives_no_old_rows` and
+`test_nor_does_it_give_new_rows_to_a_run_that_has_pinned_it`, in `tests/lake/test_trust.py`.

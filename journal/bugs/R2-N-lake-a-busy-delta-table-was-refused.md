@@ -1,6 +1,6 @@
 # A busy Delta table could not be submitted
 
-**State:** fixed.
+**State:** fixed in a shared folder, and open for copies.
 
 **Found by** the review of the fix for A7, which caused it.
 
@@ -9,8 +9,8 @@
 **Cause.** Each voter answered for its own newest version, so no commit might fall into a vote.
 
 **Fix.** After a vote that a commit has disturbed, the next is on one version. It counts only if most machines see the very same files of the log up to there,
-so a copy that lags still decides nothing.
+so a copy that lags still decides nothing. Of an Iceberg table they must see the very same list of that snapshot's manifests.
 
-**Test.** `tests/faults/test_table_copies.py::test_also_if_a_commit_falls_into_every_vote`.
+**Test.** `tests/faults/test_table_copies.py::test_also_if_a_commit_falls_into_every_vote` and `test_so_is_such_an_iceberg_table_with_its_newest_columns`.
 
-**Cost.** That submission took 8 s on four busy cores, and 0.8 s with a42355aa. An Iceberg folder, and copies, still need one of eight votes without a commit.
+**Cost.** That submission took 8 s on four busy cores, and 0.8 s with a42355aa. Copies still need one of eight votes without a commit: that most of them have a version does not show that they have no newer one.

@@ -209,6 +209,34 @@ def test_also_if_a_commit_falls_into_every_vote(tmp_path):
         assert total_of(fleet, run) == 7
 
 
+def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
+    table, is_over, versions = Table("iceberg", tmp_path), Event(), itertools.count(1)
+    table.append(0)
+    table.iceberg.update_schema().rename_column("cents", "paid").commit()
+    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
+        log = shutil.copytree(table.folder, tmp_path / "run/data/t") / "metadata"
+        newest = (log / table.iceberg.metadata_location.rpartition("/")[2]).read_bytes()
+        (log / "version-hint.text").write_text("1")
+
+        def commit():
+            (draft := log / ".tmp").write_bytes(newest)
+            draft.rename(log / f"v{next(versions)}.metadata.json")
+
+        def keep_committing():
+            while not is_over.wait(0.002):
+                commit()
+
+        for _ in range(1000):
+            commit()
+        writer = pool.submit(keep_committing)
+        try:
+            run = fleet.submit(workflow(tmp_path, "sum(paid)"), ROOT)
+        finally:
+            is_over.set()
+        writer.result()
+        assert total_of(fleet, run) == CENTS[:ROWS].sum()
+
+
 def test_the_main_job_over_a_stale_and_a_damaged_copy_outlasts_a_kill(claims, tmp_path):
     main_job, rows = harness.ROOT / "examples/calibrate.yaml", pq.read_table(claims / "claims")
     oracle.run(oracle.Workflow.parse(main_job.read_text()), claims, tmp_path / "want")

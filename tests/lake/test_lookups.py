@@ -67,6 +67,17 @@ def test_an_equality_delete_stays_in_its_partition_by_a_nested_field(folder_lake
     assert read(folder_lake, newest(table)) == rows(both[1:])
 
 
+def test_an_equality_delete_may_go_by_nested_fields(folder_lake):
+    people = [("a", 1, 0), ("a", 1, 9), ("a", 2, 0), ("b", 1, 0), (None, None, 0)]
+    people = [*(dict(zip(["town", "age", "other"], it, strict=True)) for it in people), None]
+    both = pa.table({"id": [1] * 6 + [2] * 6, "who": people * 2})
+    (table := partitioned(folder_lake, both.schema, [])).append(both)
+    ids = [table.schema().find_field(name).field_id for name in ("who.age", "id", "who.town")]
+    keys = pa.table({"id": [1, 1], "who": [{"town": "a", "age": 1}, {"town": None, "age": None}]})
+    add_file(folder_lake, table, keys, content=DataFileContent.EQUALITY_DELETES, equality_ids=ids)
+    assert read(folder_lake, newest(table)) == rows(both.take([2, 3, *range(6, 12)]))
+
+
 def test_a_file_that_lacks_its_partition_columns_gets_their_values_of_any_type(folder_lake):
     key = uuid.uuid4()
     values = {  # The type, the value in a manifest, and what that means.
@@ -109,6 +120,16 @@ def test_a_default_may_be_empty_early_or_nested(folder_lake, tmp_path):
     file.write_text(json.dumps(metadata | {"format-version": 3, "next-row-id": 0, "last-column-id": 5}))
     rest = [("note", ""), ("since", datetime(1960, 1, 1, 0, 0, 0, 500_000, UTC))]
     assert read(folder_lake, newest(table)) == [[("who", it), *rest] for it in (None, {"age": 4, "town": "Bern"})]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A11-sound-tables-were-refused.md")
+def test_a_default_may_be_any_bytes(folder_lake, tmp_path):
+    table = create(folder_lake, pa.table({"id": [1]}))
+    metadata = json.loads((file := tmp_path / "data" / newest(table)).read_text())
+    added = {"id": 2, "name": "mark", "type": "binary", "required": False, "initial-default": "ff"}
+    metadata["schemas"][0]["fields"].append(added)
+    file.write_text(json.dumps(metadata | {"format-version": 3, "next-row-id": 0, "last-column-id": 2}))
+    assert read(folder_lake, newest(table)) == [[("id", 1), ("mark", b"\xff")]]
 
 
 def test_a_new_column_has_no_values_of_a_dropped_one_in_other_capitals(folder_lake, tmp_path):
@@ -169,6 +190,41 @@ def test_a_list_of_manifests_that_ends_after_its_header_is_no_empty_table(folder
     header, marker, _ = file.read_bytes().partition(file.read_bytes()[-16:])
     file.write_bytes(header + marker)
     assert "cut short" in folder_lake.refusal(newest(table))
+
+
+def test_nor_is_one_that_ends_between_two_blocks_a_smaller_table(folder_lake, tmp_path):
+    table = create(folder_lake, pa.table({"id": [1]}))
+    (shorter,) = tmp_path.glob("data/t/metadata/snap-*")
+    table.append(pa.table({"id": [2]}))
+    (file,) = tmp_path.glob(f"data/t/metadata/snap-{table.current_snapshot().snapshot_id}-*")
+    file.write_bytes(shorter.read_bytes())  # Like such a list, it is a sound file that lacks a manifest.
+    assert "cut short" in folder_lake.refusal(newest(table))
+
+
+def test_but_an_earlier_writer_may_have_miscounted(folder_lake, tmp_path):
+    table = create(folder_lake, pa.table({"id": [1]}))
+    metadata = json.loads((file := tmp_path / "data" / newest(table)).read_text())
+    metadata["snapshots"][0]["summary"]["total-data-files"] = "7"
+    file.write_text(json.dumps(metadata))
+    table.refresh().append(pa.table({"id": [2]}))
+    assert table.current_snapshot().summary["total-data-files"] == "8"
+    assert len(read(folder_lake, newest(table))) == 2
+
+
+def test_a_log_that_may_be_read_but_not_listed_shows_that_the_data_root_is_in_a_table(seaweed, readers, tmp_path):
+    lake = Lake(readers, tmp_path, seaweed)
+    write_deltalake(tmp_path / "d", pa.table({"id": [1], "year": [2026]}), partition_by=["year"])
+    lake.put(tmp_path / "d", "d")
+    lake.put(tmp_path / "d/year=2026", "plain/year=2026")
+    with Proxy(seaweed) as proxy:
+        environment = seaweed.environment | {"AWS_ENDPOINT": proxy.environment["AWS_ENDPOINT"]}
+
+        def outcome(folder, denied):
+            proxy.fault = lambda _, path: (403, "AccessDenied") if denied in path and "year" not in path else None
+            return check(lake, "./", f"{lake.root}/{folder}/year=2026", **environment)
+
+        assert "is a Delta table" in outcome("d", "prefix=").output
+        assert outcome("plain", "prefix=").returncode == outcome("plain", "").returncode == 0
 
 
 def test_the_newest_commit_is_read_whatever_the_hint_says(lake, iceberg, tmp_path):

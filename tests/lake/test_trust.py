@@ -88,13 +88,26 @@ def test_a_bit_that_has_flipped_on_every_machine_before_the_submission(folder_la
     assert said == 4500 or "damaged" in str(said)
 
 
-def test_a_tables_file_that_is_overwritten_gives_no_old_rows(lake, tmp_path, request):
-    if lake.s3:
-        reason = "journal/bugs/R2-A8-a-bad-bit-in-a-tables-file-changed-the-answer.md"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+def test_a_tables_file_that_is_overwritten_gives_no_old_rows(lake, tmp_path):
     (folder := tmp_path / "made").mkdir()
     for paid in (120, 210):
         pq.write_table(pa.table({"paid": [paid] * 1000}), folder / "day.parquet")
         convert_to_deltalake(folder, mode="ignore")
         lake.put(folder, "t")
         assert outcome(lake, "SELECT sum(paid) AS x FROM t") == 1000 * paid
+
+
+def test_nor_does_it_give_new_rows_to_a_run_that_has_pinned_it(lake, tmp_path):
+    (folder := tmp_path / "made").mkdir()
+
+    def write(fee):
+        pq.write_table(pa.table({"paid": [1] * 1000, "fee": [fee] * 1000}), folder / "day.parquet")
+        convert_to_deltalake(folder, mode="ignore")
+        lake.put(folder, "t")
+
+    write(120)
+    run = lake.cluster.submit(lake.workflow({"t": "t/"}, {"out": "SELECT sum(paid) AS x FROM t"}), lake.root)
+    lake.cluster.wait_for_phase(run, "finished")
+    write(210)
+    said = lake.cluster.command("preview", run, "t", "--at", 1, check=False)
+    assert said.returncode and "day.parquet" in said.stderr

@@ -139,13 +139,19 @@ impl File {
     /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before
     /// it.
     pub(crate) fn is_object(&self) -> bool {
-        matches!(self.revision, Revision::Object { .. } | Revision::Logged { is_object: true, .. })
+        matches!(
+            self.revision,
+            Revision::Object { .. } | Revision::LoggedObject { .. } | Revision::Logged { is_object: true, .. }
+        )
     }
 
     /// If it was listed in a bucket: its ETag, and its version if the bucket keeps them.
     pub fn object_revision(&self) -> Option<(&str, Option<&str>)> {
-        let Revision::Object { tag, version } = &self.revision else { return None };
-        Some((tag, version.as_deref()))
+        match &self.revision {
+            Revision::Object { tag, version } => Some((tag, version.as_deref())),
+            Revision::LoggedObject { tag, .. } => Some((tag, None)),
+            _ => None,
+        }
     }
 
     /// Whether it has only been listed, and cannot be read before it has been through [`crate::digest`].
@@ -192,7 +198,9 @@ impl File {
     /// If it is a table's: a number that tells the commit which added it. Mostly a later one has a greater.
     pub(crate) fn commit(&self) -> Option<i64> {
         match self.revision {
-            Revision::Logged { modified_ms, .. } | Revision::LoggedContents { modified_ms, .. } => Some(modified_ms),
+            Revision::Logged { modified_ms, .. }
+            | Revision::LoggedContents { modified_ms, .. }
+            | Revision::LoggedObject { modified_ms, .. } => Some(modified_ms),
             _ => None,
         }
     }
@@ -225,7 +233,7 @@ pub fn identity(files: &[File]) -> u128 {
         let contents: &[u8] = match &file.revision {
             Revision::Slice(pinned) => &pinned.slice.digest.0.to_le_bytes(),
             Revision::Contents(digests) | Revision::LoggedContents { digests, .. } => digests.as_bytes(),
-            Revision::Object { tag, .. } => tag.as_bytes(),
+            Revision::Object { tag, .. } | Revision::LoggedObject { tag, .. } => tag.as_bytes(),
             Revision::Listed(_) | Revision::Synthetic | Revision::Logged { .. } | Revision::Captured(_) => &[],
         };
         for part in [file.path.as_bytes(), &file.bytes.to_le_bytes(), contents] {
@@ -258,7 +266,7 @@ pub(crate) enum Revision {
     Object { tag: String, version: Option<String> },
     /// Its data root says all there is to say.
     Synthetic,
-    /// As a table's log names it. One that is pruned or in a bucket stays so, and a reader checks its size and its count of rows.
+    /// As a table's log names it. One that is pruned stays so. A reader checks only its size and its count of rows.
     Logged { modified_ms: i64, is_object: bool },
     /// It exists only as the run's own copy, and has this digest.
     Captured(u128),
@@ -266,6 +274,8 @@ pub(crate) enum Revision {
     Slice(Box<PinnedSlice>),
     /// In a table in a folder, once it is pinned.
     LoggedContents { modified_ms: i64, digests: Digests },
+    /// In a table in a bucket, once it is pinned. It has no version, as to read one takes another permission.
+    LoggedObject { modified_ms: i64, tag: String },
 }
 
 impl Revision {

@@ -64,7 +64,7 @@ pub use source::{
     delta::DELTA_LOG_TASK,
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, places_in_catalog, use_iceberg_catalogs},
     kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, rest_of_cut, use_kafka_clusters},
-    table::pins::{files_stamp, list_logged, log_stamp},
+    table::pins::{files_stamp, list_logged, log_stamp, pin_objects},
 };
 pub use split::{Cut, Split, split, split_like};
 pub use store::{

@@ -16,6 +16,8 @@ use crate::{
 
 /// Workers of an earlier release neither answer these questions nor read such pins.
 const FEATURE_LEVEL: u16 = 12;
+/// Nor do they read a table whose files have ETags.
+const LEVEL_OF_TAGS: u16 = 13;
 /// The client tries again after these.
 const MOST_VOTES: usize = 8;
 
@@ -29,7 +31,16 @@ pub(crate) enum TablePart {
 
 /// Whether the cluster can vote on the table of this `source`.
 pub(crate) async fn can_vote(root: DataRoot<'_>, source: &Source) -> Result<bool, InputError> {
-    root.inputs.fleet.has_reached(FEATURE_LEVEL).await.map_err(|error| InputError::unsettled(&source.spec.path, error))
+    has_reached(root, source, FEATURE_LEVEL).await
+}
+
+/// Whether it can pin the files of such a table in a bucket.
+pub(crate) async fn can_pin_objects(root: DataRoot<'_>, source: &Source) -> Result<bool, InputError> {
+    has_reached(root, source, LEVEL_OF_TAGS).await
+}
+
+async fn has_reached(root: DataRoot<'_>, source: &Source, level: u16) -> Result<bool, InputError> {
+    root.inputs.fleet.has_reached(level).await.map_err(|error| InputError::unsettled(&source.spec.path, error))
 }
 
 /// The manifest that most machines' logs give. A vote is repeated if a commit may have come between their looks.
@@ -54,14 +65,14 @@ pub(crate) async fn survey(root: DataRoot<'_>, source: Source) -> Result<Surveye
     confirm(root, &source, own).await
 }
 
-/// The newest version of a Delta table that is being written to, if most machines see the very same log up to there. They
+/// The newest version of a table that is being written to, if most machines see the very same log up to there. They
 /// then share it with this one, which therefore does not lag. No later commit disturbs this vote.
 async fn survey_shared(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> {
-    let table = pin_listed(root, source, Vec::new()).await.ok()?.table.filter(|table| table.format == "delta")?;
-    let mut source = source.clone();
-    source.spec.version = Some(table.version);
-    let surveyed = confirm(root, &source, list_one(root, &source).await).await;
-    surveyed.ok().filter(|(.., origin)| *origin == Origin::Here)
+    // An Iceberg table's columns may be newer than its version.
+    let (newest, mut source) = (pin_listed(root, source, Vec::new()).await.ok()?, source.clone());
+    source.spec.version = Some(newest.table.as_ref()?.version);
+    let (_, scope, origin) = confirm(root, &source, list_one(root, &source).await).await.ok()?;
+    (origin == Origin::Here).then_some((newest, scope, origin))
 }
 
 /// Prunes and pins the `snapshot` as most machines do.

@@ -52,6 +52,11 @@ pub(crate) trait Store: Send + Sync {
     /// Describes each of the `files` of the folder `path`, in order.
     fn stat(&self, path: &str, files: &[String]) -> Result<Vec<Stat>>;
 
+    /// Describes each of the `files` that a bucket has, in order. They may be anywhere, and nothing is listed.
+    fn stat_objects(&self, files: &[String]) -> Result<Vec<Option<Stat>>> {
+        Ok(files.iter().map(|_| None).collect())
+    }
+
     /// The files in the folder `path`, as one listing shows them: with their ETags in a bucket, and otherwise as [`File::logged`].
     fn log_files(&self, path: &str) -> Result<Vec<File>>;
 

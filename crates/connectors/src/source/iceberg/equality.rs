@@ -6,12 +6,13 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, RecordBatch, make_array},
-    compute::cast,
+    array::{ArrayRef, AsArray, RecordBatch, make_array},
+    compute::{cast, is_null, nullif},
     datatypes::{DataType, SchemaRef},
     error::ArrowError,
     row::{RowConverter, Rows, SortField},
 };
+use iceberg::spec::{NestedField, NestedFieldRef, StructType, Type};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,17 @@ pub(super) struct Key {
     #[serde(with = "as_flatbuffer")]
     pub schema: SchemaRef,
     pub mapping: Arc<ColumnMapping>,
+}
+
+/// How many of the fields with these `ids` the column is or has, and the column with no others.
+pub(super) fn compared_part(column: &NestedFieldRef, ids: &[i32]) -> Option<(usize, NestedFieldRef)> {
+    if ids.contains(&column.id) {
+        return Some((1, column.clone()));
+    }
+    let Type::Struct(all) = &*column.field_type else { return None };
+    let (counts, parts): (Vec<_>, _) = all.fields().iter().filter_map(|field| compared_part(field, ids)).unzip();
+    let part = NestedField { field_type: Type::Struct(StructType::new(parts)).into(), ..NestedField::clone(column) };
+    (!counts.is_empty()).then(|| (counts.into_iter().sum(), part.into()))
 }
 
 /// The deletes of one partition by one key, and the positions of the data files that are older than any of them.
@@ -114,7 +126,16 @@ fn comparable(batch: &RecordBatch) -> Result<Rows, ArrowError> {
         integers if integers.is_integer() => cast(column, &UNITS),
         _ => Ok(column.clone()),
     };
-    let columns = batch.columns().iter().map(plain).collect::<Result<Vec<_>, _>>()?;
+    let leaves = batch.columns().iter().map(leaves).collect::<Result<Vec<_>, _>>()?;
+    let columns = leaves.iter().flatten().map(plain).collect::<Result<Vec<_>, _>>()?;
     RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?
         .convert_columns(&columns)
+}
+
+/// The fields of a struct that is NULL are NULL too.
+fn leaves(column: &ArrayRef) -> Result<Vec<ArrayRef>, ArrowError> {
+    let Some(fields) = column.as_struct_opt() else { return Ok(vec![column.clone()]) };
+    let absent = is_null(column)?;
+    let each = fields.columns().iter().map(|field| leaves(&nullif(field, &absent)?));
+    Ok(each.collect::<Result<Vec<_>, _>>()?.concat())
 }

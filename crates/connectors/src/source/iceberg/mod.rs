@@ -29,7 +29,7 @@ pub const ICEBERG_TASK: Task = Task { name: "iceberg", run: |request| table::ser
 
 /// The folder in a table that holds its log.
 pub(super) const METADATA: &str = "metadata";
-const HINT: &str = "version-hint.text";
+pub(super) const HINT: &str = "version-hint.text";
 
 /// Whether it is the name of a metadata file.
 pub(super) fn is_metadata(path: &str) -> bool {

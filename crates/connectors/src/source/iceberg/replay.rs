@@ -1,6 +1,10 @@
 //! From a table's metadata to the data files and the delete files of one snapshot.
 
-use std::{collections::HashMap, error::Error, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    error::Error,
+    sync::Arc,
+};
 
 use arrow::datatypes::{FieldRef, Schema};
 use bytes::Bytes;
@@ -12,7 +16,7 @@ use serde_json::Value as Json;
 use super::{
     columns,
     deletes::{DeleteFile, Deletes, Kind, Scope},
-    equality::Key,
+    equality::{self, Key},
     manifest::{Entry, Manifest, PartitionField, Raw},
     places::Places,
 };
@@ -129,6 +133,12 @@ fn read_metadata(ask: &Ask, path: &str) -> Result<TableMetadata> {
     Ok(serde_json::from_value(json)?)
 }
 
+/// By its summary, which need not tell.
+fn total_files(snapshot: &Snapshot) -> u64 {
+    let total = |key: &str| snapshot.summary().additional_properties.get(key)?.parse().ok();
+    ["total-data-files", "total-delete-files"].into_iter().filter_map(total).fold(0, u64::saturating_add)
+}
+
 fn layout<'a>(
     fields: impl Iterator<Item = &'a spec::NestedFieldRef>,
     names: Option<&NameMapping>,
@@ -152,15 +162,35 @@ struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    fn read(&mut self, snapshot: &Snapshot, ask: &Ask) -> Result<()> {
+    fn list(&self, snapshot: &Snapshot, ask: &Ask) -> Result<ManifestList> {
         let list = fetch_one(ask, &self.deletes.places.path(snapshot.manifest_list())?)?;
-        let list = ManifestList::parse_with_version(&list, self.table.format_version())?;
-        let mut rest = list.entries();
-        // Nothing records the size of the list, and Avro marks no end.
-        let total = snapshot.summary().additional_properties.get("total-data-files");
-        if rest.is_empty() && total.is_some_and(|total| total.parse().is_ok_and(|files: u64| files > 0)) {
-            return Err("its snapshot has files, but the list of its manifests is empty; it may be cut short".into());
+        Ok(ManifestList::parse_with_version(&list, self.table.format_version())?)
+    }
+
+    /// Nothing records the size of a list, and Avro marks no end. So the files that were found are compared with the summary.
+    fn check_complete(&self, snapshot: &Snapshot, ask: &Ask) -> Result<()> {
+        let lacking = total_files(snapshot).saturating_sub((self.data.len() + self.deletes.files.len()) as u64);
+        // Each total is computed from the one before, so a writer's miscount stays for ever.
+        let mut miscounted = 0;
+        if let Some(parent) = snapshot.parent_snapshot_id().and_then(|id| self.table.snapshot_by_id(id))
+            && lacking > 0
+        {
+            let list = self.list(parent, ask)?;
+            let counts = list.entries().iter().flat_map(|it| [it.added_files_count, it.existing_files_count]);
+            miscounted = total_files(parent).saturating_sub(counts.flatten().map(u64::from).sum());
         }
+        if lacking > miscounted {
+            return Err(format!(
+                "its manifests lack {lacking} of the files that its snapshot counts; their list may be cut short"
+            )
+            .into());
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, snapshot: &Snapshot, ask: &Ask) -> Result<()> {
+        let list = self.list(snapshot, ask)?;
+        let mut rest = list.entries();
         while !rest.is_empty() {
             let mut bytes = 0_i64;
             let has_room = |next: &&ManifestFile| {
@@ -180,7 +210,7 @@ impl Reading<'_> {
                 live.into_iter().try_for_each(|(entry, values)| self.add(listed, &partitioned_by, entry, values))?;
             }
         }
-        Ok(())
+        self.check_complete(snapshot, ask)
     }
 
     fn add(&mut self, listed: &ManifestFile, by: &[PartitionField], entry: Entry, values: Vec<Raw>) -> Result<()> {
@@ -239,20 +269,27 @@ impl Reading<'_> {
 
     /// A column that has been dropped since still decides which rows were deleted.
     fn key(&self, ids: &[i32]) -> Result<Key> {
-        let newest = |id: &i32| {
-            let having =
-                self.table.schemas_iter().filter_map(|it| Some((it.schema_id(), it.as_struct().field_by_id(*id)?)));
-            let refusal = "it has equality deletes by a nested field, which are not supported";
-            Ok(having.max_by_key(|(schema, _)| *schema).ok_or(refusal)?.1)
-        };
-        let fields = ids.iter().map(newest).collect::<Result<Vec<_>>>()?;
-        let (schema, mapping) = layout(fields.into_iter(), self.names, self.table)?;
+        let mut schemas = Vec::from_iter(self.table.schemas_iter());
+        schemas.sort_by_key(|schema| schema.schema_id());
+        let mut newest = BTreeMap::new();
+        for column in schemas.into_iter().flat_map(|schema| schema.as_struct().fields()) {
+            if let Some((count, part)) = equality::compared_part(column, ids)
+                && newest.get(&column.id).is_none_or(|(most, _)| *most <= count)
+            {
+                newest.insert(column.id, (count, part));
+            }
+        }
+        let (counts, fields): (Vec<usize>, Vec<_>) = newest.into_values().unzip();
+        if counts.into_iter().sum::<usize>() != BTreeSet::from_iter(ids).len() {
+            return Err("it has equality deletes by a field that is unknown, or in a list or a map".into());
+        }
+        let (schema, mapping) = layout(fields.iter(), self.names, self.table)?;
         // A file's partition has the names of the schema that is read, which may be other columns' in other schemas.
-        let rename = |(field, id): (&FieldRef, &i32)| {
-            let name = self.schema.as_struct().field_by_id(*id).map(|it| it.name.clone());
+        let rename = |(field, id): (&FieldRef, i32)| {
+            let name = self.schema.as_struct().field_by_id(id).map(|it| it.name.clone());
             field.as_ref().clone().with_name(name.unwrap_or_else(|| format!("{} (field {id})", field.name())))
         };
-        let schema = Schema::new(Vec::from_iter(schema.fields().iter().zip(ids).map(rename)));
+        let schema = Schema::new(Vec::from_iter(schema.fields().iter().zip(fields.iter().map(|it| it.id)).map(rename)));
         Ok(Key { schema: Arc::new(schema), mapping: Arc::new(mapping) })
     }
 

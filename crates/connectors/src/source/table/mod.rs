@@ -64,6 +64,15 @@ pub(crate) fn kind_at(store: &dyn Store, path: &str) -> Result<Option<Kind>> {
     })
 }
 
+/// If the `folder` is a table's log, it is likely to have one of these files.
+pub(crate) fn usual_names(folder: &str) -> &'static [&'static str] {
+    match folder.rsplit('/').next() {
+        Some(delta::LOG) => &["00000000000000000000.json", "_last_checkpoint"],
+        Some(iceberg::METADATA) => &[iceberg::HINT],
+        _ => &[],
+    }
+}
+
 /// Runs the `replay` of the table at `path`, which the `task` must [`serve`].
 pub(super) fn replay<Request: Serialize + Send, Outcome: DeserializeOwned + Send>(
     store: &dyn Store,

@@ -19,6 +19,11 @@ impl Snapshot {
         self.files.first().is_some_and(|file| file.commit().is_some() && !file.is_object())
     }
 
+    /// Whether it is a table with a log, and has files in a bucket.
+    pub fn is_table_in_bucket(&self) -> bool {
+        self.files.first().is_some_and(|file| file.commit().is_some() && file.is_object())
+    }
+
     /// Of a table. It is the same on every machine that has a true copy.
     pub fn manifest_digest(&self) -> Digest {
         let files = self.files.iter().map(|file| encode(&(&file.revision, &file.part)));
@@ -50,22 +55,25 @@ impl Snapshot {
     }
 }
 
-/// Another machine has the same only if it sees the very same log, with no commit more or less. Of a Delta
-/// table, those after the `spec`'s version do not count.
+/// Another machine has the same only if it sees the very same log, with no commit more or less.
+/// Those after the `spec`'s version do not count.
 pub fn log_stamp(root: &str, spec: &InputSpec) -> Result<u128, InputError> {
     let version = spec.version;
     in_store(root, &inside(&spec.path)?, move |store, path| {
         if iceberg::is_metadata(path) {
             return Ok(fingerprint(stat(store, path)?.revision));
         }
-        let of_delta = join(path, delta::LOG);
-        let (log, last) =
-            if store.exists(&of_delta)? { (of_delta, version) } else { (join(path, iceberg::METADATA), None) };
+        let is_delta = store.exists(&join(path, delta::LOG))?;
+        let log = join(path, if is_delta { delta::LOG } else { iceberg::METADATA });
         let Found::Folder(mut entries) = store.find(&log)? else { return Err(InputError::path(&log, "is no folder")) };
         entries.retain(|entry| !entry.is_folder && !entry.name.starts_with('.') && !entry.name.ends_with(".tmp"));
-        if let Some(last) = last {
+        if let Some(last) = version {
             let number = |name: &str| name.split('.').next()?.parse::<u64>().ok();
-            let is_needed = |name: &str| number(name).is_some_and(|number| number <= last);
+            let list = format!("snap-{last}-");
+            let is_needed = |name: &str| match is_delta {
+                true => number(name).is_some_and(|number| number <= last),
+                false => name.starts_with(&list),
+            };
             // Without any file, all copies would have one stamp.
             if entries.iter().any(|entry| is_needed(&entry.name)) {
                 entries.retain(|entry| is_needed(&entry.name));
@@ -84,20 +92,40 @@ pub fn files_stamp(root: &str, files: &[File]) -> Result<u128, InputError> {
 
 /// A table's `files`. Those that are read and have no digests are as a listing would give them.
 pub fn list_logged(root: &str, files: &[File]) -> Result<Vec<File>, InputError> {
-    let is_unpinned = |file: &File| matches!(file.revision, Revision::Logged { .. }) && !file.is_pruned();
     let mut files = files.to_vec();
     in_store(root, root, move |store, _| {
         let paths = Vec::from_iter(files.iter().filter(|file| is_unpinned(file)).map(|file| file.path.clone()));
         for (file, found) in files.iter_mut().filter(|file| is_unpinned(file)).zip(stat_all(store, &paths)?) {
-            let Stat { bytes, revision, real_place: _ } = found?;
-            if bytes != file.bytes {
-                let cause = format!("it has {bytes} bytes, and its table's log says {}", file.bytes);
-                return Err(InputError::damaged(&file.path, cause));
-            }
-            file.revision = revision;
+            file.revision = revision_of(file, found?)?;
         }
         Ok(files)
     })
+}
+
+/// Pins those of a table's `files` in a bucket that are read, each to its ETag.
+pub fn pin_objects(root: &str, files: &mut [File]) -> Result<(), InputError> {
+    let files = Vec::from_iter(files.iter_mut().filter(|file| is_unpinned(file)));
+    let Some(root) = files.first().map(|file| file.root_or(root)) else { return Ok(()) };
+    let paths = Vec::from_iter(files.iter().map(|file| file.path.clone()));
+    let stats = in_store(root, root, move |store, _| store.stat_objects(&paths))?;
+    for (file, found) in files.into_iter().zip(stats) {
+        let gone = || InputError::missing(&file.path, "is in its table's log, but no longer in the bucket");
+        if let (Some(modified_ms), Revision::Object { tag, .. }) =
+            (file.commit(), revision_of(file, found.ok_or_else(gone)?)?)
+        {
+            file.revision = Revision::LoggedObject { modified_ms, tag };
+        }
+    }
+    Ok(())
+}
+
+fn is_unpinned(file: &File) -> bool {
+    matches!(file.revision, Revision::Logged { .. }) && !file.is_pruned()
+}
+
+fn revision_of(logged: &File, Stat { bytes, revision, real_place: _ }: Stat) -> Result<Revision> {
+    let cause = || format!("it has {bytes} bytes, and its table's log says {}", logged.bytes);
+    (bytes == logged.bytes).then_some(revision).ok_or_else(|| InputError::damaged(&logged.path, cause()))
 }
 
 fn in_store<T: Send + 'static>(

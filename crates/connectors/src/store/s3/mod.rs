@@ -34,7 +34,12 @@ pub use self::{
 };
 use self::{object::Object, refusal::Refusal, silence::Silence, window::Window};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store, may_be_a_log};
-use crate::{File, InputError, confine, error::Result, file::Revision, source::join};
+use crate::{
+    File, InputError, confine,
+    error::Result,
+    file::Revision,
+    source::{join, table},
+};
 
 /// After this the request's caller is told the cause. A run's reads then go on in [`retries`].
 const RETRY: RetryConfig = RetryConfig {
@@ -115,7 +120,9 @@ impl Store for Prefix {
         // A policy refuses every time.
         match look().or_else(|error| if is_forbidden(&error) { look() } else { Err(error) }) {
             Err(error) if is_absent(&error) => Ok(false),
-            Err(error) if is_forbidden(&error) && self.is_above_grant(path, location)? => Ok(false),
+            Err(error) if is_forbidden(&error) && self.is_above_grant(path, location)? => {
+                self.has_usual_name(path, location)
+            }
             found => found.map_err(|error| match request_error(path, &error) {
                 InputError::Denied { cause, .. } => {
                     InputError::denied(path, format!("it {}: {cause}", may_be_a_log(location)))
@@ -145,15 +152,22 @@ impl Store for Prefix {
         let listing = wait(async move { store.list_with_delimiter(Some(&key)).await });
         let listing = listing.map_err(|error| request_error(folder, &error))?.objects;
         let sizes = BTreeMap::from_iter(listing.into_iter().map(|object| (object.location, object.size)));
+        let listed = |(path, found): (&String, Option<Stat>)| match found {
+            Some(stat) if Some(&stat.bytes) == sizes.get(&self.key(path)?) => Ok(stat),
+            Some(_) => Err(InputError::unsettled(path, "it was listed with another size just now")),
+            None => Err(InputError::unsettled(path, "it was removed just now")),
+        };
+        files.iter().zip(self.stat_objects(files)?).map(listed).collect()
+    }
+
+    fn stat_objects(&self, files: &[String]) -> Result<Vec<Option<Stat>>> {
         let mut requests = Vec::new();
         for path in files {
             let (store, key, path) = (self.store()?, self.key(path)?, path.clone());
-            let listed = sizes.get(&key).copied();
             requests.push(async move {
                 match store.head(&key).await {
-                    Ok(object) if Some(object.size) == listed => stat(&path, object),
-                    Ok(_) => Err(InputError::unsettled(&path, "it was listed with another size just now")),
-                    Err(Error::NotFound { .. }) => Err(InputError::unsettled(&path, "it was removed just now")),
+                    Ok(object) => stat(&path, object).map(Some),
+                    Err(Error::NotFound { .. }) => Ok(None),
                     Err(error) => Err(request_error(&path, &error)),
                 }
             });
@@ -200,6 +214,19 @@ impl Prefix {
         self.list(path)?;
         let (store, outer) = (self.store()?, parse_key(path, location.rsplit_once('/').map_or("", |it| it.0))?);
         Ok(wait(async move { store.list_with_delimiter(Some(&outer)).await }).is_err_and(|error| is_forbidden(&error)))
+    }
+
+    /// Whether a log that may not be listed has a file whose name is known. Policies often allow more reading than listing.
+    fn has_usual_name(&self, path: &str, location: &str) -> Result<bool> {
+        for name in table::usual_names(location) {
+            let (store, key) = (self.store()?, parse_key(path, &join(location, name))?);
+            match wait(async move { store.head(&key).await }) {
+                Ok(_) => return Ok(true),
+                Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => {}
+                Err(error) => return Err(request_error(path, &error)),
+            }
+        }
+        Ok(false)
     }
 
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {

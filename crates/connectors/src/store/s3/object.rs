@@ -45,7 +45,7 @@ pub(super) struct Pin {
     pub path: String,
     key: Path,
     bytes: u64,
-    /// A table's file has none, as it is never written twice.
+    /// A table's file has none before it is pinned.
     tag: Option<String>,
     version: Option<String>,
 }
@@ -54,6 +54,7 @@ impl Object {
     pub(super) fn new((store, silence, window): Bucket, key: Path, file: &File) -> Result<Self> {
         let (tag, version) = match file.revision.clone() {
             Revision::Object { tag, version } => (Some(tag), version),
+            Revision::LoggedObject { tag, .. } => (Some(tag), None),
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
@@ -135,7 +136,10 @@ impl Pin {
             Error::NotFound { .. } if is_absent(&error) => {
                 InputError::changed(&self.path, 0, "it is no longer in the bucket")
             }
-            Error::Precondition { .. } => overwritten(),
+            // Some stores answer so for an object that is gone.
+            Error::Precondition { .. } => {
+                InputError::changed(&self.path, 0, "it has been written again, or is no longer in the bucket")
+            }
             // It has become shorter.
             error if self.tag.is_none() && super::status(&error) == Some(416) => overwritten(),
             error => request_error(&self.path, &error),
