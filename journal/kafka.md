@@ -27,8 +27,7 @@ The last is what pinning does for files. It gives each slice a count and a diges
 The coordinator parses no JSON; workers do that, a partition each.
 
 For records that have not been cut there is no digest, so there are three other checks. The topic's id is asked for after each cut, which also finds new partitions. An offset out of range is an error.
-A cut with a gap in its offsets asks whether the topic is compacted. One history escapes: compaction is switched on, removes unread records, and is switched off again, all while the run is not reading.
-Those gaps look like aborted transactions.
+A cut with a gap in its offsets asks whether the topic is compacted. As that may have been switched off again, [each offset of the gap must belong to a transaction](bugs/R2-N-kafka-a-compaction-during-a-pause-lost-records.md).
 
 An independent check found a hole in the first design. A broker lost the end of a log while the run was paused, and producers wrote past the old end. The run went on at its offset, and never read three records.
 Digests covered each slice, but nothing tied a slice to the one before. Now each names the last record before it, and every reader and every new cutter begins there: it must find that record, unless it has expired, and no other.

@@ -1,14 +1,16 @@
 """A topic that is no longer what a run has read, or was yet to read."""
 
 import os
+import re
 import signal
 
+import pytest
 from confluent_kafka import Consumer, TopicPartition
 
 from harness import wait_for
 from harness.command import TIMEOUT_S
 
-from .topics import now_ms
+from .topics import cuts_of, now_ms, rows_of
 
 
 def paused_run(cluster, topic):
@@ -56,22 +58,82 @@ def test_a_topic_that_was_made_anew_is_another(cluster, broker, topic):
     assert ids_of_refreshed_fork(cluster, topic, run, version) == [record.id for record in new]
 
 
-def test_a_compaction_is_found_out(cluster, broker, topic):
-    run, _, _ = paused_run(cluster, topic)
+def compact(broker, topic, oldest=0):
     broker.configure(topic.name, cleanup_policy="compact", segment_ms="1", min_cleanable_dirty_ratio="0.0")
 
     def is_compacted():
         topic.send((0, topic.now()))
         reader = Consumer({"bootstrap.servers": broker.address, "group.id": "test", "enable.auto.commit": False})
-        reader.assign([TopicPartition(topic.name, 0, 0)])
-        oldest = reader.poll(TIMEOUT_S).offset()
+        reader.assign([TopicPartition(topic.name, 0, oldest)])
+        first = reader.poll(TIMEOUT_S).offset()
         reader.close()
-        return oldest > 2
+        return first > 2
 
     wait_for("the compaction", is_compacted)
+
+
+def test_a_compaction_is_found_out(cluster, broker, topic):
+    run, _, _ = paused_run(cluster, topic)
+    compact(broker, topic)
     assert "is compacted" in failure(cluster, topic, run)
     broker.configure(topic.name, cleanup_policy="delete")
     assert "has other records" in cluster.command("preview", run, "rows", "--at", 1, check=False).stderr
+
+
+def test_also_if_it_has_been_switched_off_again(cluster, broker, topic):
+    run, version, _ = paused_run(cluster, topic)
+    broker.expire(topic.name, 0, before=2)  # The loss of the last record that was read would show it too.
+    compact(broker, topic, oldest=2)
+    broker.configure(topic.name, cleanup_policy="delete")
+    assert re.search(r"offsets 2 to \d+ of partition 0 are gone", failure(cluster, topic, run))
+    assert topic.committed[-1].id in ids_of_refreshed_fork(cluster, topic, run, version)
+
+
+def test_the_gaps_of_many_transactions_are_no_loss_even_across_a_restart_of_the_broker(cluster, broker, topic):
+    topic.start = now_ms()
+    run = topic.submit(cluster)
+    for restarts in (True, False):
+        producers = [broker.producer(transactional_id=f"{topic.name}-{restarts}-{it}") for it in range(6)]
+        for producer in producers:
+            producer.init_transactions(TIMEOUT_S)
+        for turn in range(4):
+            sent = []
+            for producer in producers:
+                producer.begin_transaction()
+                sent.append(topic.send(*[(it % 3, topic.now()) for it in range(turn + 1)], by=producer))
+            topic.send((0, topic.now()))
+            for number, producer in enumerate(producers):
+                if number % 3 == turn:
+                    producer.abort_transaction(TIMEOUT_S)
+                else:
+                    producer.commit_transaction(TIMEOUT_S)
+                    topic.committed += sent[number]
+        topic.await_all(cluster, run)
+        if restarts:
+            broker.kill()
+            broker.start()
+    cluster.command("cancel", run)
+    assert topic.output(cluster, run) == rows_of(topic.by_cuts(cuts_of(cluster, run)))
+
+
+@pytest.mark.parametrize("removed", [1, 3])
+def test_while_a_run_waits_for_its_from_only_older_records_may_expire(removed, cluster, broker, topic):
+    for wait_ms in (2000, 8000, 32_000):
+        topic.start = now_ms() + wait_ms
+        cluster.command("pause", run := topic.submit(cluster))
+        cluster.wait_for_phase(run, "paused")
+        if topic.now() < 0:
+            break
+    topic.send((0, -2), (0, -1), (0, 0), (0, 1))
+    broker.expire(topic.name, 0, before=removed)
+    wait_for("its `from`", lambda: topic.now() > 0)
+    cluster.command("resume", run)
+    if removed == 3:
+        assert "has expired" in cluster.wait_for_phase(run, "failed")["reason"]
+    else:
+        cluster.wait_for_version(run, 1)
+        cluster.command("cancel", run)
+        assert topic.output(cluster, run) == rows_of({3: 1, 4: 1})
 
 
 def test_records_that_take_the_offsets_of_lost_ones_are_not_passed_over(cluster, broker, topic):

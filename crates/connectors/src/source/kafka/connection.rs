@@ -21,6 +21,8 @@ pub const KAFKA_VARIABLES: &str = "BATON_KAFKA_";
 
 /// Each partition has a buffer in the coordinator, and a slice in every cut.
 const MAX_PARTITIONS: usize = 1024;
+/// For all partitions together. About twice as much can wait to be looked at.
+const FETCH_BYTES: usize = 16 << 20;
 
 static CONNECTIONS: OnceLock<HashMap<String, String>> = OnceLock::new();
 
@@ -39,7 +41,8 @@ const DEFAULTS: [(&str, &str); 9] = [
 ];
 
 /// The rows depend on these.
-const FIXED: [(&str, &str); 5] = [
+const FIXED: [(&str, &str); 6] = [
+    ("consume.callback.max.messages", "1"),
     ("auto.offset.reset", "error"),
     ("allow.auto.create.topics", "false"),
     ("enable.partition.eof", "true"),
@@ -50,6 +53,13 @@ const FIXED: [(&str, &str); 5] = [
 /// Gives this process its connections, from among these variables.
 pub fn use_kafka_clusters(variables: impl Iterator<Item = (String, String)>) {
     CONNECTIONS.get_or_init(|| variables.filter(|(name, _)| name.starts_with(KAFKA_VARIABLES)).collect());
+}
+
+/// Which records a client sees.
+#[derive(PartialEq)]
+pub(super) enum Isolation {
+    Committed,
+    Uncommitted,
 }
 
 pub(super) struct Client {
@@ -63,15 +73,31 @@ pub(super) struct Client {
 impl Client {
     /// This does not wait for the brokers.
     pub fn new(topic: &Topic, tuning: &[(&str, &str)]) -> Result<Self> {
-        Self::with_isolation(topic, tuning, "read_committed")
+        Self::with_isolation(topic, tuning, Isolation::Committed)
     }
 
     /// One that is only for questions. For it, a partition does not end where an open transaction begins.
     pub fn inquirer(topic: &Topic) -> Result<Self> {
-        Self::with_isolation(topic, &[], "read_uncommitted")
+        Self::with_isolation(topic, &[], Isolation::Uncommitted)
     }
 
-    fn with_isolation(topic: &Topic, tuning: &[(&str, &str)], isolation: &str) -> Result<Self> {
+    /// One that fetches from so many partitions at once.
+    pub fn follower(topic: &Topic, partitions: usize, isolation: Isolation) -> Result<Self> {
+        let bytes = (FETCH_BYTES / partitions.max(1)).clamp(32 << 10, 1 << 20);
+        // An idle partition's fetch holds up those of the busy ones for as long as it waits.
+        let tuning = [
+            ("check.crcs", "true"),
+            ("fetch.wait.max.ms", "10"),
+            ("fetch.min.bytes", &*bytes.to_string()),
+            ("fetch.max.bytes", &*(FETCH_BYTES / 2).to_string()),
+            ("max.partition.fetch.bytes", &*bytes.to_string()),
+            ("queued.max.messages.kbytes", &*(bytes >> 10).to_string()),
+            ("queued.min.messages", &*(bytes >> 7).to_string()),
+        ];
+        Self::with_isolation(topic, &tuning, isolation)
+    }
+
+    fn with_isolation(topic: &Topic, tuning: &[(&str, &str)], isolation: Isolation) -> Result<Self> {
         let (path, variable) =
             (topic.to_string(), format!("{KAFKA_VARIABLES}{}", topic.connection.to_ascii_uppercase()));
         let Some(connection) = CONNECTIONS.get().and_then(|all| all.get(&variable)) else {
@@ -81,7 +107,10 @@ impl Client {
         let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
         let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(connection)).chain(FIXED.iter().map(owned));
         let consumer = ClientConfig::from_iter(all)
-            .set("isolation.level", isolation)
+            .set(
+                "isolation.level",
+                if isolation == Isolation::Committed { "read_committed" } else { "read_uncommitted" },
+            )
             .set_log_level(RDKafkaLogLevel::Emerg)
             .create();
         let handle = consumer.and_then(|consumer| Handle::new(consumer, &topic.name)).map_err(|error| {

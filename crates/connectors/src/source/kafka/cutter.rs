@@ -23,19 +23,19 @@ use tokio::sync::mpsc;
 use super::{
     PinnedTopic,
     ahead::{HOUR_MS, is_dated_ahead},
-    connection::Client,
+    connection::{Client, Isolation},
     continuity::{Approach, landmark},
+    gaps::{Gaps, has_gap},
     native::{Cursor, GLANCE, Record},
     now_ms,
     retries::PATIENCE,
+    survey::first_incomplete,
 };
 use crate::{InputError, error::Result, parallel};
 
 /// So many offsets before the first batch are read, to find a landmark for it.
 const LEAD_OFFSETS: i64 = 64;
 const CUTS_AHEAD: usize = 4;
-/// For all partitions together. About twice as much can wait to be looked at.
-const FETCH_BYTES: usize = 16 << 20;
 /// So many records of a batch are worth another thread. A few keep up with the library's one thread for each broker.
 const RECORDS_PER_THREAD: u64 = 4096;
 const MOST_THREADS: u64 = 4;
@@ -90,6 +90,7 @@ struct Following<'a> {
     fetcher: Arc<Client>,
     /// A question on the fetcher's connection would wait behind a fetch.
     inquirer: Client,
+    gaps: Gaps,
     /// When the inquirer last found it to be the same topic.
     described_ms: i64,
     /// Where the partitions ended, at that time or later.
@@ -107,24 +108,23 @@ impl<'a> Following<'a> {
         let (topic, pinned) = (&cutting.topic, &cutting.pinned);
         let inquirer = Client::inquirer(topic)?;
         let partitions = inquirer.partitions_of(&pinned.id)?;
-        let bytes = (FETCH_BYTES / partitions.max(1)).clamp(32 << 10, 1 << 20);
-        // An idle partition's fetch holds up those of the busy ones for as long as it waits.
-        let tuning = [
-            ("check.crcs", "true"),
-            ("fetch.wait.max.ms", "10"),
-            ("fetch.min.bytes", &*bytes.to_string()),
-            ("fetch.max.bytes", &*(FETCH_BYTES / 2).to_string()),
-            ("max.partition.fetch.bytes", &*bytes.to_string()),
-            ("queued.max.messages.kbytes", &*(bytes >> 10).to_string()),
-            ("queued.min.messages", &*(bytes >> 7).to_string()),
-        ];
-        let fetcher = Arc::new(Client::new(topic, &tuning)?);
+        let fetcher = Arc::new(Client::follower(topic, partitions, Isolation::Committed)?);
         let starts = match &cutting.previous {
             Some(cut) => cut.partitions.iter().map(Slice::next).collect(),
             None => first_slices(&fetcher, &cutting, partitions)?,
         };
         let (cursors, ends) = (Vec::new(), Mutex::new((-1, Ok(Vec::new()))));
-        let mut this = Self { cutting, cuts, cursors, records: 0, fetcher, inquirer, described_ms: -1, ends };
+        let mut this = Self {
+            cutting,
+            cuts,
+            cursors,
+            records: 0,
+            fetcher,
+            inquirer,
+            gaps: Gaps::default(),
+            described_ms: -1,
+            ends,
+        };
         this.follow(starts)?;
         if this.cutting.previous.is_none() {
             this.cut(this.cutting.version - 1)?;
@@ -172,10 +172,10 @@ impl<'a> Following<'a> {
             }
         }
         self.records = partitions.iter().map(|slice| slice.records).sum();
-        // Transactions leave gaps too.
-        if partitions.iter().any(|slice| slice.records as i64 != slice.end - slice.start) {
+        if partitions.iter().any(has_gap) {
             self.inquirer.check_uncompacted()?;
         }
+        self.gaps.check(&self.cutting, &partitions)?;
         let (input, topic_id) = (self.cutting.input.clone(), self.cutting.pinned.id.clone());
         Ok(TopicCut { input, version, topic_id, until_ms, at_ms: now_ms(), partitions })
     }
@@ -247,16 +247,18 @@ impl<'a> Following<'a> {
 /// Where to look for the end of the batch before the first, if no cut says where that is.
 fn first_slices(
     client: &Client,
-    Cutting { topic, pinned, version, .. }: &Cutting,
+    Cutting { topic, pinned, version, submitted_at_ms, .. }: &Cutting,
     partitions: usize,
 ) -> Result<Vec<Slice>> {
     let ends = client.edges(partitions, Offset::End)?;
     let found = client.offsets(partitions, Offset::Offset(topic.until_ms(version - 1)))?;
     let oldest = client.edges(partitions, Offset::Beginning)?;
+    // What has expired since the submission is missed, unless the run has had to wait for `from` and would still be accepted.
+    let begins_as_pinned =
+        *version == 1 && (topic.from_ms <= *submitted_at_ms || first_incomplete(topic, partitions)?.is_some());
     let slice = |partition: usize| {
         let mut first = found[partition].unwrap_or(ends[partition]);
-        if *version == 1 {
-            // What has expired since submission is missed.
+        if begins_as_pinned {
             first = first.min(pinned.first.get(partition).copied().unwrap_or(0));
         }
         Slice::empty(first.min(oldest[partition].max(first - LEAD_OFFSETS)), None)

@@ -10,6 +10,7 @@
 //! | `retries` | how long the brokers are waited for |
 //! | `survey` | what a submission fixes |
 //! | `continuity` | going on in a partition only if it still has the last record that was read |
+//! | `gaps` | whether offsets without a committed record are those of transactions |
 //! | `cutter`, `ahead` | finding the end of each batch, and the records that are dated too far ahead to be one |
 //! | `reader`, `json` | a slice's records, and the rows that they make |
 
@@ -17,6 +18,7 @@ mod ahead;
 mod connection;
 mod continuity;
 mod cutter;
+mod gaps;
 mod json;
 mod native;
 mod pool;

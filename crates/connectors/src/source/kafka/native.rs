@@ -5,7 +5,7 @@
 
 use std::{
     collections::HashMap,
-    ffi::{CStr, CString, c_char},
+    ffi::{CStr, CString, c_char, c_void},
     ptr::{null, null_mut},
     sync::Arc,
     time::{Duration, Instant},
@@ -205,6 +205,66 @@ impl Cursor {
 impl Drop for Cursor {
     fn drop(&mut self) {
         // SAFETY: `open` has started this partition. This waits for one of the library's threads, and not for a broker.
+        unsafe { rd_kafka_consume_stop(self.client.handle.topic.0, self.partition) };
+    }
+}
+
+/// All offsets that a partition's log has, even those of the markers that end transactions. The library passes on no
+/// marker, but each moves its position, and the client's settings make it take one step at a time.
+pub(super) struct Offsets {
+    partition: i32,
+    /// The one after the last that has been met.
+    pub position: i64,
+    client: Arc<Client>,
+}
+
+impl Offsets {
+    pub fn open(client: &Arc<Client>, partition: usize, position: i64) -> Result<Self, Code> {
+        let partition = partition as i32;
+        // SAFETY: the topic lives until `drop` has stopped the fetching.
+        match unsafe { rd_kafka_consume_start(client.handle.topic.0, partition, position) } {
+            0 => Ok(Self { partition, position, client: client.clone() }),
+            _ => Err(Code::InvalidArgument),
+        }
+    }
+
+    /// The next, unless the `wait` ends first.
+    pub fn next(&mut self, wait: Duration) -> Result<Option<i64>, Code> {
+        type Met = Option<Result<i64, Code>>;
+        unsafe extern "C" fn note(message: *mut rd_kafka_message_t, met: *mut c_void) {
+            // SAFETY: both are alive during the call below.
+            unsafe { *met.cast::<Met>() = Some(check((*message).err).map(|()| (*message).offset)) }
+        }
+        let (Handle { topic, name, consumer }, mut met) = (&self.client.handle, Met::None);
+        // SAFETY: `note` is called on this thread, before the call ends. The new entry belongs to `asked`.
+        let offset = unsafe {
+            rd_kafka_consume_callback(
+                topic.0,
+                self.partition,
+                wait.as_millis() as i32,
+                Some(note),
+                (&raw mut met).cast(),
+            );
+            match met {
+                Some(Err(code)) if code == Code::PartitionEOF || is_passing(code) => return Ok(None),
+                Some(met) => met?,
+                None => {
+                    let asked = TopicPartitionList::new();
+                    let entry = rd_kafka_topic_partition_list_add(asked.ptr(), name.as_ptr(), self.partition);
+                    check(rd_kafka_position(consumer.client().native_ptr(), asked.ptr()))?;
+                    (*entry).offset - 1
+                }
+            }
+        };
+        let is_new = offset >= self.position;
+        self.position = self.position.max(offset + 1);
+        Ok(is_new.then_some(offset))
+    }
+}
+
+impl Drop for Offsets {
+    fn drop(&mut self) {
+        // SAFETY: as for a `Cursor`.
         unsafe { rd_kafka_consume_stop(self.client.handle.topic.0, self.partition) };
     }
 }

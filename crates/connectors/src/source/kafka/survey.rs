@@ -20,7 +20,8 @@ const RECENT_MS: i64 = 10_000;
 pub struct PinnedTopic {
     /// See [`baton_protocol::cuts::TopicCut::topic_id`].
     pub(super) id: String,
-    /// For each partition, the first offset with a timestamp of at least `from`, or else its end.
+    /// For each partition, the first offset with a timestamp of at least `from`, or else its end. For a fork that goes on
+    /// with what is left, it is the end. No record from there on may be missed.
     pub(super) first: Vec<i64>,
     /// When its batches end.
     pub timetable: Timetable,
@@ -41,8 +42,14 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
         Ok(found.into_iter().zip(&ends).map(|(found, end)| found.unwrap_or(*end)).collect())
     };
     let first = offsets_at(topic.from_ms)?;
-    if !topic.begins_later && topic.from_ms < now_ms {
-        check_none_removed(topic, partitions)?;
+    if !topic.begins_later
+        && let Some((partition, oldest)) = first_incomplete(topic, partitions)?
+    {
+        let problem = format!(
+            "may no longer have all records since `from`: those before offset {oldest} of partition {partition} have expired; \
+             give a later `from`: after that partition's oldest record, or one that has yet to come"
+        );
+        return Err(InputError::path(&client.path, problem));
     }
 
     let per_batch = |starts: &[i64], ends: &[i64], span_ms: i64| {
@@ -53,15 +60,19 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
     let rows = per_batch(&first, &offsets_at(topic.until_ms(1))?, topic.every_ms)
         .max(per_batch(&first, &ends, topic.every_ms.max(now_ms - topic.from_ms)))
         .max(per_batch(&offsets_at(now_ms - recent_ms)?, &ends, recent_ms));
+    let first = if topic.begins_later { ends } else { first };
     let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: topic.from_ms as u64 };
     let fields = Vec::from_iter(spec.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone(), true)));
     Ok((Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)), Some(PinnedTopic { id, first, timetable })))
 }
 
-/// Refuses a `from` unless the removed records of each partition are known to be older.
+/// A partition whose removed records are not known to be older than `from`, and its oldest offset.
 ///
 /// The topic's retention proves nothing: it may have been shorter, and records can be deleted on request.
-fn check_none_removed(topic: &Topic, partitions: usize) -> Result<()> {
+pub(super) fn first_incomplete(topic: &Topic, partitions: usize) -> Result<Option<(usize, i64)>> {
+    if now_ms() <= topic.from_ms {
+        return Ok(None);
+    }
     let (client, from) = (Client::inquirer(topic)?, Offset::Offset(topic.from_ms));
     let (first, oldest) = (client.offsets(partitions, from)?, client.edges(partitions, Offset::Beginning)?);
     let ends = client.edges(partitions, Offset::End)?;
@@ -82,13 +93,8 @@ fn check_none_removed(topic: &Topic, partitions: usize) -> Result<()> {
             },
         };
         if !is_whole {
-            let problem = format!(
-                "may no longer have all records since `from`: those before offset {} of partition {partition} have expired; \
-                 give a later `from`: after that partition's oldest record, or one that has yet to come",
-                oldest[partition]
-            );
-            return Err(InputError::path(&client.path, problem));
+            return Ok(Some((partition, oldest[partition])));
         }
     }
-    Ok(())
+    Ok(None)
 }
